@@ -3,12 +3,15 @@
 import json
 import struct
 from collections.abc import Iterator
+from typing import Any
 
+import msgspec
 import pytest
 from conftest import REPOSITORY
 from msgspec.structs import replace
 
 from mesa_client import InvalidResponseError, SignedTransaction, models
+from mesa_client.connection import decode_json
 from mesa_client.receipts import FINAL_CODE_NAMES, decode_receipt
 from mesa_client.record_checks import check_record, read_instruction
 from mesa_client.transactions import SPONSORED_VERSION
@@ -67,6 +70,7 @@ def encode_event(event: models.Event) -> bytes:
             return encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
         case models.Fill():
             return encode_order(9, event.maker) + struct.pack("<Q", event.remaining)
+    assert not isinstance(event, models.UnknownEvent)
     hold = struct.pack("<IIQQ", event.from_account, event.to_account, event.hold_id, event.amount)
     if isinstance(event, models.HoldPlaced):
         return b"\x0a" + hold + struct.pack("<Q", event.expiry_slot)
@@ -116,3 +120,54 @@ def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
                     check_record(CHAIN_ID, replace(record, receipt=replace(record.receipt, events=events)))
                 alteration_count += 1
     assert alteration_count > 50
+
+
+def decode_and_check(record: models.TransactionRecord, **receipt_fields: Any) -> models.Receipt:
+    """Sends `record` through JSON with other receipt fields."""
+    value = msgspec.to_builtins(record)
+    value["receipt"].update(receipt_fields)
+    decoded = decode_json(json.dumps(value).encode(), models.TransactionRecord)
+    check_record(CHAIN_ID, decoded)
+    return decoded.receipt
+
+
+def test_values_of_a_later_version_pass_and_known_ones_are_checked() -> None:
+    records = iter_records("execution-vectors.json")
+    record = next(
+        item
+        for item in records
+        if read_instruction(item.transaction)[0] == 1 and item.receipt.code == "applied"
+    )
+    fee, debit, credit = msgspec.to_builtins(record.receipt.events)
+    unknown = {"type": "screened", "score": 7}
+    assert decode_and_check(record, events=[fee, debit, unknown, credit]).events[2] == models.UnknownEvent(
+        unknown
+    )
+    assert decode_and_check(record, code="sanctioned", events=[fee]).code == "sanctioned"
+    for fields in (
+        {"code": "sanctioned"},
+        {"code": "wrong_nonce", "events": [fee]},
+        {"events": [fee, debit, unknown]},
+        {"events": [fee, debit, unknown, credit | {"amount": "x"}]},
+    ):
+        with pytest.raises(InvalidResponseError):
+            decode_and_check(record, **fields)
+    tag_offset = len(record.transaction) - len(read_instruction(record.transaction)[1]) - 1
+    for offset in (0, tag_offset):
+        later = replace(
+            record, transaction=record.transaction[:offset] + b"\xc8" + record.transaction[offset + 1 :]
+        )
+        later_id = SignedTransaction.decode(CHAIN_ID, later.transaction).id
+        assert decode_and_check(later, id=later_id).events == record.receipt.events
+        with pytest.raises(InvalidResponseError):
+            decode_and_check(later)
+
+
+def test_proven_receipt_is_decoded_up_to_its_first_unknown_event() -> None:
+    fee = models.Fee(1, 2, 3)
+    events = encode_event(fee) + b"\xc8\x09\x09"
+    receipt = decode_receipt(struct.pack("<32xHHI", 900, 0, 3) + events)
+    assert (receipt.code, receipt.events) == ("unknown", [fee, models.UnknownEvent(), models.UnknownEvent()])
+    for code, event_count in ((99, 3), (0, 1), (0, 2**32 - 1)):
+        with pytest.raises(ValueError, match="the receipt has"):
+            decode_receipt(struct.pack("<32xHHI", code, 0, event_count) + events)

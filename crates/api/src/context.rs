@@ -61,6 +61,10 @@ define_objects! {
         Behind,
         /// It confirmed no block for a while, and no quorum has shown since that it is up to date.
         Stalled,
+        /// A value of a later release. No validator sends this name.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
     }
 
     /// The parameters that every read accepts besides its own.

@@ -9,6 +9,10 @@ macro_rules! define_error_codes {
         #[serde(rename_all = "snake_case")]
         pub enum ErrorCode {
             $(#[doc = $description] $name = $number,)*
+            /// An error of a later release. [`RpcError::code`] has its number.
+            #[serde(other)]
+            #[schemars(skip)]
+            Unknown = 0,
         }
 
         impl ErrorCode {
@@ -71,10 +75,12 @@ define_error_codes! {
     SlowConsumer = 3002,
 }
 
+const RETRYABLE_NUMBERS: std::ops::Range<i32> = 2000..3000;
+
 impl ErrorCode {
     /// Whether the same request may succeed later or on another validator.
     pub fn is_retryable(self) -> bool {
-        (2000..3000).contains(&(self as i32)) || matches!(self, Self::InternalError | Self::SlowConsumer)
+        RETRYABLE_NUMBERS.contains(&(self as i32)) || matches!(self, Self::InternalError | Self::SlowConsumer)
     }
 }
 
@@ -87,7 +93,6 @@ impl Display for ErrorCode {
 define_objects! {
     /// A JSON-RPC error object.
     #[derive(thiserror::Error)]
-    #[error("{message} ({})", data.name)]
     pub struct RpcError {
         /// The number of `data.name`.
         pub code: i32,
@@ -116,7 +121,21 @@ define_objects! {
     }
 }
 
+impl Display for RpcError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.data.name {
+            ErrorCode::Unknown => write!(formatter, "{} (unknown error {})", self.message, self.code),
+            name => write!(formatter, "{} ({name})", self.message),
+        }
+    }
+}
+
 impl RpcError {
+    /// Like [`ErrorCode::is_retryable`], and classifies an unknown error by its number.
+    pub fn is_retryable(&self) -> bool {
+        self.data.name.is_retryable() || RETRYABLE_NUMBERS.contains(&self.code)
+    }
+
     /// Builds an error without values.
     pub fn new(name: ErrorCode, message: impl Into<String>) -> Self {
         let data =

@@ -92,6 +92,47 @@ define_unions! {
             remaining: u64,
         },
         OrderExpired(OrderEvent),
+        /// An event of a later rules version. [`crate::TransactionRecord::original`] has its name and fields.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
+    }
+}
+
+impl EventInfo {
+    fn has_unknown_value(&self) -> bool {
+        matches!(self, Self::Unknown | Self::HoldClosed { reason: HoldCloseReason::Unknown, .. })
+    }
+}
+
+impl Receipt {
+    /// Whether the code, an event or a reason belongs to a later rules version.
+    pub fn has_unknown_value(&self) -> bool {
+        self.code == Code::Unknown || self.events.iter().any(EventInfo::has_unknown_value)
+    }
+
+    /// Decodes exactly one receipt of any rules version, except one with an unknown rejection code. An event has no
+    /// length prefix, so each event from the first unknown one on is [`EventInfo::Unknown`].
+    pub fn decode_proven(mut bytes: &[u8]) -> Option<Self> {
+        use borsh::BorshDeserialize;
+        let (id, number, index, event_count) =
+            <(TransactionId, u16, u16, u32)>::deserialize(&mut bytes).ok()?;
+        let code = Code::from_number(number)
+            .or((number >= Code::InvalidFeeAccount as u16).then_some(Code::Unknown))?;
+        let event_count = Some(event_count as usize).filter(|count| *count <= bytes.len())?;
+        let mut events: Vec<EventInfo> =
+            (0..event_count).map_while(|_| Some(Event::deserialize(&mut bytes).ok()?.into())).collect();
+        let has_trailing_bytes = events.len() == event_count && !bytes.is_empty();
+        events.resize(event_count, EventInfo::Unknown);
+        (!has_trailing_bytes).then_some(Self { id, code, index, events })
+    }
+
+    /// Whether the receipt equals `proven` in everything that [`Self::decode_proven`] can decode.
+    pub fn matches_proven(&self, proven: &Self) -> bool {
+        let known_events = self.events.iter().copied().take_while(|event| !event.has_unknown_value());
+        let events = known_events.chain(std::iter::repeat(EventInfo::Unknown)).take(self.events.len());
+        (self.id, self.code, self.index) == (proven.id, proven.code, proven.index)
+            && events.eq(proven.events.iter().copied())
     }
 }
 
@@ -154,4 +195,33 @@ pub fn list_event_accounts(event: &Event) -> impl Iterator<Item = AccountId> + u
         _ => [None, None],
     };
     accounts.into_iter().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn proven_receipt_is_decoded_up_to_its_first_unknown_value() {
+        let fee = Event::Fee(BalanceChange { account: AccountId(1), amount: 2, balance: 3 });
+        let decode = |code: u16, event_count: u32, suffix: &[u8]| {
+            let prefix = borsh::to_vec(&(TransactionId([1; 32]), code, 0u16, event_count, fee)).unwrap();
+            Receipt::decode_proven(&[&prefix, suffix].concat())
+        };
+        assert_eq!(
+            [99, 255, 900].map(|code| Some(decode(code, 1, &[])?.code)),
+            [None, Some(Code::Unknown), Some(Code::Unknown)]
+        );
+        assert_eq!((Code::from_number(255), borsh::from_slice::<HoldCloseReason>(&[3]).ok()), (None, None));
+        assert_eq!([decode(0, 1, &[0]), decode(0, u32::MAX, &[200])], [None, None]);
+
+        let proven = decode(0, 3, &[200, 9, 9]).unwrap();
+        let (fee, unknown) = (EventInfo::from(fee), EventInfo::Unknown);
+        assert_eq!(proven.events, [fee, unknown, unknown]);
+        let is_match = |events: &[EventInfo]| {
+            Receipt { events: events.to_vec(), ..proven.clone() }.matches_proven(&proven)
+        };
+        assert!(is_match(&[fee, unknown, fee]));
+        assert!(!is_match(&[fee, unknown]) && !is_match(&[fee, fee, unknown]) && !is_match(&[unknown; 3]));
+    }
 }

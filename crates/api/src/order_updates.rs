@@ -23,6 +23,10 @@ pub enum OrderUpdateKind {
     TakerFill,
     /// They were not filled and never rested.
     Discarded,
+    /// A value of a later release. No validator sends this name.
+    #[serde(other)]
+    #[schemars(skip)]
+    Unknown,
 }
 
 define_objects! {

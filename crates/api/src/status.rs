@@ -86,6 +86,10 @@ define_objects! {
         Demoted,
         /// It is a direct peer without a connection.
         Down,
+        /// A value of a later release. No validator sends this name.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
     }
 
     /// The space on a validator's disk.
@@ -110,6 +114,10 @@ define_objects! {
         CatchingUp,
         /// It stopped voting; `haltReason` gives the cause.
         Halted,
+        /// A value of a later release. No validator sends this name.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
     }
 
     /// The result of comparing the primary executor with the auditor.
@@ -122,6 +130,10 @@ define_objects! {
         Serial,
         /// A mismatch is unsettled.
         Mismatch,
+        /// A value of a later release. No validator sends this name.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
     }
 
     /// One vote in the lockout tower.

@@ -7,6 +7,8 @@ use crate::{Commitment, HoldInfo, Receipt, RpcError};
 
 define_objects! {
     /// A receipt with its position in the chain.
+    #[serde(remote = "Self")]
+    #[schemars(rename = "TransactionRecord")]
     pub struct TransactionRecord {
         /// The block's slot.
         pub slot: Slot,
@@ -31,6 +33,9 @@ define_objects! {
         pub transaction: Base64,
         /// The result.
         pub receipt: Receipt,
+        /// The received JSON, if the receipt has an unknown code, event or reason. Serialization reproduces it.
+        #[serde(skip)]
+        pub original: Option<Box<serde_json::Value>>,
     }
 
     /// A hold's state. Both fields are null if it was never placed, or ended before rules version 3.
@@ -88,6 +93,23 @@ define_objects! {
         /// The transaction's status.
         #[serde(flatten)]
         pub status: TransactionStatus,
+    }
+}
+
+impl serde::Serialize for TransactionRecord {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.original {
+            Some(original) => original.serialize(serializer),
+            None => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for TransactionRecord {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let value = serde_json::Value::deserialize(deserializer)?;
+        let record = Self::deserialize(&value).map_err(serde::de::Error::custom)?;
+        Ok(Self { original: record.receipt.has_unknown_value().then(|| Box::new(value)), ..record })
     }
 }
 

@@ -35,7 +35,7 @@ impl ClientError {
     /// Whether the same request may succeed later or on another validator.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Rpc(error) => error.get_name().is_retryable(),
+            Self::Rpc(error) => error.is_retryable(),
             Self::InvalidInput(_) => false,
             _ => true,
         }

@@ -13,7 +13,8 @@ use crate::checks::require;
 pub struct LocalOrders(BTreeMap<(MarketId, u64), Quote>);
 
 impl LocalOrders {
-    /// Applies a snapshot or order events, and ignores other updates. It fails if an event contradicts its order.
+    /// Applies a snapshot or order events, and ignores other updates. It fails if an event contradicts its order, or its
+    /// kind is unknown.
     pub fn apply_update(&mut self, update: &Update) -> Result<(), ClientError> {
         match update {
             Update::OrdersSnapshot { seats } => {
@@ -39,6 +40,11 @@ impl LocalOrders {
         let expected = match event.kind {
             OrderUpdateKind::TakerFill | OrderUpdateKind::Discarded => return Ok(()),
             OrderUpdateKind::Placed => None,
+            OrderUpdateKind::Unknown => {
+                return Err(ClientError::InvalidInput(format!(
+                    "cannot apply {event:?}, whose kind is unknown; upgrade the client"
+                )));
+            }
             _ => Some(build_quote(quantity.saturating_add(remaining))),
         };
         let previous = self.0.remove(&(market, client_order_id));

@@ -7,9 +7,10 @@ use mesa_api::{
 };
 use mesa_crypto::Committee;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, BlockResult, Hash, ReceiptView, TransactionId, WalletId};
+use mesa_types::{AccountId, BlockResult, Hash, TransactionId, WalletId};
 
-use crate::{Client, ClientError, Connection, SignedTransaction};
+use crate::checks::peek_transaction;
+use crate::{Client, ClientError, Connection};
 
 fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
@@ -97,6 +98,7 @@ pub fn verify_account_proof(
 }
 
 /// Checks that `proof` shows the receipt with which transaction `id` consumed its nonce.
+/// [`Receipt::decode_proven`] describes the result for a later rules version.
 pub fn verify_receipt_proof(
     committee: &Committee,
     id: TransactionId,
@@ -104,13 +106,13 @@ pub fn verify_receipt_proof(
     commitment: Commitment,
 ) -> Result<Response<Receipt>, ClientError> {
     let (result, context) = verify_result(committee, &proof.block, commitment.into())?;
-    let receipt = ReceiptView::decode_prefix(&mut &proof.receipt.0[..])
-        .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
-    let root = proof.path.compute_root(proof.entry_index, Hash::digest(&[receipt.as_bytes()]));
+    let root = proof.path.compute_root(proof.entry_index, Hash::digest(&[&proof.receipt.0]));
     require_condition(root == result.receipts_hash, "the receipt is not part of the block")?;
-    require_condition(receipt.get_id() == id, "the receipt is another transaction's")?;
-    require_condition(!receipt.get_code().is_rejection(), "the receipt is a rejection, which is not final")?;
-    Ok(Response { context, value: Receipt::from(receipt) })
+    let receipt = Receipt::decode_proven(&proof.receipt.0)
+        .ok_or_else(|| ClientError::InvalidProof("the receipt is malformed or a rejection".into()))?;
+    require_condition(receipt.id == id, "the receipt is another transaction's")?;
+    require_condition(!receipt.code.is_rejection(), "the receipt is a rejection, which is not final")?;
+    Ok(Response { context, value: receipt })
 }
 
 impl Client {
@@ -159,12 +161,11 @@ impl Client {
     ) -> Result<Response<Receipt>, ClientError> {
         self.retry_call(|connection| async move {
             let record = connection.read(&GetTransactionByNonce { wallet, nonce }, options).await?.value;
-            let transaction = record.and_then(|record| {
-                SignedTransaction::decode(&self.get_genesis().chain_id, record.transaction.0).ok()
-            });
+            let transaction = record
+                .and_then(|record| peek_transaction(&self.get_genesis().chain_id, &record.transaction.0));
             let transaction =
-                transaction.filter(|found| (found.envelope.wallet, found.envelope.nonce) == (wallet, nonce));
-            let id = transaction.map(|found| found.id).ok_or_else(|| {
+                transaction.filter(|(_, envelope)| (envelope.wallet, envelope.nonce) == (wallet, nonce));
+            let (id, _) = transaction.ok_or_else(|| {
                 ClientError::InvalidProof(format!(
                     "no transaction with nonce {nonce} of wallet {wallet} was shown"
                 ))

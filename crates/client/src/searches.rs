@@ -32,9 +32,10 @@ impl Client {
         // Pruned history does not return, so a retry would only wait for its timeout.
         let record =
             self.read_once(&method, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot)).await?.value;
-        let instruction =
-            record.and_then(|record| Some(Transaction::decode(&record.transaction.0).ok()?.body.instruction));
-        match instruction {
+        let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
+            ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
+        })?;
+        match transaction.map(|transaction| transaction.body.instruction) {
             Some(Instruction::PlaceHold { reference, .. }) if reference.is_empty() => {
                 Ok(Instruction::CaptureHold { from, to, hold_id, amount })
             }

@@ -253,7 +253,7 @@ impl<'a> Submission<'a> {
                 let is_permanent = error.get_name() == InvalidSignature;
                 // An archive refuses with `method_not_found`, and a later address may be a validator.
                 let has_untried_endpoint = self.attempt_count < self.client.get_endpoints().get_count();
-                let is_temporary = error.get_name().is_retryable()
+                let is_temporary = error.is_retryable()
                     || error.get_name() == ErrorCode::MethodNotFound && has_untried_endpoint
                     || matches!(error.get_name(), NonceConflict | NonceTooFarAhead);
                 (is_permanent || !is_temporary && !self.may_be_held[index])

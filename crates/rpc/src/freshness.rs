@@ -155,7 +155,9 @@ impl Backend {
         let (name, state) = match cause {
             StaleCause::Halted => (ErrorCode::Halted, "halted"),
             StaleCause::Behind => (ErrorCode::CatchingUp, "catching up"),
-            StaleCause::Stalled => (ErrorCode::CatchingUp, "not known to follow the network"),
+            StaleCause::Stalled | StaleCause::Unknown => {
+                (ErrorCode::CatchingUp, "not known to follow the network")
+            }
         };
         let slot = self.get_context(Commitment::Confirmed).slot;
         let message = format!(

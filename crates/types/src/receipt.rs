@@ -65,6 +65,10 @@ pub enum Code {
     NotFilled = 126,
     OrderExpired = 127,
     ChangePending = 128,
+    // A client's name for a failure of a later rules version. It has no wire value.
+    #[serde(other)]
+    #[schemars(skip)]
+    Unknown = 255,
 }
 
 impl Code {
@@ -75,7 +79,7 @@ impl Code {
 
     /// Converts a wire value.
     pub fn from_number(number: u16) -> Option<Self> {
-        borsh::from_slice(&[u8::try_from(number).ok()?]).ok()
+        borsh::from_slice(&[u8::try_from(number).ok()?]).ok().filter(|code| *code != Self::Unknown)
     }
 }
 
@@ -104,23 +108,26 @@ impl OrderChange {
     }
 }
 
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    schemars::JsonSchema,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldCloseReason {
     Captured,
     Voided,
     Expired,
+    // A client's name for a reason of a later rules version. It has no wire value.
+    #[serde(other)]
+    #[schemars(skip)]
+    Unknown,
+}
+
+impl BorshDeserialize for HoldCloseReason {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let tag = usize::from(u8::deserialize_reader(reader)?);
+        [Self::Captured, Self::Voided, Self::Expired]
+            .get(tag)
+            .copied()
+            .ok_or(std::io::ErrorKind::InvalidData.into())
+    }
 }
 
 /// One effect of a transaction. The variant order defines the tags.

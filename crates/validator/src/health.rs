@@ -154,7 +154,7 @@ impl Health {
     pub fn check_writable(&self, confirmed_slot: Slot) -> Result<(), Unavailable> {
         match self.get_readiness(confirmed_slot) {
             Readiness::Ready => Ok(()),
-            Readiness::CatchingUp => Err(Unavailable::CatchingUp),
+            Readiness::CatchingUp | Readiness::Unknown => Err(Unavailable::CatchingUp),
             Readiness::Halted => {
                 let reason = self.0.read().status.halt.as_ref().map(ToString::to_string).unwrap_or_default();
                 Err(Unavailable::Halted { reason })

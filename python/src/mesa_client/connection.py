@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import time
 from collections.abc import Iterator, Mapping
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, get_args
 
 import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 
 from .errors import InvalidResponseError, MesaError, RpcError, TransportError, WrongChainError
-from .models import ErrorObject, GenesisInfo, Response
+from .models import ErrorObject, Event, GenesisInfo, Response
 from .proofs import compute_chain_id
 
 T = TypeVar("T")
@@ -23,6 +24,7 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_PROBE_TIMEOUT_SECONDS = 0.15
 """A probe's timeout is this plus the duration of the handshake, which is at least two round trips."""
 _MAX_PROBE_TIMEOUT_SECONDS = 1
+_EVENT_TYPES = {event_type.__struct_config__.tag for event_type in get_args(Event)}
 
 
 class _Termination(msgspec.Struct):
@@ -44,11 +46,26 @@ class Message(msgspec.Struct):
         return decode_json(self.result, result_type)
 
 
+def _wrap_unknown_events(value: dict[str, Any]) -> dict[str, Any]:
+    """Gives each unknown event of a receipt the form of `UnknownEvent`."""
+    match value:
+        case {"code": str(), "events": list(events)}:
+            for index, event in enumerate(events):
+                match event:
+                    case {"type": str(name)} if name not in _EVENT_TYPES:
+                        events[index] = {"type": "unknown", "fields": event}
+    return value
+
+
 def decode_json(data: bytes | msgspec.Raw, value_type: type[T]) -> T:
     """Decodes and validates JSON. Decimal strings become `int`."""
     try:
-        return msgspec.json.decode(data, type=value_type, strict=False)
-    except msgspec.DecodeError as error:
+        with contextlib.suppress(msgspec.ValidationError):
+            return msgspec.json.decode(data, type=value_type, strict=False)
+        # A tagged union of msgspec has no default variant.
+        wrapped = json.dumps(json.loads(bytes(data), object_hook=_wrap_unknown_events))
+        return msgspec.json.decode(wrapped, type=value_type, strict=False)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise InvalidResponseError(f"response is invalid: {error}") from None
 
 

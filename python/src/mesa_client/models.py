@@ -3,7 +3,7 @@
 Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
 """
 
-from typing import Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct, field
 
@@ -334,6 +334,12 @@ class WalletRecovered(_TypedModel, tag="wallet_recovered"):
     wallet: int
 
 
+class UnknownEvent(_TypedModel, tag="unknown"):
+    """An event of a later rules version. `fields` is its JSON object, and empty in a proven receipt."""
+
+    fields: dict[str, Any] = field(default_factory=dict)
+
+
 Event = (
     Fee
     | Debit
@@ -353,6 +359,7 @@ Event = (
     | AccountFrozen
     | SeatFrozen
     | WalletRecovered
+    | UnknownEvent
 )
 
 
@@ -526,7 +533,7 @@ class OrdersSnapshot(_TypedModel, tag="orders_snapshot"):
 class OrderEvent(_Model):
     """What happened to `quantity` lots of the wallet's own order, of which `remaining` stay open."""
 
-    kind: Literal["placed", "maker_fill", "reduced", "cancelled", "taker_fill", "discarded"]
+    kind: str
     cause: str | None
     market: int
     client_order_id: int

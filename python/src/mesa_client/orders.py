@@ -30,6 +30,8 @@ class LocalOrders:
                     self._apply_event(event)
 
     def _apply_event(self, event: OrderEvent) -> None:
+        if event.kind not in ("placed", "maker_fill", "reduced", "cancelled"):
+            raise ValueError(f"cannot apply {event}, whose kind is unknown; upgrade the client")
         orders = self._markets[event.market]
         order = orders.pop(event.client_order_id, None)
         expected = (

@@ -40,6 +40,16 @@ _FAILURE_NAMES = (
 )
 FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
 """The codes with which a transaction consumes its nonce."""
+REJECTION_NAMES = (
+    "block_cost_exceeded",
+    "malformed",
+    "invalid_signature",
+    "expired",
+    "fee_too_low",
+    "unknown_signer",
+    "unauthorized_key",
+    "wrong_nonce",
+)
 _SIDES: tuple[models.Side, ...] = ("buy", "sell")
 _HOLD_CLOSE_REASONS = ("captured", "voided", "expired")
 
@@ -78,18 +88,30 @@ _EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
 
 
 def decode_receipt(encoding: bytes) -> models.Receipt:
-    """Raises `ValueError` unless `encoding` is the receipt of an applied or failed transaction."""
+    """Raises `ValueError` unless `encoding` is the receipt of an applied or failed transaction.
+
+    A failure of a later rules version has the code `unknown`. An event has no length prefix, so each event
+    from the first unknown one on is an `UnknownEvent`.
+    """
     try:
         receipt_id, code, index, event_count = _HEADER.unpack_from(encoding)
-        offset, events = _HEADER.size, []
+        offset = _HEADER.size
+        events: list[models.Event] = []
         for _ in range(event_count):
-            layout, build_event = _EVENTS[encoding[offset]]
-            events.append(build_event(*struct.unpack_from(layout, encoding, offset + 1)))
+            if event_count - len(events) > len(encoding) - offset:
+                raise ValueError(f"the receipt has {len(encoding)} bytes, too few for {event_count} events")
+            try:
+                layout, build_event = _EVENTS[encoding[offset]]
+                events.append(build_event(*struct.unpack_from(layout, encoding, offset + 1)))
+            except LookupError:
+                events += [models.UnknownEvent() for _ in range(event_count - len(events))]
+                offset = len(encoding)
+                break
             offset += 1 + struct.calcsize(layout)
-    except (IndexError, struct.error):
+    except struct.error:
         raise ValueError("the receipt is malformed") from None
-    if code not in FINAL_CODE_NAMES:
+    if 0 < code < _FIRST_FAILURE_CODE:
         raise ValueError(f"the receipt has code {code}, expected one that consumes the nonce")
     if offset != len(encoding):
         raise ValueError(f"the receipt has {len(encoding)} bytes, expected {offset}")
-    return models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES[code], index, events)
+    return models.Receipt(receipt_id.hex(), FINAL_CODE_NAMES.get(code, "unknown"), index, events)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from . import models
 from .errors import InvalidResponseError
 from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
-from .receipts import FINAL_CODE_NAMES
+from .receipts import FINAL_CODE_NAMES, REJECTION_NAMES
 from .transactions import SPONSORED_VERSION, SignedTransaction
 
 _LEG = struct.Struct("<IIQ")
@@ -14,6 +14,7 @@ _QUOTE = struct.Struct("<Q?QQ")
 _FEE_OFFSET, _LISTS_OFFSET = 21, 33
 _IOC, _POST_ONLY, _FOK = 1, 2, 3
 _FUNDING_OFFSET = 31
+_LATEST_TAG = 28
 _Leg = tuple[int, int, int]
 _Quote = tuple[int, bool, int, int]
 """The client order id, whether it sells, the price and the quantity."""
@@ -52,6 +53,17 @@ def read_instruction(encoding: bytes) -> tuple[int, bytes, str]:
     return tag, fields, reference.decode(errors="replace")
 
 
+def _is_known_transaction(encoding: bytes) -> bool:
+    """Whether this release knows the version, the instruction and an order's flags. The id covers them."""
+    if encoding[0] > SPONSORED_VERSION:
+        return False
+    tag, fields, _ = read_instruction(encoding)
+    if tag in (11, 28):
+        time_in_force, self_trade, funding = fields[_FUNDING_OFFSET - 2 : _FUNDING_OFFSET + 1]
+        return time_in_force <= _FOK and self_trade <= 1 and (tag == 28 or funding <= 1)
+    return tag <= _LATEST_TAG
+
+
 def _check_transaction_record(signed: SignedTransaction, record: models.TransactionRecord) -> None:
     receipt, encoding = record.receipt, signed.encoding
     require_equal(
@@ -59,33 +71,42 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
         (receipt.id, record.wallet, record.nonce),
         (signed.id, signed.wallet, signed.nonce),
     )
-    require(receipt.code in FINAL_CODE_NAMES.values(), "a record has a code that consumes no nonce")
+    require(receipt.code not in REJECTION_NAMES, "a record has a code that consumes no nonce")
     require(record.slot <= signed.expiry_slot, "a record's slot is above its transaction's expiry slot")
-    tag, fields, reference = read_instruction(encoding)
-    require_equal("reference", record.reference, reference)
-    is_sponsored = encoding[0] == SPONSORED_VERSION
-    require_equal(
-        "sponsor",
-        record.sponsor,
-        struct.unpack_from("<xI", encoding, _LISTS_OFFSET)[0] if is_sponsored else None,
-    )
+    is_known, is_exit = _is_known_transaction(encoding), False
+    if is_known:
+        tag, fields, reference = read_instruction(encoding)
+        require_equal("reference", record.reference, reference)
+        is_sponsored = encoding[0] == SPONSORED_VERSION
+        require_equal(
+            "sponsor",
+            record.sponsor,
+            struct.unpack_from("<xI", encoding, _LISTS_OFFSET)[0] if is_sponsored else None,
+        )
+        is_exit = tag in (10, 12) or (tag == 13 and fields[4] == 0)
 
     signed_fee, fee_account = struct.unpack_from("<QI", encoding, _FEE_OFFSET)
     fee, effects = 0, receipt.events
     if effects and isinstance(first := effects[0], models.Fee) and first.account == fee_account:
         fee, effects = first.amount, effects[1:]
-    is_exit = tag in (10, 12) or (tag == 13 and fields[4] == 0)
-    may_pay_less = is_exit or receipt.code in (
-        "invalid_fee_account",
-        "insufficient_fee_funds",
-        "approval_required",
+    effects = [event for event in effects if not isinstance(event, models.UnknownEvent)]
+    has_known_fee = is_known and receipt.code in FINAL_CODE_NAMES.values()
+    may_pay_less = (
+        is_exit
+        or not has_known_fee
+        or receipt.code
+        in (
+            "invalid_fee_account",
+            "insufficient_fee_funds",
+            "approval_required",
+        )
     )
     if not (may_pay_less and fee < signed_fee):
         require_equal("the fee", fee, signed_fee)
     if receipt.code == "applied":
         has_skipped_quote = any(isinstance(event, OrderCancelled) and not event.quantity for event in effects)
-        is_valid = has_skipped_quote == bool(receipt.index) and _matches_instruction(
-            signed, tag, fields, effects
+        is_valid = not is_known or (
+            has_skipped_quote == bool(receipt.index) and _matches_instruction(signed, tag, fields, effects)
         )
     else:
         is_valid = not effects

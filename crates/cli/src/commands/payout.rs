@@ -331,6 +331,12 @@ impl<'a> Payout<'a> {
         {
             match found.filter(|_| !is_confirmed(transfer)) {
                 Some(payment) if options.skip_paid && payment.reference == transfer.row.payment.reference => {
+                    ensure!(
+                        mesa_types::Transaction::decode(&payment.transaction.0).is_ok(),
+                        "cannot skip line {}: transaction {} has an unknown version or instruction; upgrade mesa",
+                        transfer.line,
+                        payment.id
+                    );
                     let (row, ending) =
                         (Some(transfer.row.clone()), Some(Ending::Applied { slot: payment.slot }));
                     plan.skipped.push(Entry { transaction: payment.transaction, row, ending })
@@ -372,7 +378,7 @@ impl<'a> Payout<'a> {
             let (id, options) = (head[0].id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
             let proven = wallet.get_client().get_verified_receipt(id, options).await?.value;
             ensure!(
-                proven == record.receipt,
+                record.receipt.matches_proven(&proven),
                 "the validator's record of transaction {id} differs from the proven one"
             );
             outcomes.extend(wallet.submit_transactions(tail, Commitment::Confirmed).await?);

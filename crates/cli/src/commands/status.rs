@@ -78,7 +78,7 @@ fn format_status(status: &Status) -> String {
     rows.extend(
         node.disk.map(|disk| ("Disk", format!("{}{disk}", if disk.is_low() { "LOW: " } else { "" }))),
     );
-    for condition in ValidatorCondition::ALL {
+    for condition in ValidatorCondition::ALL.into_iter().chain([ValidatorCondition::Unknown]) {
         let findings = node.findings.iter().filter(|finding| finding.condition == condition);
         let validators: Vec<_> = findings.map(|finding| format!("validator {}", finding.validator)).collect();
         if !validators.is_empty() {

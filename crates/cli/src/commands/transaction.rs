@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
 use mesa_api::{ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, Outcome};
-use mesa_types::TransactionId;
+use mesa_types::{Code, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
@@ -43,14 +43,21 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         };
         let catalog = Catalog::read(&client).await?;
         if let Some(id) = arguments.id {
-            let record = find_record(&client, network, id, output).await?;
+            let mut record = find_record(&client, network, id, output).await?;
             if arguments.verify {
                 let options = ReadOptions::from(record.commitment).with_min_slot(record.slot);
                 let proven = client.get_verified_receipt(id, options).await?;
                 ensure!(
-                    (&proven.value, proven.context.slot) == (&record.receipt, record.slot),
+                    record.receipt.matches_proven(&proven.value) && proven.context.slot == record.slot,
                     "the validator's receipt differs from the proven one"
                 );
+                // Only proven values are shown.
+                (record.receipt, record.original) = (proven.value, None);
+                if record.receipt.has_unknown_value() {
+                    eprintln!(
+                        "warning: part of the receipt is of a later rules version, and shown as unknown; upgrade mesa"
+                    );
+                }
                 eprintln!("The receipt is verified against the signatures of over 2/3 of the stake");
             } else {
                 check_against_proof(&client, &record).await?;
@@ -139,7 +146,17 @@ async fn format_record(
     record: &TransactionRecord,
 ) -> anyhow::Result<String> {
     let TransactionRecord { slot, commitment, receipt, .. } = record;
-    let (code, time) = (format_name(&receipt.code), format_time(record.timestamp_ms));
+    let code = match (receipt.code, &record.original) {
+        (Code::Unknown, Some(original)) => {
+            format!(
+                "failed with unknown code {}",
+                escape_for_terminal(&original["receipt"]["code"].to_string())
+            )
+        }
+        (Code::Unknown, None) => "failed with an unknown code".into(),
+        (code, _) => format_name(&code),
+    };
+    let time = format_time(record.timestamp_ms);
     let mut text = format!(
         "Transaction {} {code} in slot {slot}, {commitment}\n{} at {time}",
         receipt.id,

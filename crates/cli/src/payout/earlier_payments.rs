@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{bail, ensure};
 use mesa_api::encoding::Base64;
 use mesa_api::methods::GetBlock;
-use mesa_api::{ReadOptions, Response, WalletInfo};
+use mesa_api::{EventInfo, ReadOptions, Response, WalletInfo};
 use mesa_types::{AccountId, Leg, Slot, TransactionId};
 
 use super::sheet::MAX_REPORTED_ERRORS;
@@ -75,7 +75,21 @@ pub async fn find_earlier_payments(
         };
         let collect_payments = async |postings: Vec<Posting<'_>>| {
             for Posting { record, kind, other_account, amount, .. } in postings {
-                if let ("transfer", Some(to), Ok(amount)) = (kind, other_account, u64::try_from(-amount))
+                // An unknown instruction counts as a payment if it credits a row's recipient with the debited amount.
+                let recipient = match kind {
+                    "transfer" => other_account,
+                    "unknown" => record.receipt.events.iter().find_map(|event| match event {
+                        EventInfo::Credit(credit)
+                            if i128::from(credit.amount) == -amount
+                                && legs.contains(&(credit.account, credit.amount)) =>
+                        {
+                            Some(credit.account)
+                        }
+                        _ => None,
+                    }),
+                    _ => None,
+                };
+                if let (Some(to), Ok(amount)) = (recipient, u64::try_from(-amount))
                     && legs.contains(&(to, amount))
                     && !journaled_ids.contains(&record.receipt.id)
                 {

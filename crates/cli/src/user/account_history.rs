@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{FindHeight, GetGenesisBalance, GetHistory};
-use mesa_api::{AccountInfo, Page, ReadOptions, Response, TransactionRecord};
+use mesa_api::{AccountInfo, EventInfo, Page, ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, ClientError};
 
 use super::postings::{Posting, list_postings};
@@ -119,12 +119,22 @@ impl AccountHistory<'_> {
         mut visit: impl AsyncFnMut(Vec<Posting<'_>>) -> anyhow::Result<()>,
     ) -> anyhow::Result<i128> {
         let (account, mut balance, mut cursor) = (self.latest.value.id, opening_balance, None);
+        let mut unknown_event_id = None;
+        let add_cause = |error: anyhow::Error, unknown_event_id| match unknown_event_id {
+            Some(id) => error
+                .context(format!("cannot account for an unknown event of transaction {id}; upgrade mesa")),
+            None => error,
+        };
         loop {
             let page = self.read_page(heights.clone(), true, MAX_PAGE_ITEMS, cursor).await;
             let page = page.with_context(|| format!("cannot read the history of account {account}"))?;
             let postings: Vec<_> =
                 page.items.iter().flat_map(|record| list_postings(record, account)).collect();
-            balance = check_running_balance(balance, &postings)?;
+            let unknown_record =
+                page.items.iter().find(|record| record.receipt.events.contains(&EventInfo::Unknown));
+            unknown_event_id = unknown_event_id.or(unknown_record.map(|record| record.receipt.id));
+            balance = check_running_balance(balance, &postings)
+                .map_err(|error| add_cause(error, unknown_event_id))?;
             visit(postings).await?;
             cursor = page.next_cursor;
             if cursor.is_none() {
@@ -134,7 +144,12 @@ impl AccountHistory<'_> {
         let closing_balance = self.read_closing_balance(heights.end).await?;
         ensure!(
             balance == closing_balance,
-            "the validator's history is inconsistent: the postings of account {account} end at {balance} minor units, expected {closing_balance}"
+            add_cause(
+                anyhow!(
+                    "the validator's history is inconsistent: the postings of account {account} end at {balance} minor units, expected {closing_balance}"
+                ),
+                unknown_event_id
+            )
         );
         Ok(closing_balance)
     }

@@ -151,8 +151,8 @@ pub async fn check_against_proof(client: &Client, record: &TransactionRecord) ->
     let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
     match tokio::time::timeout(PROOF_TIMEOUT, client.get_verified_receipt(id, options)).await {
         Ok(Ok(proven)) => ensure!(
-            (&proven.value, proven.context.slot, proven.context.height)
-                == (&record.receipt, record.slot, record.height),
+            record.receipt.matches_proven(&proven.value)
+                && (proven.context.slot, proven.context.height) == (record.slot, record.height),
             "the validator's record of transaction {id} differs from the proven one"
         ),
         Ok(Err(error)) if error.is_contradiction() => return Err(error.into()),

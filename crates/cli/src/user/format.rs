@@ -66,9 +66,11 @@ pub fn escape_for_display_in_spreadsheet(text: &str) -> String {
     if is_numeric && !is_preserved { format!("'{text}") } else { escape_for_spreadsheet(text) }
 }
 
-/// Returns the specification's name of the record's instruction, or `end_of_block` for a block receipt.
+/// Returns the specification's name of the record's instruction, `end_of_block` for a block receipt, or `unknown`.
 pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
-    let Ok(transaction) = Transaction::decode(&record.transaction.0) else { return "end_of_block" };
+    let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
+        return if record.wallet.is_none() { "end_of_block" } else { "unknown" };
+    };
     match transaction.body.instruction {
         Instruction::Noop => "noop",
         Instruction::Transfer { .. } => "transfer",
@@ -131,7 +133,7 @@ pub async fn format_events(
         let wallet = catalog.format_wallet(wallet);
         format!("order {client_order_id} of wallet {wallet}: {} {quantity} at {price}", format_name(&side))
     };
-    let format_event = |event: &EventInfo| match *event {
+    let format_event = |index: usize, event: &EventInfo| match *event {
         EventInfo::Fee(change) => format_change("fee", change),
         EventInfo::Debit(change) => format_change("debit", change),
         EventInfo::Credit(change) => format_change("credit", change),
@@ -175,8 +177,21 @@ pub async fn format_events(
             format!("removed from {}, {remaining} remaining", format_order(order))
         }
         EventInfo::OrderExpired(order) => format!("expired {}", format_order(order)),
+        EventInfo::Unknown => match &record.original {
+            Some(original) => {
+                format!(
+                    "unknown event {}",
+                    escape_for_terminal(&original["receipt"]["events"][index].to_string())
+                )
+            }
+            None => "unknown event".into(),
+        },
     };
-    Ok(events.iter().map(|event| format!("\n  {}", format_event(event))).collect())
+    Ok(events
+        .iter()
+        .enumerate()
+        .map(|(index, event)| format!("\n  {}", format_event(index, event)))
+        .collect())
 }
 
 #[cfg(test)]

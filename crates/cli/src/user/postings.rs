@@ -58,7 +58,8 @@ impl Posting<'_> {
 
 /// Lists the changes that `record` made to `account`, in order.
 pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Posting<'_>> {
-    let (events, name) = (&record.receipt.events, get_instruction_name(record));
+    let events: Vec<_> = record.receipt.events.iter().filter(|event| **event != EventInfo::Unknown).collect();
+    let name = get_instruction_name(record);
     // A payment emits each debit directly before its credit.
     let get_other_account = |index: Option<usize>| match events.get(index?)? {
         EventInfo::Debit(other) | EventInfo::Credit(other)

@@ -4,6 +4,7 @@ mod addresses;
 mod banks;
 mod failover;
 mod interruptions;
+mod later_versions;
 mod payouts;
 mod proxy;
 mod shell;

@@ -10,10 +10,12 @@ use mesa_types::{
     Transaction, WalletId,
 };
 
-use super::{require, require_equal};
+use super::{peek_transaction, require, require_equal};
 use crate::ClientError;
 
 /// Checks that `record` describes its own `transaction`, and that its events are a possible result of it.
+/// A value of a later rules version disables only the checks that depend on it. The id covers the version and the
+/// instruction, so a known transaction cannot pass as an unknown one.
 pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Result<(), ClientError> {
     let (id, code, events) = (record.receipt.id, record.receipt.code, &record.receipt.events[..]);
     require!(has_continuous_balances(events), "the balances in the receipt of {id} contradict its amounts");
@@ -24,22 +26,26 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
             (None, Code::Applied),
         );
     }
-    let transaction = Transaction::decode(&record.transaction.0)
-        .map_err(|error| ClientError::InvalidResponse(format!("record of {id}: {error}")))?;
-    let (envelope, instruction) = (&transaction.body.envelope, &transaction.body.instruction);
-    require_equal("the receipt's id", id, transaction.compute_id(chain_id))?;
-    require!(transaction.body.encode() == transaction.body_bytes, "transaction {id} differs after decoding");
+    let (computed_id, envelope) = peek_transaction(chain_id, &record.transaction.0).ok_or_else(|| {
+        ClientError::InvalidResponse(format!("the record of {id} has a truncated transaction"))
+    })?;
+    require_equal("the receipt's id", id, computed_id)?;
     require_equal(
         "wallet and nonce",
         (record.wallet, record.nonce),
         (Some(envelope.wallet), Some(envelope.nonce)),
     )?;
-    require_equal(
-        "sponsor",
-        record.sponsor,
-        transaction.body.is_sponsored.then(|| transaction.body.get_fee_payer()),
-    )?;
-    require_equal("reference", &*record.reference, &*String::from_utf8_lossy(instruction.get_reference()))?;
+    let transaction = Transaction::decode(&record.transaction.0).ok();
+    if let Some(Transaction { body, body_bytes, .. }) = &transaction {
+        require!(body.encode() == *body_bytes, "transaction {id} differs after decoding");
+        require_equal("sponsor", record.sponsor, body.is_sponsored.then(|| body.get_fee_payer()))?;
+        require_equal(
+            "reference",
+            &*record.reference,
+            &*String::from_utf8_lossy(body.instruction.get_reference()),
+        )?;
+    }
+    let body = transaction.as_ref().map(|transaction| &transaction.body);
     require!(
         !code.is_rejection() && record.slot <= envelope.expiry_slot,
         "transaction {id} has code {code:?} in slot {}, which cannot consume its nonce",
@@ -52,8 +58,9 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     let is_fee_valid = match code {
         Code::InvalidFeeAccount | Code::ApprovalRequired => fee == 0,
         Code::InsufficientFeeFunds => fee < envelope.fee,
+        Code::Unknown => fee <= envelope.fee,
         // An exit runs even if its fee cannot be paid.
-        _ if transaction.body.get_exit_market(LATEST_RULES_VERSION, envelope.fee).is_some() => {
+        _ if body.is_none_or(|body| body.get_exit_market(LATEST_RULES_VERSION, envelope.fee).is_some()) => {
             fee <= envelope.fee
         }
         _ => fee == envelope.fee,
@@ -63,16 +70,17 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         "transaction {id} paid fee {fee} with code {code:?}, but signed fee {}",
         envelope.fee
     );
+    let effects: Vec<_> = effects.iter().copied().filter(|event| *event != EventInfo::Unknown).collect();
     let has_skipped_quote =
         effects.iter().any(|event| matches!(event, EventInfo::OrderCancelled(order) if order.quantity == 0));
     require!(
-        code != Code::Applied || has_skipped_quote == (record.receipt.index != 0),
+        code != Code::Applied || body.is_none() || has_skipped_quote == (record.receipt.index != 0),
         "index {} of transaction {id} contradicts its skipped quotes",
         record.receipt.index
     );
     require!(
         if code == Code::Applied {
-            matches_instruction(envelope, instruction, effects)
+            body.is_none_or(|body| matches_instruction(&envelope, &body.instruction, &effects))
         } else {
             effects.is_empty()
         },
@@ -296,6 +304,7 @@ mod tests {
                         reference: String::from_utf8_lossy(body.instruction.get_reference()).into(),
                         transaction: Base64(entry),
                         receipt,
+                        original: None,
                     });
                 }
             }

@@ -52,7 +52,15 @@ fn check_records<'a>(
     let mut previous_position = None;
     for record in records {
         let (id, position) = (record.receipt.id, (record.height, record.entry_index));
-        require!(is_requested(record), "the answer has transaction {id}, which does not match the request");
+        require!(
+            is_requested(record),
+            "the answer has transaction {id}, which does not match the request{}",
+            if record.receipt.events.contains(&EventInfo::Unknown) {
+                " by any known event; it has an unknown event, so upgrade the client"
+            } else {
+                ""
+            }
+        );
         require!(
             record.height <= context.height
                 && record.slot <= context.slot

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use mesa_api::BlockOutcomes;
 use mesa_api::encoding::IdPrefix;
-use mesa_types::transaction::Authorization;
+use mesa_types::transaction::{Authorization, TRANSACTION_VERSION};
 use mesa_types::{ChainId, Code, Envelope, Slot, TransactionId};
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,15 @@ use crate::ClientError;
 
 /// The offset of the cosigner count, which follows the version and the envelope.
 const COSIGNER_COUNT_OFFSET: usize = 33;
+
+/// Returns the id and the envelope, which every transaction version defines equally.
+pub(crate) fn peek_transaction(chain_id: &ChainId, transaction: &[u8]) -> Option<(TransactionId, Envelope)> {
+    let signer_count = 1 + usize::from(*transaction.get(COSIGNER_COUNT_OFFSET)?);
+    let body = &transaction[..transaction.len().checked_sub(signer_count * size_of::<Authorization>())?];
+    let mut prefix = *body.first_chunk::<COSIGNER_COUNT_OFFSET>()?;
+    prefix[0] = TRANSACTION_VERSION;
+    Some((TransactionId(chain_id.hash_keyed(body)), Envelope::peek(&prefix)?))
+}
 
 /// What a report must agree with.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,10 +33,8 @@ pub(crate) struct SentTransaction {
 impl SentTransaction {
     /// Reads `transaction` without decoding its instruction. It is `None` if that is too short.
     pub(crate) fn peek(chain_id: &ChainId, transaction: &[u8]) -> Option<Self> {
-        let signer_count = 1 + usize::from(*transaction.get(COSIGNER_COUNT_OFFSET)?);
-        let body_length = transaction.len().checked_sub(signer_count * size_of::<Authorization>())?;
-        let id = TransactionId(chain_id.hash_keyed(&transaction[..body_length])).into();
-        Some(Self { id, expiry_slot: Envelope::peek(transaction)?.expiry_slot })
+        let (id, envelope) = peek_transaction(chain_id, transaction)?;
+        Some(Self { id: id.into(), expiry_slot: envelope.expiry_slot })
     }
 }
 

@@ -11,6 +11,7 @@ use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
 use mesa_api::{ReadOptions, Response, WalletInfo};
 use mesa_types::{Code, Resource, Transaction, WalletId};
 
+use crate::checks::peek_transaction;
 use crate::failover::RETRY_DELAY;
 use crate::{Client, ClientError, SignedTransaction};
 
@@ -66,8 +67,10 @@ impl Client {
                 let page =
                     self.read(&request, ReadOptions::CONFIRMED.with_min_slot(context.slot)).await?.value;
                 for record in page.items.into_iter().filter(|record| record.wallet == Some(wallet.id)) {
-                    let transaction =
-                        SignedTransaction::decode(&self.get_genesis().chain_id, record.transaction.0)?;
+                    let bytes = record.transaction.0;
+                    let (id, envelope) = peek_transaction(&self.get_genesis().chain_id, &bytes)
+                        .expect("check_record read the envelope");
+                    let transaction = SignedTransaction { id, envelope, bytes };
                     let distance = wallet.nonce.saturating_sub(transaction.envelope.nonce);
                     if distance >= MAX_BATCH_TRANSACTIONS as u64 {
                         break 'pages;

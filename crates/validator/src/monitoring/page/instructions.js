@@ -1,5 +1,6 @@
 // Reads what a signed transaction asked for (specification, section 3). A failed one has no events that tell.
 
+const LATEST_VERSION = 2;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
 const LEG_BYTES = 16;
@@ -40,12 +41,13 @@ const KINDS = [
 export function decodeInstruction({ transaction }) {
   if (!transaction) return { kind: "end of block", legs: [] };
   const view = new DataView(Uint8Array.from(atob(transaction), (character) => character.charCodeAt(0)).buffer);
+  if (view.getUint8(0) > LATEST_VERSION) return { kind: `unknown version ${view.getUint8(0)}`, legs: [] };
   const tagOffset = LIST_ITEM_BYTES.reduce((offset, itemBytes) => offset + 1 + itemBytes * view.getUint8(offset), COSIGNERS_OFFSET);
   const [tag, start] = [view.getUint8(tagOffset), tagOffset + 1];
   const readId = (offset) => view.getUint32(start + offset, true);
   const readAmount = (offset) => view.getBigUint64(start + offset, true);
   const readLeg = (offset) => ({ from: readId(offset), to: readId(offset + 4), amount: readAmount(offset + 8) });
-  const kind = KINDS[tag] ?? `instruction ${tag}`;
+  const kind = KINDS[tag] ?? `unknown instruction ${tag}`;
   switch (kind) {
     case "payment":
     case "hold":
