@@ -12,7 +12,7 @@ use crate::user::execution::{check_against_proof, get_outcome_name};
 use crate::user::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
-use crate::user::network::NetworkArguments;
+use crate::user::network::{NetworkArguments, parse_predecessor};
 use crate::user::run_future;
 
 #[derive(clap::Args)]
@@ -70,8 +70,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let page = client.read(&method, read_current_options(&client).await?).await?.value;
         ensure!(
             !page.items.is_empty() || method.cursor.is_some(),
-            "no confirmed transaction has reference {:?}; one that was sent can still apply",
-            method.reference
+            "no confirmed transaction has reference {:?}; one that was sent can still apply{}",
+            method.reference,
+            describe_restore(&client)
         );
         let mut paragraphs = Vec::new();
         for record in &page.items {
@@ -79,6 +80,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
         paragraphs.extend(page.next_cursor.iter().map(|cursor| format!("Continue with --cursor {cursor}")));
         output.print_result(&page, || paragraphs.join("\n\n"))
+    })
+}
+
+/// Returns the end of a message about an absence, which says nothing about the blocks before a restore.
+fn describe_restore(client: &Client) -> String {
+    parse_predecessor(&client.get_genesis().genesis).map_or_else(String::new, |chain_id| {
+        format!("; it may also have applied before the restore, so ask an archive of chain {chain_id}")
     })
 }
 
@@ -112,8 +120,9 @@ async fn find_record(
             (None, None) => (
                 "unknown",
                 format!(
-                    "is not in the validator's index up to slot {}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there",
-                    context.slot
+                    "is not in the validator's index up to slot {}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there{}",
+                    context.slot,
+                    describe_restore(client)
                 ),
             ),
             (None, Some(transaction)) => match client.find_outcome(transaction).await?.value {

@@ -54,7 +54,8 @@ fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
     Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
 }
 
-fn parse_predecessor(genesis: &Genesis) -> Option<ChainId> {
+/// Returns the chain from which `genesis` was restored.
+pub fn parse_predecessor(genesis: &Genesis) -> Option<ChainId> {
     genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
 }
 
@@ -79,7 +80,7 @@ impl NetworkArguments {
     pub async fn connect_with_trusted_chain(&self) -> anyhow::Result<Client> {
         let read_local_chain_id = || {
             read_chain_id(&Path::new(LOCAL_DIRECTORY).join("genesis.json")).context(
-                "--verify needs --chain-id or --genesis, because a proof is checked against that stake table",
+                "--verify needs --chain-id or --genesis, because a proof is checked against that chain's validators",
             )
         };
         self.connect_to_chain(Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?)).await

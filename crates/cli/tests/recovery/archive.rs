@@ -413,6 +413,10 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         assert!(message.contains("ask an archive of the previous chain"), "{message}");
     }
     run_command("audit --genesis genesis.json").unwrap();
+    for arguments in ["--reference INV-1", &"0".repeat(64)] {
+        let message = run_command(&format!("transaction {arguments}")).unwrap_err();
+        assert!(message.contains(&format!("ask an archive of chain {old_chain_id}")), "{message}");
+    }
 
     for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "only on its archive")] {
         let message = run_command(&format!("payout {name} --key {key_path}")).unwrap_err();
