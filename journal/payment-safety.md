@@ -75,6 +75,10 @@ history of the last minute, and version 0.1.0 neither makes nor respects one. A 
 `mesa payout --pay-again` of 100,000 rows on 4 validators, alternating, at a load average of 140: 15.2, 13.5 and 14.5 s before (3.5, 3.4, 3.3 s of user CPU), and 14.8, 14.1 and 19.7 s after
 (3.8, 3.5, 3.9 s). Three earlier runs of the new version alone took 27.6, 21.2 and 15.2 s, so the noise exceeds the difference.
 
+The other rows of a batch were `paid` on one validator's word, so a lying one could drop them. A proof per row makes the validator hash the block's receipts once per row, and was not timed.
+The client instead proves one result per block and hashes that block's receipts itself. It uses a proof per row only if it cannot decode them. The same payout, in the dev profile and alternating,
+took 12.6, 11.2 and 7.6 s before, and 11.1, 9.7 and 7.6 s after, at a load average of over 100.
+
 Normalizing references is gone: it took `Rent 2027-1-11` for `Rent 2027-11-1`. Exact references alone would pay a re-saved file again, and recipient and amount alone would refuse the second rent.
 So references are ignored only if over half of a list, and at least two rows, match transfers of the last five days. A copy with rewritten references is paid again if it has one row or comes later.
 

@@ -1,13 +1,14 @@
 //! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
 
-use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetTransactionByNonce};
+use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
-    ResultProof,
+    ResultProof, TransactionRecord,
 };
 use mesa_crypto::Committee;
+use mesa_types::merkle::MerklePath;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, BlockResult, Hash, TransactionId, WalletId};
+use mesa_types::{AccountId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
 
 use crate::checks::peek_transaction;
 use crate::{Client, ClientError, Connection};
@@ -115,6 +116,14 @@ pub fn verify_receipt_proof(
     Ok(Response { context, value: receipt })
 }
 
+/// Returns the receipts in `bytes` if this release can decode them and their Merkle root is `receipts_hash`.
+fn decode_proven_receipts(bytes: &[u8], receipts_hash: Hash) -> Option<ReceiptList> {
+    let receipts = ReceiptList::decode(bytes.to_vec()).ok()?;
+    let leaves: Vec<_> = receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect();
+    let first_leaf = *leaves.first()?;
+    (MerklePath::from_leaves(leaves, 0).compute_root(0, first_leaf) == receipts_hash).then_some(receipts)
+}
+
 impl Client {
     /// Reads an account and checks its proof. A validator that sends an invalid proof is skipped.
     pub async fn get_verified_balance(
@@ -138,6 +147,50 @@ impl Client {
     ) -> Result<Response<Receipt>, ClientError> {
         self.retry_call(|connection| async move { self.read_proven_receipt(&connection, id, options).await })
             .await
+    }
+
+    /// Proves the receipts and slots of `records`. Consecutive records of one block share one proof and one download
+    /// of the block.
+    pub async fn verify_records(&self, records: &[&TransactionRecord]) -> Result<(), ClientError> {
+        for records in records.chunk_by(|first, second| first.slot == second.slot) {
+            self.retry_call(
+                |connection| async move { self.verify_block_records(&connection, records).await },
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn verify_block_records(
+        &self,
+        connection: &Connection,
+        records: &[&TransactionRecord],
+    ) -> Result<(), ClientError> {
+        let options = ReadOptions::CONFIRMED.with_min_slot(records[0].slot);
+        let proof =
+            connection.read(&GetReceiptProof { id: records[0].receipt.id }, options).await?.value.block;
+        let verify = |committee: &Committee| verify_result(committee, &proof, options);
+        let (result, context) = self.get_known_sets().verify_proof(connection, &proof, verify).await?;
+        let method = GetRawBlocks { first_height: context.height, limit: Some(1), omit_receipts: false };
+        let blocks = connection.read(&method, options).await?.value;
+        let receipts =
+            blocks.first().and_then(|block| decode_proven_receipts(&block.receipts.0, result.receipts_hash));
+        for record in records {
+            let id = record.receipt.id;
+            let proven =
+                match receipts.as_ref().and_then(|receipts| receipts.get(record.entry_index as usize)) {
+                    Some(receipt) if !receipt.get_code().is_rejection() => {
+                        Response { context, value: receipt.into() }
+                    }
+                    // Another wallet's receipt may have an event of a later rules version.
+                    _ => self.read_proven_receipt(connection, id, options).await?,
+                };
+            if !record.receipt.matches_proven(&proven.value) || record.slot != proven.context.slot {
+                let message = format!("the record of transaction {id} differs from the proven one");
+                return Err(ClientError::InvalidProof(message));
+            }
+        }
+        Ok(())
     }
 
     async fn read_proven_receipt(

@@ -382,6 +382,8 @@ impl<'a> Payout<'a> {
                 "the validator's record of transaction {id} differs from the proven one"
             );
             outcomes.extend(wallet.submit_transactions(tail, Commitment::Confirmed).await?);
+            let records: Vec<_> = outcomes[1..].iter().filter_map(Outcome::get_applied).collect();
+            wallet.get_client().verify_records(&records).await?;
         }
         let records: Vec<_> = outcomes.iter().filter_map(Outcome::get_applied).collect();
         let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));

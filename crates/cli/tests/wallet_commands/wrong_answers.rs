@@ -96,6 +96,29 @@ fn wrong_outcomes_are_errors() {
 }
 
 #[test]
+fn payout_proves_every_paid_row() {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    shell.write_file("altered.csv", "wallet,amount,asset\n2,1,EUR\n2,2,EUR\n2,3,EUR\n");
+    // The first row is submitted alone, so index 1 is the last row.
+    proxy.alter_values("submitAndWait", |results| {
+        if let Some(result) = results.get_mut(1) {
+            result["receipt"]["events"][2]["balance"] = json!("500");
+        }
+    });
+    let command = "payout altered.csv --key alice";
+    shell.assert_failure(&format!("{command} --rpc {}", proxy.address), "differs from the proven one");
+    let summary = shell.run_json(command);
+    assert_eq!([&summary["paid"], &summary["already_paid"]], [0, 3], "{summary}");
+
+    // If the block's receipts cannot be decoded, each row has its own proof.
+    shell.write_file("undecodable.csv", "wallet,amount,asset\n3,1,EUR\n3,2,EUR\n3,3,EUR\n");
+    proxy.alter_values("getRawBlocks", |blocks| blocks[0]["receipts"] = json!("AAAA"));
+    let summary = shell.run_json(&format!("payout undecodable.csv --key alice --rpc {}", proxy.address));
+    assert_eq!(summary["paid"], 3, "{summary}");
+}
+
+#[test]
 fn wrong_reads_are_errors() {
     let shell = Shell::start(1);
     for reference in ["first", "middle", "last"] {
