@@ -87,6 +87,7 @@ So references are ignored only if over half of a list, and at least two rows, ma
 The checks aim at single defects, so each compares two things that come from different code: events with the signed instruction, decoded values with their encoding,
 `superseded` with the record of the nonce,
 a balance with the last posting, a stream's id with the sent bytes, a statement with its own text read back. The commands also compare each receipt with its proof.
+At first they only warned if none came within 3 s, so a lying validator could report an applied payment as failed, and its user would pay again. Such a transaction now stays unresolved.
 A false alarm would make an account's history unreadable, so both clients run their checks over the execution vectors of every rules version.
 
 | Path | Cost |

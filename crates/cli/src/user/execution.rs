@@ -17,8 +17,6 @@ use super::network::{CommitmentArgument, NetworkArguments};
 use super::terms::create_draft_file;
 use crate::output::OutputFormat;
 
-/// The longest wait for the proof against which a reported receipt is checked.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest wait for a lagging validator to reach the wallet's last transaction.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -146,18 +144,17 @@ fn get_failure_hint(code: Code) -> &'static str {
     }
 }
 
-/// Fails if a proof contradicts `record`. The record's own checks stand if no validator supplies one in time.
+/// Fails unless a validator proves the receipt and the position of `record`.
 pub async fn check_against_proof(client: &Client, record: &TransactionRecord) -> anyhow::Result<()> {
     let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
-    match tokio::time::timeout(PROOF_TIMEOUT, client.get_verified_receipt(id, options)).await {
-        Ok(Ok(proven)) => ensure!(
-            record.receipt.matches_proven(&proven.value)
-                && (proven.context.slot, proven.context.height) == (record.slot, record.height),
-            "the validator's record of transaction {id} differs from the proven one"
-        ),
-        Ok(Err(error)) if error.is_contradiction() => return Err(error.into()),
-        _ => eprintln!("warning: no validator supplied a proof of transaction {id}"),
-    }
+    let proven = client.get_verified_receipt(id, options).await;
+    let proven =
+        proven.with_context(|| format!("no validator supplied a valid proof of transaction {id}"))?;
+    ensure!(
+        record.receipt.matches_proven(&proven.value)
+            && (proven.context.slot, proven.context.height) == (record.slot, record.height),
+        "the validator's record of transaction {id} differs from the proven one"
+    );
     Ok(())
 }
 

@@ -96,6 +96,25 @@ fn wrong_outcomes_are_errors() {
 }
 
 #[test]
+fn receipt_without_a_proof_is_unresolved() {
+    fn report_not_found(response: &mut Value) {
+        let error = mesa_api::RpcError::new(mesa_api::ErrorCode::NotFound, "no receipt");
+        *response = json!({ "jsonrpc": "2.0", "id": response["id"], "error": error });
+    }
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getReceiptProof", report_not_found)),
+        ..Faults::default()
+    });
+    let command = "transfer --key alice --to bob --amount 5 --commitment confirmed";
+    shell
+        .assert_failure(&format!("{command} --rpc {}", proxy.address), "no validator supplied a valid proof");
+    shell.assert_failure(command, "mesa resolve");
+    assert!(shell.run_text("resolve --key alice").contains("applied"));
+}
+
+#[test]
 fn payout_proves_every_paid_row() {
     let shell = Shell::start(1);
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
