@@ -3,9 +3,9 @@
 use std::process::{Command, Output};
 
 use mesa_client::api::encoding::Base64;
-use mesa_client::api::methods::{GetBalance, Submit};
-use mesa_client::api::{AuditorState, ReadOptions, Readiness, Status};
-use mesa_client::{Client, ClientOptions, Connection, Wallet};
+use mesa_client::api::methods::{GetBalance, GetBlock, Submit};
+use mesa_client::api::{AuditorState, Commitment, ReadOptions, Readiness, Status};
+use mesa_client::{Client, ClientOptions, Connection, SignedTransaction, Wallet};
 use mesa_types::{AccountId, Instruction, Leg, Reference, Slot};
 use mesa_validator::Tuning;
 use mesa_validator::admin::AdminRequest;
@@ -52,6 +52,28 @@ fn submit_payment(network: &PaymentCluster, index: usize, payment: &Base64) -> S
     })
 }
 
+/// Submits `payment` to validator 1, and waits until it is applied and finalized.
+fn confirm_payment(network: &PaymentCluster, payment: Base64) {
+    network.runtime.block_on(async {
+        let client =
+            Client::connect(&[network.cluster.get_rpc_address(1)], ClientOptions::default()).await.unwrap();
+        let transaction = SignedTransaction::decode(&client.get_genesis().chain_id, payment.0).unwrap();
+        let outcomes = client.submit_transactions(&[transaction], Commitment::Finalized).await.unwrap();
+        assert!(outcomes[0].get_applied().is_some(), "{}", outcomes[0]);
+    })
+}
+
+/// Returns whether a confirmed block at or above `first_height` has `slot`.
+fn has_block_at(network: &PaymentCluster, first_height: u64, slot: Slot) -> bool {
+    let connection =
+        network.runtime.block_on(Connection::connect(&network.cluster.get_rpc_address(1))).unwrap();
+    let read_slot = |height| {
+        let method = GetBlock { height: Some(height) };
+        network.runtime.block_on(connection.read(&method, ReadOptions::CONFIRMED)).unwrap().value.slot
+    };
+    (first_height..).map(read_slot).find(|actual| *actual >= slot) == Some(slot)
+}
+
 /// With `minContextSlot`, a halted validator returns its own state without asking a quorum.
 fn read_operator_balance(network: &PaymentCluster) -> u64 {
     network.runtime.block_on(async {
@@ -95,9 +117,10 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
     );
     assert_eq!(report["first_differing_transaction"]["index"], 0);
     assert_eq!(report["replay_matches_auditor"], true);
-    for status in statuses {
+    let vetoed_slot = Slot(report["slot"].as_u64().unwrap());
+    for status in &statuses {
         assert!(status.node.halt_reason.is_some());
-        assert!(status.confirmed_slot.0 < report["slot"].as_u64().unwrap());
+        assert!(status.confirmed_slot < vetoed_slot);
     }
 
     // Step 2: restart on it. An injected fault ends with its process, so the same binary is a correct build.
@@ -106,11 +129,19 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(2);
     (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
-    assert_eq!(
-        read_operator_balance(&network),
-        initial_balance + 1,
-        "the vetoed block's payment applies once"
-    );
+    let assert_applied_once = |network: &PaymentCluster| {
+        assert_eq!(
+            read_operator_balance(network),
+            initial_balance + 1,
+            "the vetoed block's payment applies once"
+        )
+    };
+    // A halt can precede the certificate. If no validator stored one, the unconfirmed block can be abandoned.
+    if has_block_at(&network, statuses[0].confirmed_height, vetoed_slot) {
+        assert_applied_once(&network);
+    }
+    confirm_payment(&network, payment);
+    assert_applied_once(&network);
 }
 
 #[test]
