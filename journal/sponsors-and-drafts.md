@@ -18,6 +18,10 @@ The recovery of a sponsor or cosigner has its senders' packed entries rejected w
 Now each validator revokes it at an `unauthorized_key` entry that has the sender's key and next nonce: a second origin gets 10 entries of 10 wallets packed instead of 160.
 The first guess, that one honest origin allowed any number of repetitions, was wrong, and its test passed without the fix.
 
+That rule let a leader revoke any sponsored wallet's allowance, because the sender's signature does not cover the sponsor's authorization. One altered entry had the origin drop 984 of 1,000 accepted transactions.
+In the mempool's test network, a saturating wallet fell from 874 transactions per slot to 810 with one such block in 160, to 252 with one in 16 and to 38 with one in 12.
+The rule now also needs a recovery of a cosigner within the last 256 to 512 blocks, during which a leader can still do this. The same runs give 858, 710 and 661.
+
 ## One file for every signer
 
 Settlements already had a file of a body and signatures. Sponsors and guardians need the same, so it became `Draft` in both clients, and `mesa settle` lost its own copy.

@@ -14,6 +14,8 @@ use crate::ENTRIES_PER_PAID_FEE;
 
 /// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
 const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
+/// A recovery is remembered for at least this many blocks, the most that a leader streams ahead of confirmation.
+const RECOVERY_RETENTION_BLOCKS: u64 = 256;
 
 #[derive(Clone, Copy, Zeroable)]
 struct Row {
@@ -44,6 +46,8 @@ pub struct WalletTable {
     min_fee: u64,
     /// The last unconfirmed slot in which each wallet may change a key.
     key_change_slots: HashMap<WalletId, Slot>,
+    /// The height of each recently confirmed recovery.
+    recovery_heights: HashMap<WalletId, u64>,
 }
 
 fn saturate_count(count: u64) -> u32 {
@@ -82,10 +86,15 @@ impl WalletTable {
         self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
         records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
+        let height = executed.block.get_header().height;
+        if height.is_multiple_of(RECOVERY_RETENTION_BLOCKS) {
+            self.recovery_heights
+                .retain(|_, recovery_height| *recovery_height + RECOVERY_RETENTION_BLOCKS >= height);
+        }
         for (index, receipt) in executed.receipts.iter().enumerate() {
             let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
             if (self.is_unpaid(receipt)
-                || receipt.get_code() == Code::UnauthorizedKey && self.has_current_key_and_nonce(get_entry()))
+                || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(get_entry()))
                 && let Some(envelope) = Envelope::peek(get_entry())
             {
                 self.revoke_allowance(envelope.wallet);
@@ -95,6 +104,7 @@ impl WalletTable {
                 && let Some(Event::WalletRecovered { wallet }) = receipt.iter_events().last()
             {
                 self.revoke_allowance(wallet);
+                self.recovery_heights.insert(wallet, height);
             }
         }
         self.min_fee = executed.delta.min_fee.unwrap_or(self.min_fee);
@@ -107,15 +117,15 @@ impl WalletTable {
         code == Code::InsufficientFeeFunds || (!code.is_rejection() && self.min_fee > 0 && !has_fee())
     }
 
-    /// Whether `entry` has its sender's key and next nonce, which a leader cannot forge. If the recovery of a cosigner
-    /// has it rejected, so are the sender's following entries, and none pays a fee.
-    fn has_current_key_and_nonce(&self, entry: &[u8]) -> bool {
+    /// Whether `entry` has its sender's key and next nonce, and a recently recovered cosigner. The sender's following
+    /// entries are then rejected too, without a fee. Without a recovery, the leader replaced a cosigner's authorization.
+    fn is_rejected_by_recovery(&self, entry: &[u8]) -> bool {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
             let fingerprint = self.compute_fingerprint(&authorizations[0].public_key);
             let row = self.rows.get(body.envelope.wallet.to_index());
             row.is_some_and(|row| {
                 row.nonce == body.envelope.nonce && row.key_fingerprints.contains(&fingerprint)
-            })
+            }) && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
         })
     }
 

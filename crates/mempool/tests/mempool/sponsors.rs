@@ -97,3 +97,26 @@ fn leader_cannot_revoke_an_allowance_with_its_own_key() {
     assert_eq!(network.ledger.codes, [Code::UnauthorizedKey]);
     assert_eq!(network.run_slot().get_entry_count(), 16);
 }
+
+/// Builds a sponsored transaction in which a leader has replaced the sponsor's authorization with its own.
+fn build_with_replaced_sponsor(wallet: u32, nonce: u64) -> mesa_mempool::PendingTransaction {
+    let transaction = build_sponsored(wallet, nonce);
+    let mut bytes = transaction.bytes.to_vec();
+    bytes[transaction.bytes.len() - size_of::<transaction::Authorization>()] = 1;
+    mesa_mempool::PendingTransaction { bytes: bytes.into(), ..transaction }
+}
+
+#[test]
+fn leader_cannot_revoke_an_allowance_by_replacing_a_cosigners_authorization() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let recovery = Instruction::RecoverWallet { wallet: WalletId(SPONSOR), key: PublicKey::ZERO };
+    network.submit_transaction(0, build_edited(2, 0, |body| body.instruction = recovery)).unwrap();
+    // The recovery is forgotten after these slots.
+    network.run_slots(520);
+    (0..1_000).for_each(|nonce| network.submit_transaction(0, build_sponsored(1, nonce)).unwrap());
+    let entries = [build_sponsored(1, 0), build_with_replaced_sponsor(1, 1)];
+    network.faulty_payload = Some(frame_transactions(entries));
+    network.run_slots(20);
+    assert_eq!(network.ledger.count_entries(Code::UnauthorizedKey), 1);
+    assert_eq!((network.get_nonce(1), network.take_dropped_keys(0).len()), (1_000, 0));
+}
