@@ -59,7 +59,7 @@ pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) ->
         ensure!(!addresses[..index].contains(address), "validator_addresses has {address} twice");
     }
     ensure!(
-        addresses.len() > stakes.len()
+        addresses.iter().skip(stakes.len()).any(|address| !address.is_empty())
             || includes_honest_stake(stakes, addresses.iter().map(|address| !address.is_empty())),
         "validator_addresses covers at most 1/3 of the stake, expected more"
     );
@@ -270,6 +270,7 @@ mod tests {
         assert_eq!(check_addresses(&["a:1", "", "", "b:1"]), Ok(()));
         assert_eq!(check_addresses(&["", "", "", "", "c:1"]), Ok(()));
         assert!(check_addresses(&["a:1"]).unwrap_err().contains("1/3"));
+        assert!(check_addresses(&[""; 5]).unwrap_err().contains("1/3"));
         assert!(check_addresses(&["a:1", "a:1", "", ""]).unwrap_err().contains("twice"));
         assert!(check_addresses(&["a:1", "", "", ""]).unwrap_err().contains("1/3"));
     }
