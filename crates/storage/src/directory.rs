@@ -36,7 +36,17 @@ pub struct DataDirectory {
     file_system: FileSystemInfo,
     /// Held while snapshots are added or removed.
     snapshot_lock: Arc<Mutex<()>>,
-    _lock: Arc<NamedFile>,
+    _lock: Arc<LockedFile>,
+}
+
+/// Unlocks on drop. Closing does not while a child that another thread has forked holds a copy of the descriptor.
+#[derive(Debug)]
+struct LockedFile(NamedFile);
+
+impl Drop for LockedFile {
+    fn drop(&mut self) {
+        let _ = self.0.file.unlock();
+    }
 }
 
 /// A published snapshot.
@@ -60,7 +70,8 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("lock", &lock.path),
         }
-        let file_system = FileSystemInfo::probe(&lock.path)?;
+        let lock = LockedFile(lock);
+        let file_system = FileSystemInfo::probe(&lock.0.path)?;
         file_system.log_warnings(path);
         let directory = Self {
             path: path.to_owned(),
@@ -238,5 +249,22 @@ impl DataDirectory {
     /// Returns a path for a snapshot that is being downloaded. Opening the directory removes that file.
     pub fn get_download_path(&self) -> PathBuf {
         self.get_snapshots_path().join(format!("download{TEMPORARY_SUFFIX}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_clone_releases_the_lock_despite_a_copy_of_its_descriptor() {
+        let root = tempfile::tempdir().unwrap();
+        let open_directory = || DataDirectory::open(root.path(), ChainId([1; 32]));
+        let directory = open_directory().unwrap();
+        let _inherited_file = directory._lock.0.file.try_clone().unwrap();
+        drop(directory.clone());
+        assert!(matches!(open_directory(), Err(StorageError::Locked { .. })));
+        drop(directory);
+        open_directory().unwrap();
     }
 }

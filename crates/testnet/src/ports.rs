@@ -1,8 +1,9 @@
 //! Reserves consecutive loopback ports for a cluster.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
 use anyhow::Context;
+use tokio::net::TcpSocket;
 
 /// Below the ephemeral range, so that no outgoing connection takes a port while its validator is down.
 const FIRST_PORT: usize = 10_000;
@@ -34,11 +35,18 @@ impl PortReservation {
                 .collect::<Result<_, _>>()
                 .ok()?;
             addresses
-                .all(|address| TcpListener::bind(address).is_ok())
+                .all(|address| probe_address(address.into()).is_ok())
                 .then_some(Self { base_port, _locks: locks })
         };
         (0..MAX_ATTEMPTS)
             .find_map(try_reserve)
             .with_context(|| format!("cannot find {port_count} consecutive free ports"))
     }
+}
+
+/// Fails if `address` is in use. It does not listen, so a forked child's copy of the socket blocks no validator.
+fn probe_address(address: SocketAddr) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
 }
