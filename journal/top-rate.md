@@ -135,3 +135,18 @@ Rejected:
   leaves the proof of coverage intact. But that validator would then take signatures on the quorum's word, and it needs a rollback for blocks with a forgery. Early outcomes already hide most of the lag.
 - Assigning each signature to about 17 validators per verifier instead of 27, with signed statements that they accepted it. By reasoning only: it saves 0.5 cores, but a vote then waits for 14 of each 17, and for another hop.
 - Two collectors instead of three, and an early copy of each batch for the leader: no gain at 50,000 tx/s, and more seconds with a high p99.
+
+## The slowdown after two seconds
+
+On `6840ba9`, all three runs at 500,000 tx/s slowed on every validator 2 to 5 s into the load. Resident memory grew by 300 to 550 MiB in those seconds and then levelled off: the [prefaulted heap](heap-prefault.md) had run out.
+On a development VM, the first write to a huge page took about 10 ms if the host had to map it, and 0.1 ms otherwise. The heap is now prefaulted with 112 bytes per account instead of 80.
+
+`mesa bench --local 4 --wallets 3000000 --accounts 20000000 --rate 500000 --seconds 6 --tuning core_count=8`, optimized dev build, two alternated runs:
+
+| Bytes per account | Resident MiB at the start | Growth under load | Page faults after the first second |
+| --- | --- | --- | --- |
+| 80 | 5,830 | 229, 176 | 172, 135 |
+| **112** | 6,480 | 18, 22 | 40, 49 |
+
+That machine was overloaded at this rate, so the effect on latency is inferred, not measured. No thread's CPU time rose at 1M transactions. The history thread takes about 50 ms more at regular intervals,
+and snapshots start on four validators every 300 slots throughout a run, so neither explains a single slowdown.
