@@ -88,6 +88,9 @@ The checks aim at single defects, so each compares two things that come from dif
 `superseded` with the record of the nonce,
 a balance with the last posting, a stream's id with the sent bytes, a statement with its own text read back. The commands also compare each receipt with its proof.
 At first they only warned if none came within 3 s, so a lying validator could report an applied payment as failed, and its user would pay again. Such a transaction now stays unresolved.
+A proxy that forwarded a transfer and answered `refused` still caused a second payment, because the command removed its journal. Payouts prove such an ending with a `noop`, but for a command
+that would cost a fee on each honest refusal, and the `noop` is often refused for the same cause. So the journal stays as `.unproven`, and only an equal command with another nonce needs a proof.
+If the first transaction applied, that command fails rather than exiting with 0, since it may be a new, equal payment.
 A false alarm would make an account's history unreadable, so both clients run their checks over the execution vectors of every rules version.
 
 | Path | Cost |

@@ -42,7 +42,7 @@ impl SignedTransaction {
     }
 }
 
-/// How a transaction ended.
+/// How a transaction ended, as one validator reports it. [`crate::Wallet::resolve_transaction`] proves it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// It consumed its nonce. The receipt's code tells whether it applied or failed.

@@ -134,11 +134,7 @@ pub async fn run_subcommand(
             }
             let transaction = draft.build_transaction()?;
             let (catalog, state) = (Catalog::read(&client).await?, network.open_state_directory(&client)?);
-            state.check_repetition(
-                transaction.envelope.wallet,
-                &draft.get_body().instruction,
-                Some(transaction.id),
-            )?;
+            state.check_unproven(&client, draft.get_body(), Some(transaction.id)).await?;
             let report =
                 ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into()).await?;
             return report.print_outcome(&client, &catalog, &state, output).await;

@@ -141,6 +141,9 @@ pub fn run_command(
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());
         for directory in [state].into_iter().chain(state.predecessor.as_deref()) {
+            if let Some(id) = id {
+                directory.reopen_unproven(wallet.get_id(), id)?;
+            }
             let (lock, journals) = directory.open_interrupted(wallet.get_id())?;
             locks.push(lock);
             for mut journal in journals {

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Code, Instruction, Reference, TransactionId, WalletId};
+use mesa_types::{AccountId, Code, Envelope, Instruction, Reference, Transaction, TransactionId, WalletId};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
@@ -107,6 +107,10 @@ pub struct ExecutionReport {
     outcome: Outcome,
     #[serde(skip)]
     journal: Journal,
+    #[serde(skip)]
+    envelope: Envelope,
+    #[serde(skip)]
+    is_proven: bool,
 }
 
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
@@ -169,7 +173,7 @@ impl ExecutionReport {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
-        let report = Self::wait_for_outcome(client, transaction, commitment, is_retry, journal).await;
+        let report = Self::wait_for_outcome(client, state, transaction, commitment, is_retry, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
@@ -181,6 +185,7 @@ impl ExecutionReport {
 
     async fn wait_for_outcome(
         client: &Client,
+        state: &StateDirectory,
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
@@ -214,6 +219,9 @@ impl ExecutionReport {
             Outcome::Refused(error) => (None, Some((**error).clone())),
             Outcome::Superseded | Outcome::Expired => (None, None),
         };
+        let is_proven = record.is_some()
+            || outcome == Outcome::Superseded
+                && state.prove_unapplied(client, &transactions[0]).await.is_ok();
         let address =
             record.iter().flat_map(|record| &record.receipt.events).find_map(|event| match *event {
                 EventInfo::WalletOpened { wallet } => Some(client.get_wallet_address(wallet)),
@@ -229,6 +237,8 @@ impl ExecutionReport {
             error,
             outcome,
             journal,
+            envelope: transactions[0].envelope,
+            is_proven,
         })
     }
 
@@ -254,6 +264,13 @@ impl ExecutionReport {
             text += &format_events(client, catalog, record).await.unwrap_or_default();
         }
         output.print_result(&self, || text)?;
+        if self.record.is_some() {
+            state.remove_unproven(&self.envelope);
+        }
+        if !self.is_proven {
+            self.journal.mark_unproven(state);
+            bail!("a validator reports that the transaction had no effect: {}", self.outcome);
+        }
         self.journal.mark_reported(state);
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => {
@@ -296,17 +313,22 @@ impl Sender {
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
         // Repeating these changes nothing, and a cancellation must never be delayed.
-        if !matches!(
+        let is_idempotent = matches!(
             instruction,
             Instruction::CancelOrder { .. }
                 | Instruction::ReduceOrder { .. }
                 | Instruction::ReplaceQuotes { .. }
                 | Instruction::ScheduleCancel { .. }
-        ) {
+        );
+        if !is_idempotent {
             self.state.check_repetition(self.wallet.get_id(), &instruction, None)?;
             self.state.end_interrupted(&self.wallet).await?;
         }
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
+        if !is_idempotent {
+            let body = Transaction::decode(&transaction.bytes)?.body;
+            self.state.check_unproven(self.get_client(), &body, None).await?;
+        }
         ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
             .await
     }
@@ -318,8 +340,8 @@ impl Sender {
         output: OutputFormat,
     ) -> anyhow::Result<()> {
         if let Some((path, lifetime)) = &self.draft {
-            self.state.check_repetition(self.wallet.get_id(), &instruction, None)?;
             let draft = self.wallet.prepare_draft(instruction, *lifetime).await?;
+            self.state.check_unproven(self.get_client(), draft.get_body(), None).await?;
             return create_draft_file(self.get_client(), &draft, path, output).await;
         }
         self.submit_instruction(instruction)

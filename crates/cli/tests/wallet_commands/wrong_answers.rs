@@ -1,5 +1,9 @@
 //! A defect in a validator's answer makes the command fail instead of showing it.
 
+use std::sync::OnceLock;
+
+use mesa_api::encoding::Base64;
+use mesa_client::SignedTransaction;
 use serde_json::{Value, json};
 
 use crate::proxy::{Alteration, Faults, Proxy};
@@ -112,6 +116,110 @@ fn receipt_without_a_proof_is_unresolved() {
         .assert_failure(&format!("{command} --rpc {}", proxy.address), "no validator supplied a valid proof");
     shell.assert_failure(command, "mesa resolve");
     assert!(shell.run_text("resolve --key alice").contains("applied"));
+}
+
+fn report_refusal(results: &mut Value) {
+    replace_status(results, "refused");
+    results[0]["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::InvalidSignature, "forged"));
+}
+
+fn count_unproven(shell: &Shell) -> usize {
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let entries = shell.directory.path().join(format!("state/{chain_id}")).read_dir().unwrap();
+    entries.filter(|entry| entry.as_ref().unwrap().path().extension() == Some("unproven".as_ref())).count()
+}
+
+#[test]
+fn payment_that_is_falsely_reported_as_unexecuted_applies_once() {
+    static CHAIN_ID: OnceLock<mesa_types::ChainId> = OnceLock::new();
+    /// Changes the record's transaction into another one with the same nonce.
+    fn replace_reference(record: &mut Value) {
+        let mut bytes = serde_json::from_value::<Base64>(record["transaction"].take()).unwrap().0.to_vec();
+        let index = bytes.windows(7).position(|window| window == b"invoice").unwrap();
+        bytes[index] = b'I';
+        let other = SignedTransaction::decode(CHAIN_ID.get().unwrap(), bytes.into()).unwrap();
+        record["transaction"] = json!(Base64(other.bytes));
+        record["receipt"]["id"] = json!(other.id);
+        record["reference"] = json!("Invoice");
+    }
+    let shell = Shell::start(1);
+    CHAIN_ID.set(shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id()).unwrap();
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    let add_proxy = |command: &str| format!("{command} --rpc {}", proxy.address);
+    let pay =
+        "transfer --key alice --to bob --amount 5 --asset EUR --reference invoice --commitment confirmed";
+    let refusal = Faults { alteration: Some(("submitAndWait", report_refusal)), ..Faults::default() };
+    let refusal_without_record = Faults {
+        response_alteration: Some(("getTransactionByNonce", |response| {
+            response["result"]["value"] = Value::Null
+        })),
+        ..refusal
+    };
+    let supersession = Faults {
+        alteration: Some(("getTransactionByNonce", replace_reference)),
+        response_alteration: Some(("submitAndWait", |response| {
+            replace_status(&mut response["result"]["value"], "superseded")
+        })),
+        ..Faults::default()
+    };
+    for (faults, outcome, expected_cause) in [
+        (refusal, "refused", "applied in slot"),
+        (refusal_without_record, "refused", "no validator proves"),
+        (supersession, "superseded", "no validator proves"),
+    ] {
+        proxy.set_faults(faults);
+        shell.assert_failure(
+            &add_proxy(pay),
+            &format!("reports that the transaction had no effect: {outcome}"),
+        );
+        shell.run_text("transfer --key alice --to carol --amount 1 --commitment confirmed");
+        shell.assert_failure(&add_proxy(pay), expected_cause);
+        shell.assert_failure(pay, "could pay twice");
+        assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000015.00");
+
+    proxy.set_faults(refusal);
+    shell.run_text(&format!("{pay} --draft first.json"));
+    shell.assert_failure(&add_proxy("draft submit first.json"), "refused");
+    shell.run_text(&format!("{pay} --draft second.json --state-dir other"));
+    shell.assert_failure("draft submit second.json", "applied in slot");
+    shell.run_text("resolve --key alice --commitment confirmed");
+
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,100,EUR\n2,200,EUR\n");
+    shell.assert_failure(&add_proxy("payout pay.csv --key alice"), "refused");
+    shell.run_text("payout pay.csv --key alice");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000320.00");
+}
+
+#[test]
+fn honest_refusal_blocks_nothing_and_consumes_no_nonce() {
+    let shell = Shell::start(1);
+    let approved = "--key alice --cosigner bob --cosigner carol";
+    shell.run_text(&format!("wallet set-guardians bob carol --threshold 2 --require-approval {approved}"));
+    let pay = "transfer --to bob --amount 5";
+    let submit_refused = || {
+        let arguments = format!("{pay} --key alice --cosigner bob --output json");
+        let report: Value =
+            serde_json::from_slice(&shell.build_command(&arguments).output().unwrap().stdout).unwrap();
+        assert_eq!(report["status"], "refused");
+        report["id"].as_str().unwrap().to_owned()
+    };
+    for expected_count in [1, 2] {
+        submit_refused();
+        assert_eq!(count_unproven(&shell), expected_count);
+    }
+    shell.run_text(&format!("{pay} {approved}"));
+    assert_eq!(count_unproven(&shell), 0);
+
+    submit_refused();
+    shell.run_text(&format!("wallet skip-nonce {approved} --state-dir other"));
+    shell.run_text(&format!("{pay} {approved}"));
+
+    let id = submit_refused();
+    assert_eq!(shell.run_json(&format!("resolve {id} --cancel {approved}"))[0]["status"], "superseded");
+    assert_eq!(count_unproven(&shell), 0);
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 5);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Finds and locks the journals of one chain. Each is named `WALLET.ID.pending` or `WALLET.ID.ended`.
+//! Finds and locks the journals of one chain. Each is named `WALLET.ID` with the extension of its state.
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Hash, Slot, TransactionId, WalletId};
 
-use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record};
+use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION};
 
 /// One chain's part of the state directory.
 pub struct StateDirectory {
@@ -145,17 +145,27 @@ impl StateDirectory {
         Ok((lock, journals))
     }
 
-    /// Finds an unresolved transaction of a running or interrupted command.
-    pub fn find_transaction(&self, id: TransactionId) -> anyhow::Result<Option<SignedTransaction>> {
-        for path in self.list_files("", PENDING_EXTENSION)? {
+    /// Lists the unresolved transactions of the matching journals with their paths, without taking a lock.
+    pub(super) fn list_transactions(
+        &self,
+        prefix: &str,
+        extension: &str,
+    ) -> anyhow::Result<Vec<(PathBuf, SignedTransaction)>> {
+        let mut transactions = Vec::new();
+        for path in self.list_files(prefix, extension)? {
             let read_contents =
                 || Contents::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id);
             let contents = read_contents().with_context(|| format!("cannot read {}", path.display()))?;
-            if let Some(transaction) = contents.list_unresolved().into_iter().find(|found| found.id == id) {
-                return Ok(Some(transaction));
-            }
+            transactions.extend(contents.list_unresolved().into_iter().map(|found| (path.clone(), found)));
         }
-        Ok(None)
+        Ok(transactions)
+    }
+
+    /// Finds an unproven transaction, or an unresolved one of a running or interrupted command.
+    pub fn find_transaction(&self, id: TransactionId) -> anyhow::Result<Option<SignedTransaction>> {
+        let mut transactions = self.list_transactions("", PENDING_EXTENSION)?;
+        transactions.extend(self.list_transactions("", UNPROVEN_EXTENSION)?);
+        Ok(transactions.into_iter().map(|(_, found)| found).find(|found| found.id == id))
     }
 
     fn get_slot_path(&self, wallet: WalletId) -> PathBuf {

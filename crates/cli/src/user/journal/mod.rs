@@ -7,6 +7,7 @@ mod directory;
 mod migration;
 mod records;
 mod resolution;
+mod unproven;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -25,6 +26,8 @@ const JOURNAL_VERSION: u32 = 2;
 const PENDING_EXTENSION: &str = "pending";
 /// The extension of a payout's journal at other times.
 const ENDED_EXTENSION: &str = "ended";
+/// The extension of a command's journal after it has reported an outcome that has no proof.
+const UNPROVEN_EXTENSION: &str = "unproven";
 
 /// A journaled transaction.
 pub struct Attempt {

@@ -31,7 +31,7 @@ impl From<Option<&Resolution>> for Ending {
 }
 
 /// Clears the fields that differ between two runs of one command.
-fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
+pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
     match &mut instruction {
         Instruction::PlaceHold { expiry_slot, .. } => *expiry_slot = Slot(0),
         Instruction::PlaceOrder { quote, .. } => quote.client_order_id = 0,
