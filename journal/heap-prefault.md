@@ -20,6 +20,6 @@ One validator with 20M accounts, overloaded with 150,000 tx/s for 8 s, one run e
 | **80 bytes per account, and 80 MiB per core up to 8** | 5,743 | 30 |
 
 130 bytes per account does nothing for a small state, and leaves no slack below 6 GiB for a large one. The added part is capped at 768 bytes per account, so a demo stays small.
-500,000 tx/s needs more, so [112 bytes per account](top-rate.md#the-slowdown-after-two-seconds) later replaced 80.
+Memory at 500,000 tx/s was not measured.
 
 About 16,000 faults of 4 KiB remain in the first seconds. `perf` puts them in the auditor's signature checks, half of them in `decode_points`, which suggests that its key cache is mapped on first use.

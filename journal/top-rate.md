@@ -138,15 +138,17 @@ Rejected:
 
 ## The slowdown after two seconds
 
-On `6840ba9`, all three runs at 500,000 tx/s slowed on every validator 2 to 5 s into the load. Resident memory grew by 300 to 550 MiB in those seconds and then levelled off: the [prefaulted heap](heap-prefault.md) had run out.
-On a development VM, the first write to a huge page took about 10 ms if the host had to map it, and 0.1 ms otherwise. The heap is now prefaulted with 112 bytes per account instead of 80.
+On `6840ba9`, all three runs at 500,000 tx/s slowed on every validator 2 to 5 s into the load. Resident memory grew by 300 to 550 MiB in those seconds and then levelled off: the [prefaulted heap](heap-prefault.md) had run out, as a cause or as a result of the backlog.
+On a development VM, the first write to a huge page took about 10 ms if the host had to map it, and 0.1 ms otherwise. Commit `b6e1369` prefaulted 112 bytes per account instead of 80.
 
 `mesa bench --local 4 --wallets 3000000 --accounts 20000000 --rate 500000 --seconds 6 --tuning core_count=8`, optimized dev build, two alternated runs:
 
 | Bytes per account | Resident MiB at the start | Growth under load | Page faults after the first second |
 | --- | --- | --- | --- |
 | 80 | 5,830 | 229, 176 | 172, 135 |
-| **112** | 6,480 | 18, 22 | 40, 49 |
+| 112 | 6,480 | 18, 22 | 40, 49 |
 
 That machine was overloaded at this rate, so the effect on latency is inferred, not measured. No thread's CPU time rose at 1M transactions. The history thread takes about 50 ms more at regular intervals,
 and snapshots start on four validators every 300 slots throughout a run, so neither explains a single slowdown.
+
+It was reverted, because it takes an idle validator to 6.3 GiB, above the target of 6, for a gain that no run has shown. It is the first thing to measure next.
