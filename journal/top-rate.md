@@ -152,3 +152,17 @@ That machine was overloaded at this rate, so the effect on latency is inferred, 
 and snapshots start on four validators every 300 slots throughout a run, so neither explains a single slowdown.
 
 It was reverted, because it takes an idle validator to 6.3 GiB, above the target of 6, for a gain that no run has shown. It is the first thing to measure next.
+
+## Sets of machines
+
+Every run of 40 s or more at 500,000 tx/s since the deferred broadcast, each row on another set of machines. The sets differed more than the commits.
+
+| Build | p50 / p99 | Seconds without a delay, p99 |
+| --- | --- | --- |
+| The switches, mostly without signature checks of confirmed blocks, on a network that had run other loads | 80 / 127 | 108-137 |
+| Shortly after `9852382` | 89 / 194 | 113-138 |
+| `1792a82` | 98 / 254 | 126-161 |
+| About `78bbb6a`, with changing switches | 104 / 423 | 133-169 |
+| `6840ba9`, three runs | [208 to 717](../docs/performance.md#latency-by-load) | 113-171 |
+
+On the set of `1792a82`, 15 s at 50,000 tx/s had a p99 of 48 and a finality p99 of 390. Seven paid floods raised that p99 to 54-59, and that of their own validator from 51 to 59-76.
