@@ -170,6 +170,11 @@ impl Pool {
         self.recent_bytes
     }
 
+    /// Returns the mean length of the entries of `origin` in a recent block.
+    pub fn get_mean_lane_bytes(&self, origin: ValidatorId) -> usize {
+        self.get_recent_bytes(origin) / RECENT_BLOCK_COUNT
+    }
+
     pub fn get_mean_block_bytes(&self) -> usize {
         self.recent_bytes / RECENT_BLOCK_COUNT
     }

@@ -47,21 +47,16 @@ impl Core {
 
     /// Sends our own signed `message` to its collectors if it has any, and otherwise to everyone.
     pub(super) fn send_signed(&mut self, message: &Message) {
-        let window = match message {
-            Message::Ack(signed) => signed.statement.get_window(),
-            Message::Vote(signed) => signed.statement.get_window(),
-            Message::Timeout(signed, _) => signed.statement.window,
-            _ => self.state.get_window(),
+        let (window, slot) = match message {
+            Message::Ack(signed) => (signed.statement.get_window(), Some(signed.statement.slot)),
+            Message::Vote(signed) => (signed.statement.get_window(), Some(signed.statement.slot)),
+            Message::Timeout(signed, _) => (signed.statement.window, None),
+            _ => (self.state.get_window(), None),
         };
         // C5. Its entry proofs leave when a member's would, so a joining validator is not late in its first window (W4).
         if !self.has_stake(self.config.validator, window) {
             return self.outputs.broadcast_message(None);
         }
-        let slot = match message {
-            Message::Ack(signed) => Some(signed.statement.slot),
-            Message::Vote(signed) => Some(signed.statement.slot),
-            _ => None,
-        };
         // A halted validator's vote may be dissent, which everyone must see at once (H2).
         let collected_slot = slot.filter(|_| self.state.halt.is_none());
         let collectors = collected_slot.map(|slot| self.list_collectors(slot)).unwrap_or_default();
