@@ -43,7 +43,7 @@ pub(crate) struct Backend {
     pub reference: Arc<Reference>,
     /// The old blocks whose receipts were hashed last, with their heights.
     pub verified_blocks: Mutex<VecDeque<(u64, Arc<VerifiedReceipts>)>>,
-    /// The methods of which a sampled answer was wrong.
+    /// The methods and topics of which a sampled answer was wrong.
     pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,
     /// The rules version of the latest confirmed block.

@@ -120,8 +120,8 @@ impl RpcServer {
         self.backend.get_statistics()
     }
 
-    /// Answers `method` with `internal_error` until the process ends. Clients need `getStatus` and `getGenesis` to
-    /// connect, so those stay.
+    /// Answers `method`, a result of [`mesa_served_check::format_subject`], with `internal_error` until the process
+    /// ends. Clients need `getStatus` and `getGenesis` to connect, so those stay.
     pub fn withdraw_method(&self, method: &str) {
         if ![GetStatus::NAME, GetGenesis::NAME].contains(&method) {
             self.backend.withdrawn_methods.write().insert(method.into());

@@ -269,7 +269,6 @@ impl Session {
     }
 
     async fn start_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
-        self.backend.check_available(Subscribe::NAME)?;
         let request: Subscribe = call.parse_params()?;
         let id = request.subscription;
         self.subscriptions.retain(|_, task| !task.is_finished());

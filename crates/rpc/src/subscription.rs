@@ -40,6 +40,7 @@ impl Subscription {
         client: &Arc<ClientConnection>,
         request: Subscribe,
     ) -> RpcResult<Self> {
+        backend.check_available(&format_topic_subject(&request.topic))?;
         backend.node.check_readable()?;
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
@@ -101,6 +102,7 @@ impl Subscription {
             previous_height: height,
             notification_time: Instant::now(),
         };
+        let subject = format_topic_subject(&self.request.topic);
         let mut message = match self.snapshot.take() {
             Some(snapshot) => {
                 let (cursor, context) = (cursor.clone(), self.start);
@@ -109,7 +111,7 @@ impl Subscription {
             None => None,
         };
         loop {
-            backend.check_available(Subscribe::NAME)?;
+            backend.check_available(&subject)?;
             if let Some(message) = message {
                 send_queue.push_message(message);
                 (cursor.previous_height, cursor.notification_time) = (height, Instant::now());
@@ -140,6 +142,12 @@ impl Subscription {
             };
         }
     }
+}
+
+fn format_topic_subject(topic: &Topic) -> String {
+    mesa_served_check::format_subject(
+        &serde_json::json!({"method": Subscribe::NAME, "params": {"topic": topic}}),
+    )
 }
 
 fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {

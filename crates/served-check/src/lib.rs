@@ -31,4 +31,4 @@ pub use endings::{AuditedStatus, Execution, Submission, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};
 pub use reference::{MismatchHandler, Reference};
 pub use session::Connection;
-pub use verdict::Mismatch;
+pub use verdict::{Mismatch, format_subject};

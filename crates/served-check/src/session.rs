@@ -19,7 +19,7 @@ use crate::feed::{Feed, Source};
 use crate::kinds::Kinds;
 use crate::messages::{MessageChecker, get_message_height};
 use crate::verdict::{
-    CheckResult, Failure, Mismatch, compare_json, ensure_correct, read_number, require_known,
+    CheckResult, Failure, Mismatch, compare_json, ensure_correct, format_subject, read_number, require_known,
 };
 use crate::window::Window;
 
@@ -323,7 +323,7 @@ impl Session {
         let Err(Failure::Wrong(difference)) = result else { return Ok(()) };
         self.feed.counters.mismatch_count.fetch_add(1, Ordering::Relaxed);
         Err(Box::new(Mismatch {
-            subject: self.last_request["method"].as_str().unwrap_or_default().into(),
+            subject: format_subject(&self.last_request),
             difference,
             request: self.last_request.clone(),
             answer: String::from_utf8_lossy(&self.last_answer).into(),

@@ -10,7 +10,7 @@ const MAX_QUOTED_CHARACTERS: usize = 300;
 #[derive(Clone, Debug, Default, Serialize, thiserror::Error)]
 #[error("{subject}: {difference}")]
 pub struct Mismatch {
-    /// The method, or the kind of value that was refused.
+    /// The result of [`format_subject`], or the kind of value that was refused.
     pub subject: String,
     /// The first differing field, with the actual and the expected value.
     pub difference: String,
@@ -18,6 +18,15 @@ pub struct Mismatch {
     pub request: Value,
     /// The message that was checked.
     pub answer: String,
+}
+
+/// Returns what a wrong answer to `request` withdraws: its method, or for `subscribe` only its topic.
+pub fn format_subject(request: &Value) -> String {
+    let method = request["method"].as_str().unwrap_or_default();
+    match request["params"]["topic"]["type"].as_str() {
+        Some(topic) => format!("{method} to {topic}"),
+        None => method.into(),
+    }
 }
 
 /// Why a check did not pass.

@@ -87,7 +87,7 @@ pub(super) fn append_updates(
             transaction_id,
         });
     };
-    for event in receipt.iter_events() {
+    for (event_index, event) in receipt.iter_events().enumerate() {
         let Some(order) = get_order(event) else { continue };
         match (event, &mut arrival) {
             (Event::Fill { .. }, Some(taker)) => {
@@ -114,7 +114,9 @@ pub(super) fn append_updates(
                     Some(Instruction::FreezeSeat { .. }) => "frozen",
                     _ if arrival.is_some_and(|arrival| crosses_order(&arrival, &order)) => "self_trade",
                     _ if own_instruction.is_none() || arrival.is_some() => "evicted",
-                    _ if is_evicted_quote(&order, quotes, receipt) => "evicted",
+                    _ if is_evicted_quote(&order, quotes, receipt.iter_events().skip(event_index + 1)) => {
+                        "evicted"
+                    }
                     _ => "requested",
                 };
                 push_update(Cancelled, Some(cause.into()), order, 0);
@@ -142,15 +144,16 @@ fn crosses_order(arrival: &OrderChange, order: &OrderChange) -> bool {
 }
 
 /// Whether the cancelled `order` is one of `quotes` that was kept or had just been placed. Otherwise an equal quote
-/// is placed or skipped afterwards.
-fn is_evicted_quote(order: &OrderChange, quotes: &[Quote], receipt: ReceiptView<'_>) -> bool {
+/// is placed or skipped in `later_events`.
+fn is_evicted_quote(
+    order: &OrderChange,
+    quotes: &[Quote],
+    later_events: impl Iterator<Item = Event>,
+) -> bool {
     let OrderChange { wallet, client_order_id, side, price, quantity, .. } = *order;
-    let has_same_id = |event: &Event| {
-        get_order(*event)
-            .is_some_and(|other| (other.wallet, other.client_order_id) == (wallet, client_order_id))
-    };
+    let has_same_id = |other: OrderChange| (other.wallet, other.client_order_id) == (wallet, client_order_id);
     quotes.contains(&Quote { client_order_id, side, price, quantity })
-        && receipt.iter_events().filter(has_same_id).last() == Some(Event::OrderCancelled(*order))
+        && !later_events.filter_map(get_order).any(has_same_id)
 }
 
 #[cfg(test)]
@@ -182,9 +185,16 @@ mod tests {
             (1, order, vec![cancel_ask(5), cancel_ask(6), place_bid(5)], vec!["self_trade", "evicted"]),
             (
                 1,
-                Instruction::ReplaceQuotes { market, quotes },
+                Instruction::ReplaceQuotes { market, quotes: quotes.clone() },
                 vec![cancel_bid(3), cancel_bid(4), place_bid(4), cancel_bid(1), place_bid(5)],
                 vec!["requested", "requested", "evicted"],
+            ),
+            // An expiring order is replaced by an equal quote, which a later quote evicts.
+            (
+                1,
+                Instruction::ReplaceQuotes { market, quotes },
+                vec![cancel_bid(1), place_bid(1), cancel_bid(1), place_bid(5)],
+                vec!["requested", "evicted"],
             ),
         ] {
             let envelope = Envelope {

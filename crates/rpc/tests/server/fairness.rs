@@ -13,31 +13,9 @@ use mesa_types::{AccountId, Envelope, Slot};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Semaphore;
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::chain::INVALID_SIGNATURE;
 use crate::support::*;
-
-type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
-
-/// Blocks the server's threads that pass it, until it is opened.
-#[derive(Clone)]
-struct Gate(Arc<Semaphore>, tokio::runtime::Handle);
-
-impl Gate {
-    fn new() -> Self {
-        Self(Arc::new(Semaphore::new(0)), tokio::runtime::Handle::current())
-    }
-
-    fn wait_until_open(&self) {
-        drop(self.1.block_on(self.0.acquire()));
-    }
-
-    fn open(&self) {
-        self.0.close();
-    }
-}
 
 /// Holds the submission threads at `gate`, and returns the senders of each batch that reaches the node.
 fn record_batches(fixture: &Fixture, gate: &Gate) -> Arc<Mutex<Vec<Vec<u32>>>> {
@@ -50,26 +28,6 @@ fn record_batches(fixture: &Fixture, gate: &Gate) -> Arc<Mutex<Vec<Vec<u32>>>> {
         gate.wait_until_open();
     }));
     batches
-}
-
-/// Holds each `getGenesisBalance` at `gate`, and returns the number that have started.
-fn block_reads(fixture: &Fixture, gate: &Gate) -> Arc<Mutex<usize>> {
-    let count = Arc::new(Mutex::new(0));
-    let (gate, hook_count) = (gate.clone(), count.clone());
-    fixture.chain.controls.lock().read_hook = Some(Arc::new(move || {
-        *hook_count.lock() += 1;
-        gate.wait_until_open();
-    }));
-    count
-}
-
-async fn open_socket(fixture: &Fixture) -> Socket {
-    tokio_tungstenite::connect_async(format!("ws://{}", fixture.server.address)).await.unwrap().0
-}
-
-async fn receive_json(socket: &mut Socket) -> Value {
-    let frame = tokio::time::timeout(TEST_TIMEOUT, socket.next()).await.unwrap().unwrap().unwrap();
-    serde_json::from_slice(&frame.into_data()).unwrap()
 }
 
 /// Returns whether the subscription was accepted.

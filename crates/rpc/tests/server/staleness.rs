@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::SinkExt;
 use mesa_api::Commitment;
 use mesa_rpc::{RpcConfig, Unavailable};
 use serde_json::{Value, json};
@@ -118,7 +119,9 @@ async fn withdrawal_affects_only_its_method() {
     fixture.confirm_empty_blocks(1);
     assert_eq!(receive_json().await.unwrap()["params"]["context"]["height"], 1);
 
-    ["getBlock", "subscribe", "getStatus"].into_iter().for_each(|method| server.withdraw_method(method));
+    ["getBlock", "subscribe to slots", "getStatus"]
+        .into_iter()
+        .for_each(|method| server.withdraw_method(method));
     let payment = fixture.submit_and_wait(&transactions, Commitment::Finalized, 60_000);
     assert!(matches!(fixture.run_with_blocks(payment).await[..], [mesa_api::TransactionStatus::Executed(_)]));
     assert_eq!(get_error_name(&receive_json().await.unwrap()["params"]), Some("internal_error"));
@@ -126,6 +129,26 @@ async fn withdrawal_affects_only_its_method() {
     let balance = fixture.call_json("getBalance", json!({ "account": 7 })).await;
     assert_eq!(balance["result"]["value"]["balance"], "1000000005");
     assert_eq!(get_error_name(&fixture.call_json("getStatus", json!({})).await), None);
+}
+
+#[tokio::test]
+async fn withdrawal_of_a_topic_leaves_the_others_served() {
+    let fixture = Fixture::start().await;
+    let subscribe = async |topic: &Value| {
+        let mut socket = open_socket(&fixture).await;
+        let params = json!({ "subscription": 1, "topic": topic, "commitment": "confirmed" });
+        socket.send(encode_call("subscribe", params).into()).await.unwrap();
+        (receive_json(&mut socket).await, socket)
+    };
+    let topics = [json!({ "type": "slots" }), json!({ "type": "blocks" })];
+    let (mut withdrawn, mut served) = (subscribe(&topics[0]).await.1, subscribe(&topics[1]).await.1);
+    let request = json!({ "method": "subscribe", "params": { "topic": topics[0] } });
+    fixture.get_server().withdraw_method(&mesa_served_check::format_subject(&request));
+    fixture.confirm_empty_blocks(1);
+    assert_eq!(get_error_name(&receive_json(&mut withdrawn).await["params"]), Some("internal_error"));
+    assert_eq!(receive_json(&mut served).await["params"]["context"]["height"], 1);
+    assert_eq!(get_error_name(&subscribe(&topics[0]).await.0), Some("internal_error"));
+    assert_eq!(get_error_name(&subscribe(&topics[1]).await.0), None);
 }
 
 #[tokio::test]

@@ -4,12 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{Submit, SubmitAndWait};
 use mesa_api::{Commitment, TransactionKey, TransactionStatus};
 use mesa_client::{Client, ClientOptions, Connection};
 use mesa_rpc::RpcConfig;
 use mesa_types::*;
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::sync::Semaphore;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::chain::{TestChain, TestServer, derive_key};
 
@@ -80,6 +85,50 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
     tokio::time::timeout(TEST_TIMEOUT, poll).await.expect("the condition holds within the timeout");
 }
 
+pub type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
+
+/// Blocks the server's threads that pass it, until it is opened.
+#[derive(Clone)]
+pub struct Gate(Arc<Semaphore>, tokio::runtime::Handle);
+
+impl Gate {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(0)), tokio::runtime::Handle::current())
+    }
+
+    pub fn wait_until_open(&self) {
+        drop(self.1.block_on(self.0.acquire()));
+    }
+
+    pub fn open(&self) {
+        self.0.close();
+    }
+}
+
+/// Holds each `getGenesisBalance` at `gate`, and returns the number that have started.
+pub fn block_reads(fixture: &Fixture, gate: &Gate) -> Arc<Mutex<usize>> {
+    let count = Arc::new(Mutex::new(0));
+    let (gate, hook_count) = (gate.clone(), count.clone());
+    fixture.chain.controls.lock().read_hook = Some(Arc::new(move || {
+        *hook_count.lock() += 1;
+        gate.wait_until_open();
+    }));
+    count
+}
+
+pub async fn open_socket(fixture: &Fixture) -> Socket {
+    tokio_tungstenite::connect_async(format!("ws://{}", fixture.server.address)).await.unwrap().0
+}
+
+pub async fn receive_json(socket: &mut Socket) -> Value {
+    let frame = tokio::time::timeout(TEST_TIMEOUT, socket.next()).await.unwrap().unwrap().unwrap();
+    serde_json::from_slice(&frame.into_data()).unwrap()
+}
+
+pub fn encode_call(method: &str, params: Value) -> String {
+    serde_json::json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+}
+
 impl Fixture {
     pub async fn start() -> Self {
         Self::start_with(build_config()).await
@@ -131,6 +180,18 @@ impl Fixture {
 
     pub fn sign_transfer(&self, wallet: u32, nonce: u64, amount: u64) -> Bytes {
         self.sign_instruction(wallet, nonce, build_transfer(wallet, amount))
+    }
+
+    /// Confirms `order_count` resting orders of wallet 1, from its nonce 0 on.
+    pub fn rest_orders(&self, order_count: u64) {
+        let sign_order = |nonce| self.sign_instruction(1, nonce, build_order(nonce, Side::Buy, 1, 1));
+        self.chain.confirm_block(&Vec::from_iter((0..order_count).map(sign_order)));
+    }
+
+    /// Signs the cancellation of all orders of wallet 1, whose receipt has an event for each.
+    pub fn sign_cancel_all(&self, nonce: u64) -> Bytes {
+        let instruction = Instruction::ReplaceQuotes { market: MarketId(0), quotes: ShortList::default() };
+        self.sign_instruction(1, nonce, instruction)
     }
 
     pub fn compute_key(&self, bytes: &[u8]) -> TransactionKey {
