@@ -1,5 +1,6 @@
 //! Routes each call to its method, on the connection's task if its work is small and otherwise on a read thread.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
 use crate::finalized_reads::ReadResponder;
 use crate::freshness::ReadSemantics;
-use crate::history::read_history;
+use crate::history::{HistoryRead, read_history};
 use crate::large_messages::{LargeMessage, leave_runtime};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
@@ -141,6 +142,40 @@ impl Route<'_> {
         self.backend.run_read(&self.responder.client, answer).await
     }
 
+    /// Any number of other references can collide with the requested one, and an empty page would deny the payment.
+    /// So the search takes one turn of a read thread after another, all at the first one's context, until it has a
+    /// record or ends.
+    async fn find_transactions(&self) -> RpcResult<Bytes> {
+        let (mut method, commitment) = self.prepare_read::<FindTransactions>().await?;
+        let mut start = None;
+        loop {
+            let (responder, job_method) = (self.responder.clone(), method.clone());
+            let search = move |backend: &Backend| {
+                let (staleness, result) = match start {
+                    None => (backend.get_staleness(), read_history(backend, job_method, commitment)),
+                    Some((staleness, context)) => (
+                        staleness,
+                        job_method.read_chain(backend, context).map(|value| Response { context, value }),
+                    ),
+                };
+                Ok(match result {
+                    Ok(Response { context, value })
+                        if value.items.is_empty() && value.next_cursor.is_some() =>
+                    {
+                        ControlFlow::Continue((Some((staleness, context)), value.next_cursor))
+                    }
+                    result => ControlFlow::Break(
+                        responder.encode_read_result::<FindTransactions>(backend, None, staleness, result),
+                    ),
+                })
+            };
+            match self.backend.run_read(&self.responder.client, search).await? {
+                ControlFlow::Continue(progress) => (start, method.cursor) = progress,
+                ControlFlow::Break(response) => return Ok(response),
+            }
+        }
+    }
+
     async fn encode_submissions(&self, response: Response<Vec<UncheckedResult>>) -> RpcResult<Bytes> {
         let is_small = response.value.len() <= MAX_INLINE_RESULT_COUNT;
         let (backend, responder) = (self.backend.clone(), self.responder.clone());
@@ -200,7 +235,7 @@ impl Route<'_> {
             GetTransaction::NAME => self.read_on_thread::<GetTransaction>(read_history).await,
             GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,
             GetHistory::NAME => self.read_on_thread::<GetHistory>(read_history).await,
-            FindTransactions::NAME => self.read_on_thread::<FindTransactions>(read_history).await,
+            FindTransactions::NAME => Box::pin(self.find_transactions()).await,
             GetBlock::NAME => self.read_on_thread::<GetBlock>(read_history).await,
             FindHeight::NAME => self.read_on_thread::<FindHeight>(read_history).await,
             GetRawBlocks::NAME => self.read_on_thread::<GetRawBlocks>(read_history).await,

@@ -13,6 +13,9 @@ use crate::backend::{Backend, RpcResult, check_limit};
 use crate::history::{HistoryRead, PAGE_HASHED_RECEIPT_TARGET, iter_postings};
 use crate::state::read_state;
 
+/// A call takes no further wallet once it has read this many bytes of receipts, which is at least 50,000 events.
+const RECEIPT_BYTE_TARGET: usize = 2 << 20;
+
 impl HistoryRead for GetBalancesAtHeight {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
         check_limit("the wallet count", self.wallets.len(), MAX_PAGE_ITEMS)?;
@@ -25,7 +28,12 @@ impl HistoryRead for GetBalancesAtHeight {
                 context.height,
             ));
         }
-        let mut reader = BalanceReader { backend, height: self.height, hashed_counts: HashMap::new() };
+        let mut reader = BalanceReader {
+            backend,
+            height: self.height,
+            hashed_counts: HashMap::new(),
+            receipt_byte_count: 0,
+        };
         let (mut items, mut account_count) = (Vec::new(), 0);
         for &wallet in &self.wallets {
             // Each wallet has its own short view, so the disk reads between them pin no state.
@@ -44,6 +52,7 @@ impl HistoryRead for GetBalancesAtHeight {
             account_count += balances.len();
             items.push(Some(balances));
             if account_count >= MAX_PAGE_ITEMS
+                || reader.receipt_byte_count >= RECEIPT_BYTE_TARGET
                 || reader.hashed_counts.values().sum::<usize>() >= PAGE_HASHED_RECEIPT_TARGET
             {
                 break;
@@ -58,6 +67,8 @@ struct BalanceReader<'a> {
     height: u64,
     /// The receipt count of each old block that was hashed, by height.
     hashed_counts: HashMap<u64, usize>,
+    /// The length of the receipts that were read.
+    receipt_byte_count: usize,
 }
 
 impl BalanceReader<'_> {
@@ -87,7 +98,7 @@ impl BalanceReader<'_> {
     }
 
     /// Returns the balance that the last posting up to `height` or the genesis left, or `None` if that is pruned.
-    fn read_preceding_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
+    fn read_preceding_balance(&mut self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
         match self.find_record(account, 1..=self.height, true) {
             Ok(Some(record)) => {
                 Ok(iter_postings(account, record.get_receipt().iter_events()).last().map(|(_, after)| after))
@@ -103,13 +114,15 @@ impl BalanceReader<'_> {
     }
 
     fn find_record(
-        &self,
+        &mut self,
         account: AccountId,
         heights: RangeInclusive<u64>,
         is_descending: bool,
     ) -> mesa_storage::Result<Option<TransactionRecord>> {
         let request =
             PageRequest { level: ReadLevel::Confirmed, heights, cursor: None, is_descending, limit: 1 };
-        Ok(self.backend.store.list_by_account(account, &request)?.records.pop())
+        let mut page = self.backend.store.list_by_account(account, &request)?;
+        self.receipt_byte_count += page.receipt_byte_count;
+        Ok(page.records.pop())
     }
 }

@@ -90,7 +90,18 @@ impl Responder {
     ) -> Bytes {
         // Before the read, because a validator that catches up meanwhile has not read its new state.
         let staleness = backend.get_staleness();
-        let result = backend.check_absence::<M>(read(), staleness, max_height);
+        self.encode_read_result::<M>(backend, max_height, staleness, read())
+    }
+
+    /// Like [`Self::encode_read`], for a read that began with `staleness`.
+    pub fn encode_read_result<M: ReadSemantics>(
+        &self,
+        backend: &Backend,
+        max_height: Option<u64>,
+        staleness: Option<Staleness>,
+        result: RpcResult<Response<M::Output>>,
+    ) -> Bytes {
+        let result = backend.check_absence::<M>(result, staleness, max_height);
         self.encode_response(backend.check_available(M::NAME).and(result), staleness)
     }
 

@@ -150,6 +150,9 @@ pub struct Page {
     pub position: ChainPosition,
     /// The receipts, in the requested order.
     pub records: Vec<TransactionRecord>,
-    /// The cursor for the next page, or `None` if the requested heights have no more receipts.
+    /// The cursor for the next page, or `None` if the requested heights have no more receipts. The work for one
+    /// page is bounded, so a page with a cursor may be short, or empty if other references collide with the query's.
     pub next_cursor: Option<ReceiptLocation>,
+    /// The length of the receipts that were read for the page, including those that it omits.
+    pub receipt_byte_count: usize,
 }

@@ -5,6 +5,7 @@ mod clients;
 mod contradictions;
 mod fairness;
 mod protocol;
+mod read_budgets;
 mod reads;
 mod staleness;
 mod submissions;

@@ -17,6 +17,32 @@ use crate::{
 
 /// The longest chain of results in a [`ConfirmationProof`].
 const MAX_PROOF_RESULTS: u64 = 65_536;
+/// A page ends once this many bytes of receipts were read for it, which is at least 50,000 events.
+const PAGE_RECEIPT_BYTE_TARGET: usize = 2 << 20;
+/// A page ends once this many records were read whose key only collides with the query's.
+const PAGE_COLLISION_TARGET: usize = 1024;
+/// The records of a page are read this many at a time, which bounds what is read beyond the two targets.
+const RECORD_BATCH_SIZE: usize = 8;
+
+/// The records that were read for a page.
+#[derive(Default)]
+struct PageScan {
+    /// The number of matches after which the scan ends.
+    limit: usize,
+    matches: Vec<TransactionRecord>,
+    collision_count: usize,
+    receipt_byte_count: usize,
+    /// The last record that was compared with the query.
+    last_location: Option<ReceiptLocation>,
+}
+
+impl PageScan {
+    fn is_finished(&self) -> bool {
+        self.matches.len() >= self.limit
+            || self.collision_count >= PAGE_COLLISION_TARGET
+            || self.receipt_byte_count >= PAGE_RECEIPT_BYTE_TARGET
+    }
+}
 
 /// Where the receipts of a range of heights are.
 pub(super) enum Source<'a> {
@@ -57,32 +83,34 @@ impl Source<'_> {
         }
     }
 
-    /// Appends matches of `query` from `scan` to `records` until that has `scan.limit` of them.
-    fn collect_records(
-        &self,
-        query: Query<'_>,
-        mut scan: IndexScan,
-        records: &mut Vec<TransactionRecord>,
-    ) -> Result<()> {
-        let limit = scan.limit;
-        while records.len() < limit {
-            scan.limit = limit - records.len();
+    /// Adds the records from `scan` to `page` until that is finished.
+    fn collect_records(&self, query: Query<'_>, mut scan: IndexScan, page: &mut PageScan) -> Result<()> {
+        loop {
+            // Each search of the index in memory starts at its newest entry, so collisions must not cause many.
+            scan.limit = (page.limit - page.matches.len()).saturating_add(page.collision_count);
             let ordinals = match self {
                 Self::Recent(entry) => entry.get_index().find_ordinals(&scan),
                 Self::Stored(volume) => volume.find_ordinals(&scan)?,
                 Self::Missing => Vec::new(),
             };
-            for record in self.read_records(&ordinals) {
-                records.extend(query.check_candidate(record?)?);
+            for record in ordinals.chunks(RECORD_BATCH_SIZE).flat_map(|batch| self.read_records(batch)) {
+                let record = record?;
+                page.receipt_byte_count += record.receipt.len();
+                page.last_location = Some(record.get_location());
+                match query.check_candidate(record)? {
+                    Some(record) => page.matches.push(record),
+                    None => page.collision_count += 1,
+                }
+                if page.is_finished() {
+                    return Ok(());
+                }
             }
-            if let Some(&last) = ordinals.last() {
-                if scan.is_descending { scan.end = last } else { scan.start = last + 1 }
-            }
-            if ordinals.len() < scan.limit {
-                break;
+            match ordinals.last().filter(|_| ordinals.len() == scan.limit) {
+                Some(&last) if scan.is_descending => scan.end = last,
+                Some(&last) => scan.start = last + 1,
+                None => return Ok(()),
             }
         }
-        Ok(())
     }
 }
 
@@ -249,8 +277,8 @@ impl ChainStore {
         (heights, source): &(Range<u64>, Source<'_>),
         query: Query<'_>,
         bounds: &Range<ReceiptLocation>,
-        (is_descending, limit): (bool, usize),
-        records: &mut Vec<TransactionRecord>,
+        is_descending: bool,
+        page: &mut PageScan,
     ) -> Result<()> {
         if matches!(source, Source::Missing) {
             return Err(describe_gap(heights));
@@ -258,10 +286,8 @@ impl ChainStore {
         let start = source.count_receipts_before(bounds.start)?;
         let end = source
             .count_receipts_before(bounds.end.min(ReceiptLocation { height: heights.end, index: 0 }))?;
-        let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit };
-        source
-            .collect_records(query, scan, records)
-            .inspect_err(|_| self.shared.history.request_maintenance())
+        let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit: page.limit };
+        source.collect_records(query, scan, page).inspect_err(|_| self.shared.history.request_maintenance())
     }
 
     fn read_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {
@@ -289,27 +315,27 @@ impl ChainStore {
             sources.reverse();
         }
         let limit = request.limit.max(1);
-        let (mut records, mut is_cut_by_gap) = (Vec::new(), false);
+        // The extra record shows whether another page exists.
+        let (mut page, mut is_cut_by_gap) =
+            (PageScan { limit: limit.saturating_add(1), ..PageScan::default() }, false);
         for source in &sources {
-            // The extra record shows whether another page exists.
-            match self.search_source(
-                source,
-                query,
-                &bounds,
-                (request.is_descending, limit.saturating_add(1)),
-                &mut records,
-            ) {
-                Err(_) if matches!(source.1, Source::Missing) && !records.is_empty() => is_cut_by_gap = true,
+            match self.search_source(source, query, &bounds, request.is_descending, &mut page) {
+                Err(_) if matches!(source.1, Source::Missing) && !page.matches.is_empty() => {
+                    is_cut_by_gap = true
+                }
                 result => result?,
             }
-            if is_cut_by_gap || records.len() > limit {
+            if is_cut_by_gap || page.is_finished() {
                 break;
             }
         }
-        let has_next_page = is_cut_by_gap || records.len() > limit;
-        records.truncate(limit);
-        let next_cursor = records.last().filter(|_| has_next_page).map(TransactionRecord::get_location);
-        Ok(Page { position, records, next_cursor })
+        let next_cursor = match page.matches.get(limit - 1) {
+            _ if !is_cut_by_gap && !page.is_finished() => None,
+            Some(last_match) => Some(last_match.get_location()),
+            None => page.last_location,
+        };
+        page.matches.truncate(limit);
+        Ok(Page { position, records: page.matches, next_cursor, receipt_byte_count: page.receipt_byte_count })
     }
 }
 
