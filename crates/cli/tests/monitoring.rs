@@ -209,3 +209,72 @@ fn the_version_names_both_signature_backends() {
         assert!(text.contains(&format!("signature backend: {name}\n")), "{text}");
     }
 }
+
+#[test]
+fn a_validator_that_follows_the_chain_without_connections_to_a_quorum_is_stalled() {
+    let mut cluster = LocalCluster::create(PROGRAM, build_network(4)).unwrap();
+    let closed_port = mesa_testnet::PortReservation::reserve_ports(1).unwrap();
+    let hide_peers = |cluster: &LocalCluster, index: usize, hidden_indexes: &[usize]| {
+        let get_address = |peer| match hidden_indexes.contains(&peer) {
+            true => format!("127.0.0.1:{}", closed_port.base_port),
+            false => cluster.get_config(peer).peer_listen.to_string(),
+        };
+        let peers_file = cluster.get_directory().get_validator_path(index).join("peers.json");
+        std::fs::write(&peers_file, serde_json::to_vec(&[0, 1, 2, 3].map(get_address)).unwrap()).unwrap();
+        let config = mesa_validator::Config { peers_file, ..cluster.get_config(index).clone() };
+        config.save(&cluster.get_directory().get_config_path(index)).unwrap();
+    };
+    hide_peers(&cluster, 0, &[1, 2]);
+    cluster.start_stopped().unwrap();
+    cluster.wait_until_ready().unwrap();
+    wait_for_state(&mut cluster, "ready");
+    for index in [1, 2] {
+        hide_peers(&cluster, index, &[0]);
+        cluster.restart_validator(index).unwrap();
+    }
+    let fetch = build_fetcher(&cluster);
+    cluster.wait_until_status(0, |_| fetch("/health/serving").1.contains("are not a quorum")).unwrap();
+    wait_for_state(&mut cluster, "stalled");
+}
+
+#[test]
+fn a_validator_runs_while_its_log_cannot_be_written() {
+    let mut cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
+    std::os::unix::fs::symlink("/dev/full", cluster.get_log_path(0)).unwrap();
+    cluster.start_stopped().unwrap();
+    // A report of a failure would read the log, which has no end.
+    std::fs::remove_file(cluster.get_log_path(0)).unwrap();
+    cluster.wait_until_ready().unwrap();
+    wait_for_state(&mut cluster, "ready");
+}
+
+#[test]
+fn signature_checks_run_in_the_idle_class_only_if_configured() {
+    /// The policy's index among the fields of `/proc/PID/stat` that follow the name.
+    const POLICY_FIELD_INDEX: usize = 38;
+    const SCHED_IDLE: &str = "5";
+    let layout = mesa_testnet::StateLayout::new(100_000, 700_000).unwrap();
+    let network =
+        TestNetwork { state: mesa_testnet::InitialState::Workload(layout), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let has_idle_thread = |process_id: u32| {
+        let tasks = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+        let mut records = tasks.flat_map(|task| std::fs::read_to_string(task.unwrap().path().join("stat")));
+        records.any(|record| {
+            let (name, fields) = record.rsplit_once(") ").unwrap();
+            name.contains("(worker-") && fields.split(' ').nth(POLICY_FIELD_INDEX) == Some(SCHED_IDLE)
+        })
+    };
+    assert!(!has_idle_thread(cluster.get_process_id(0).unwrap()));
+    let mut config = cluster.get_config(0).clone();
+    config.tuning.uses_idle_scheduling = true;
+    config.save(&cluster.get_directory().get_config_path(0)).unwrap();
+    cluster.restart_validator(0).unwrap();
+    let process_id = cluster.get_process_id(0).unwrap();
+    // A busy host may starve the validator from here on, so the test sends it no request.
+    let start_time = std::time::Instant::now();
+    while !has_idle_thread(process_id) {
+        assert!(start_time.elapsed() < Duration::from_secs(180), "no worker entered SCHED_IDLE");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

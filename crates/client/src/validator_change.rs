@@ -2,6 +2,7 @@
 
 use mesa_crypto::{Committee, SigningKey};
 use mesa_types::governance::{ChangeApproval, GenesisValidators};
+use mesa_types::validator_set::is_peer_address;
 use mesa_types::{Genesis, SigningDomain, Slot, ValidatorChange, ValidatorSet};
 
 use crate::ClientError;
@@ -28,11 +29,13 @@ pub fn check_change(
         let (key, address) = (member.info.key, String::from_utf8_lossy(&member.address));
         let is_joining = committee.find_validator(&key).is_none_or(|id| committee.get_stake(id) == 0);
         joining_stake += if is_joining { member.info.stake } else { 0 };
-        let is_well_formed = address.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'/')
-            && address
-                .rsplit_once(':')
-                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<std::num::NonZeroU16>().is_ok());
-        if !is_well_formed && (is_joining || !address.is_empty()) {
+        // Only a genesis validator has a configured address, and so can stay without one.
+        let uses_configured_address = !is_joining
+            && committee.find_validator(&key).is_some_and(|id| {
+                genesis.validators.get(id.to_index()).is_some_and(|validator| validator.key == key)
+                    && committee.get_set().members[id.to_index()].address.is_empty()
+            });
+        if !(is_peer_address(&member.address) || address.is_empty() && uses_configured_address) {
             return Err(build_error(&format!("member {key} has address {address:?}, expected HOST:PORT")));
         }
     }

@@ -53,7 +53,10 @@ fn start_node(
         own_id,
         key_seed: [index; 32],
         validator_keys: genesis.validators.iter().map(|validator| validator.key).collect(),
-        addresses: listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect(),
+        addresses: listeners
+            .iter()
+            .map(|listener| Some(listener.local_addr().unwrap().to_string()))
+            .collect(),
         neighbors: None,
         options: Default::default(),
     };

@@ -27,10 +27,12 @@ impl Grid {
 
     /// Arranges the genesis validators, and appends the rows of later sets as extra columns, so that no validator moves.
     pub fn from_protocol(protocol: &Protocol) -> Self {
-        Self {
-            validator_count: protocol.get_latest_set().members.len(),
-            ..Self::new(protocol.get_set(0).members.len())
-        }
+        Self::from_counts(protocol.get_set(0).members.len(), protocol.get_latest_set().members.len())
+    }
+
+    /// Arranges `genesis_count` validators, and appends the further ones of `validator_count` as extra columns.
+    pub fn from_counts(genesis_count: usize, validator_count: usize) -> Self {
+        Self { validator_count, ..Self::new(genesis_count) }
     }
 
     /// Returns the number of validators.

@@ -1,6 +1,7 @@
 //! Validator sets, their changes, and the proofs that link each set to the genesis.
 
 use std::io;
+use std::num::NonZeroU16;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,6 +22,15 @@ fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     append_encoded(&mut bytes, value);
     bytes
+}
+
+/// Whether `address` has the form `host:port`. The ledger accepts any bytes as a member's address.
+pub fn is_peer_address(address: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(address);
+    address.iter().all(|byte| byte.is_ascii_graphic() && *byte != b'/')
+        && text
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok())
 }
 
 /// One row of a [`ValidatorSet`].

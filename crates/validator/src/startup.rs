@@ -9,7 +9,6 @@ use mesa_consensus::{CommitteeAuthenticator, Core};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
-use mesa_storage::ReadLevel;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -37,9 +36,6 @@ use crate::served_check::ServedCheck;
 use crate::state_sync::{StateSync, SyncHandle};
 use crate::threads::{Supervisor, install_panic_hook, move_workers_to_idle_class, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer};
-
-/// A ledger with fewer wallets is taken for a demo or a test, whose validators share their host.
-const MIN_DEDICATED_WALLET_COUNT: usize = 100_000;
 
 /// Runs a validator in this process. It returns only with a fatal error, [`crate::RestartRequired`] or
 /// [`crate::Retired`].
@@ -69,8 +65,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let RestoredState { protocol, log, store, execution, restore, records } =
         restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor)?;
     // After the guard has started, because its own threads inherit the workers' class.
-    let wallet_count = store.read_state(ReadLevel::Confirmed).get_wallet_count();
-    if config.tuning.core_count.is_none() && wallet_count >= MIN_DEDICATED_WALLET_COUNT {
+    if config.tuning.uses_idle_scheduling {
         move_workers_to_idle_class();
     }
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
@@ -214,9 +209,9 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         inbox: inbox.clone(),
     };
     state_sync.start(sync_queues, &supervisor)?;
-    let (membership_store, membership_inbox) = (store.clone(), inbox.clone());
+    let (membership_store, membership_inbox, health) = (store.clone(), inbox.clone(), node.health.clone());
     supervisor.spawn_thread("membership", move || {
-        membership.follow_sets(discovery, &set_server, &membership_store, &membership_inbox)
+        membership.follow_sets(discovery, &set_server, &membership_store, &membership_inbox, &health)
     })?;
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor

@@ -1,5 +1,6 @@
 //! `mesa admin`: sends an operator request to a validator on this machine, or changes the validator set.
 
+mod change_checks;
 mod change_file;
 mod change_report;
 mod changes;

@@ -1,5 +1,6 @@
 //! `mesa cluster`: runs a directory's validators as child processes, creating a local network if needed.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -110,7 +111,12 @@ fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
                 } else {
                     format!("exited with {status}")
                 };
-                eprintln!("A validator {cause}; see {}", cluster.get_log_path(index).display());
+                // A closed stderr must not end this process, and with it the other validators.
+                let _ = writeln!(
+                    std::io::stderr(),
+                    "A validator {cause}; see {}",
+                    cluster.get_log_path(index).display()
+                );
             }
         }
         ensure!(

@@ -39,6 +39,8 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env()?)
         .with_ansi(std::io::stderr().is_terminal())
+        // The report of a failed write would panic on the same stream, and abort the process.
+        .log_internal_errors(false)
         .with_writer(std::io::stderr);
     match output {
         OutputFormat::Text => logger.init(),

@@ -1,5 +1,7 @@
 //! Replaces validators through the operators' commands.
 
+mod liveness;
+
 use std::process::Command;
 use std::time::Duration;
 
@@ -11,13 +13,17 @@ use mesa_types::{ChangeApproval, Instruction, Signature, Slot, ValidatorChange, 
 
 use crate::support::*;
 
-fn run_admin(cluster: &LocalCluster, arguments: &str) {
+fn call_admin(cluster: &LocalCluster, arguments: &str) -> Result<(), String> {
     let directory = cluster.get_directory().get_path();
     let mut command = Command::new(PROGRAM);
     command.arg("admin").args(arguments.split(' ')).args(["--rpc", &cluster.list_rpc_addresses().join(",")]);
     let output =
         command.current_dir(directory).env("MESA_STATE_DIR", directory.join("state")).output().unwrap();
-    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into())
+}
+
+fn run_admin(cluster: &LocalCluster, arguments: &str) {
+    call_admin(cluster, arguments).unwrap_or_else(|error| panic!("{arguments}: {error}"));
 }
 
 /// Schedules the change that `options` describe, with the approvals of the validators at `indexes`.

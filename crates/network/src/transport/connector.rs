@@ -26,6 +26,7 @@ use super::connection::Connection;
 use super::handle::SharedState;
 use super::mailbox::Command;
 use super::query::{QUERY_PROTOCOL, answer_query};
+use super::socket::open_socket;
 use super::tls::{TlsIdentity, get_peer_key};
 use super::{TransportConfig, TransportError, WIRE_VERSION};
 
@@ -104,39 +105,37 @@ struct Handshaker {
 
 impl Handshaker {
     async fn dial_peer(self: Arc<Self>, peer: ValidatorId) {
-        let address = self.shared.peers.read().get_active(peer).map(|entry| entry.address.clone());
-        let mut is_established = false;
-        if let Some(address) = &address {
-            match self.open_socket(address).await {
-                Ok(socket) => is_established = self.establish_connection(socket, address, Some(peer)).await,
+        let addresses = self.shared.peers.read().get_active(peer).map(|entry| entry.addresses.clone());
+        let mut is_key_in_use = false;
+        for address in addresses.iter().flatten() {
+            match open_socket(address, self.connect_timeout).await {
+                Ok(socket) => match self.establish_connection(socket, address, Some(peer)).await {
+                    Ok(true) => return,
+                    result => is_key_in_use |= matches!(result, Err(HandshakeError::KeyInUse)),
+                },
                 Err(error) => tracing::debug!(%peer, address, %error, "dial failed"),
             }
         }
-        if !is_established {
-            self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
-        }
+        self.shared.set_key_in_use(peer, is_key_in_use);
+        self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
     }
 
-    async fn open_socket(&self, address: &str) -> io::Result<TcpStream> {
-        let resolved_addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-        timeout(self.connect_timeout, TcpStream::connect(resolved_addresses.as_slice())).await?
-    }
-
-    /// Authenticates `socket` and passes it to its I/O thread. `dialed_peer` is `None` if it was accepted.
+    /// Authenticates `socket` and passes it to its I/O thread, and returns whether it did. `dialed_peer` is `None` if it
+    /// was accepted.
     async fn establish_connection(
         &self,
         socket: TcpStream,
         address: &str,
         dialed_peer: Option<ValidatorId>,
-    ) -> bool {
+    ) -> Result<bool, HandshakeError> {
         let result = timeout(self.handshake_timeout, self.run_handshake(socket, dialed_peer)).await;
         match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(None) => false,
+            Ok(None) => Ok(false),
             Ok(Some((peer, connection))) => {
                 self.shared.counters.connections_established.add(1);
-                self.shared
-                    .get_mailbox(peer)
-                    .post_command(Command::Adopt { peer, connection: Box::new(connection) })
+                self.shared.set_key_in_use(peer, false);
+                let command = Command::Adopt { peer, connection: Box::new(connection) };
+                Ok(self.shared.get_mailbox(peer).post_command(command))
             }
             Err(error) => {
                 self.shared.counters.handshakes_failed.add(1);
@@ -145,7 +144,7 @@ impl Handshaker {
                     *last_warning_time = Some(Instant::now());
                     tracing::warn!(address, %error, "peer handshake failed");
                 }
-                false
+                Err(error)
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use mesa_types::ValidatorId;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use super::mailbox::{Command, Mailbox};
@@ -76,6 +76,8 @@ pub struct SharedState {
     pub connected_flags: Vec<AtomicBool>,
     /// The process id of each peer whose flag is set.
     pub process_ids: Mutex<FxHashMap<ValidatorId, u64>>,
+    /// The peers that refused the last dial because another process has this validator's key.
+    refusing_peers: Mutex<FxHashSet<ValidatorId>>,
     pub query_handler: OnceLock<QueryHandler>,
     pub counters: Counters,
 }
@@ -88,9 +90,16 @@ impl SharedState {
             peers: Arc::new(RwLock::new(peers)),
             connected_flags: (0..=u16::MAX).map(|_| AtomicBool::new(false)).collect(),
             process_ids: Mutex::default(),
+            refusing_peers: Mutex::default(),
             query_handler: OnceLock::new(),
             counters: Counters::default(),
         }
+    }
+
+    /// Records whether `peer` is connected to another process with this validator's key.
+    pub fn set_key_in_use(&self, peer: ValidatorId, is_key_in_use: bool) {
+        let mut peers = self.refusing_peers.lock();
+        let _ = if is_key_in_use { peers.insert(peer) } else { peers.remove(&peer) };
     }
 
     /// Returns the index of the I/O thread that owns `peer`.
@@ -138,6 +147,11 @@ impl NetworkHandle {
     /// Whether an authenticated connection to `peer` is open.
     pub fn is_connected(&self, peer: ValidatorId) -> bool {
         self.0.connected_flags[peer.to_index()].load(Relaxed)
+    }
+
+    /// Lists the peers that refuse this process because another one with its key is connected to them.
+    pub fn list_refusing_peers(&self) -> Vec<ValidatorId> {
+        self.0.refusing_peers.lock().iter().copied().filter(|peer| !self.is_connected(*peer)).collect()
     }
 
     /// Lists the peers that are kept connected.

@@ -13,6 +13,7 @@ mod mailbox;
 mod peer;
 mod peer_table;
 mod query;
+mod socket;
 mod tls;
 
 use std::io;
@@ -77,8 +78,9 @@ pub struct TransportConfig {
     pub key_seed: [u8; 32],
     /// The keys, indexed by validator id.
     pub validator_keys: Vec<PublicKey>,
-    /// `host:port` of each validator, indexed by validator id. Names are resolved on every dial.
-    pub addresses: Vec<String>,
+    /// `host:port` of each validator, indexed by validator id. Names are resolved on every dial. One without an address
+    /// is not dialed.
+    pub addresses: Vec<Option<String>>,
     /// The peers that are kept connected and that a broadcast reaches; `None` means all. Any other
     /// validator is dialed when a frame is sent to it.
     pub neighbors: Option<Vec<ValidatorId>>,
@@ -117,8 +119,10 @@ impl TransportConfig {
         }
         let has_port =
             |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if let Some(validator) = self.addresses.iter().position(|address| !has_port(address)) {
-            return Err(TransportError::Address { validator, actual: self.addresses[validator].clone() });
+        for (validator, address) in self.addresses.iter().enumerate() {
+            if let Some(actual) = address.clone().filter(|address| !has_port(address)) {
+                return Err(TransportError::Address { validator, actual });
+            }
         }
         let mut ids = self.neighbors.iter().flatten().chain([&self.own_id]);
         if let Some(&actual) = ids.find(|id| id.to_index() >= validator_count) {
@@ -139,7 +143,9 @@ impl TransportConfig {
     pub fn build_peer_table(&self) -> PeerTable {
         let role = if self.neighbors.is_none() { PeerRole::Neighbor } else { PeerRole::OnDemand };
         let peers = self.validator_keys.iter().zip(self.addresses.clone());
-        let mut entries: Vec<_> = peers.map(|(&key, address)| PeerEntry { key, address, role }).collect();
+        let mut entries: Vec<_> = peers
+            .map(|(&key, address)| PeerEntry { key, addresses: Vec::from_iter(address), role })
+            .collect();
         self.neighbors.iter().flatten().for_each(|id| entries[id.to_index()].role = PeerRole::Neighbor);
         PeerTable(entries)
     }

@@ -18,8 +18,8 @@ pub enum PeerRole {
 pub struct PeerEntry {
     /// Authenticates its connections.
     pub key: PublicKey,
-    /// Its `host:port`. The name is resolved on every dial.
-    pub address: String,
+    /// Each dial tries these `host:port` values in order, and resolves their names. With none, only the peer dials.
+    pub addresses: Vec<String>,
     /// How it is treated.
     pub role: PeerRole,
 }

@@ -12,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, TlsStream};
 
+use super::socket::open_socket;
 use super::tls::TlsIdentity;
 
 /// The ALPN name, which carries the version of the exchange.
@@ -29,7 +30,7 @@ pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::R
     config.alpn_protocols = vec![QUERY_PROTOCOL.to_vec()];
     let connector = TlsConnector::from(Arc::new(config));
     let exchange = async {
-        let socket = TcpStream::connect(address).await?;
+        let socket = open_socket(address, timeout).await?;
         socket.set_nodelay(true)?;
         let mut stream = connector.connect(ServerName::from(socket.peer_addr()?.ip()), socket).await?;
         stream.write_u64_le(request).await?;

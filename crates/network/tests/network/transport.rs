@@ -34,7 +34,7 @@ fn bind_listener() -> TcpListener {
 pub fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)> {
     let listeners: Vec<_> = (0..validator_count).map(|_| bind_listener()).collect();
     let addresses: Vec<_> =
-        listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
+        listeners.iter().map(|listener| Some(listener.local_addr().unwrap().to_string())).collect();
     let build_config = |index: u8| TransportConfig {
         chain_id: ChainId([1; 32]),
         own_id: ValidatorId(index.into()),
@@ -107,7 +107,7 @@ fn peer_table_adds_replaces_and_retires_validators() {
     let (mut successor_config, successor_listener) = (configs[2].0.clone(), bind_listener());
     successor_config.key_seed = [9; 32];
     successor_config.validator_keys[2] = SigningKey::from_seed([9; 32]).get_public_key();
-    successor_config.addresses[2] = successor_listener.local_addr().unwrap().to_string();
+    successor_config.addresses[2] = Some(successor_listener.local_addr().unwrap().to_string());
     let mut table = successor_config.build_peer_table();
     table.0[1].role = PeerRole::Retired;
     configs[0].0.validator_keys.pop();
@@ -127,7 +127,7 @@ fn peer_table_adds_replaces_and_retires_validators() {
 #[tokio::test]
 async fn query_is_answered_without_a_validator_key_and_opens_no_peer_connection() {
     let (config, listener) = build_configs(1).remove(0);
-    let (address, node) = (config.addresses[0].clone(), Node::start((config, listener)));
+    let (address, node) = (config.addresses[0].clone().unwrap(), Node::start((config, listener)));
     assert_eq!(query_peer(&address, 3, TEST_TIMEOUT).await.unwrap(), [0; 3]);
     assert_eq!(node.handle.get_statistics().connections_established, 0);
 }
@@ -183,10 +183,12 @@ fn a_second_process_with_one_key_is_refused_until_the_first_stops() {
     wait_until(|| second_process.handle.get_statistics().handshakes_failed >= 2);
     wait_until(|| second_process.handle.get_statistics().frames_dropped == 1);
     assert!(!second_process.handle.is_connected(ValidatorId(0)));
+    assert_eq!(second_process.handle.list_refusing_peers(), [ValidatorId(0)]);
     peer.send_text(1, "reply");
     first_process.expect_text(0, "reply");
     drop(first_process);
     wait_until(|| second_process.handle.is_connected(ValidatorId(0)));
+    assert_eq!(second_process.handle.list_refusing_peers(), []);
     second_process.send_text(0, "second");
     peer.expect_text(1, "second");
 }
@@ -226,7 +228,7 @@ fn other_chain_and_unknown_key_are_refused() {
 #[test]
 fn bytes_that_are_not_tls_close_the_socket() {
     let configs = build_configs(2);
-    let mut socket = TcpStream::connect(&configs[0].0.addresses[0]).unwrap();
+    let mut socket = TcpStream::connect(configs[0].0.addresses[0].as_ref().unwrap()).unwrap();
     let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
     socket.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     // The close can surface as an end of stream or as a reset.
@@ -264,8 +266,7 @@ fn start_proxy(listener: TcpListener, target: String) -> Arc<AtomicUsize> {
 fn silent_connection_is_replaced() {
     let (mut configs, proxy_listener) = (build_configs(2), bind_listener());
     let proxy_address = proxy_listener.local_addr().unwrap().to_string();
-    let generation =
-        start_proxy(proxy_listener, std::mem::replace(&mut configs[0].0.addresses[1], proxy_address));
+    let generation = start_proxy(proxy_listener, configs[0].0.addresses[1].replace(proxy_address).unwrap());
     configs[0].0.options.idle_timeout_ms = 1_000;
     configs[1].0.neighbors = Some(Vec::new());
     let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
@@ -283,8 +284,7 @@ fn a_restarted_process_is_accepted_after_its_host_failed_silently() {
     let (mut configs, proxy_listener) = (build_configs(2), bind_listener());
     let (restarted_config, proxy_address) =
         (configs[1].0.clone(), proxy_listener.local_addr().unwrap().to_string());
-    let generation =
-        start_proxy(proxy_listener, std::mem::replace(&mut configs[1].0.addresses[0], proxy_address));
+    let generation = start_proxy(proxy_listener, configs[1].0.addresses[0].replace(proxy_address).unwrap());
     configs[0].0.options.idle_timeout_ms = 1_000;
     configs[0].0.neighbors = Some(Vec::new());
     let (failed, peer) = (Node::start(configs.pop().unwrap()), Node::start(configs.pop().unwrap()));
@@ -307,7 +307,7 @@ fn invalid_configuration_names_the_values() {
         Transport::new(config, listener).err().unwrap().to_string()
     };
     assert_eq!(
-        get_error(|config| config.addresses[1] = "example".into()),
+        get_error(|config| config.addresses[1] = Some("example".into())),
         r#"address of validator 1 is "example", expected host:port"#
     );
     assert_eq!(get_error(|config| config.own_id = ValidatorId(2)), "validator id is 2, expected less than 2");
@@ -320,10 +320,11 @@ fn invalid_configuration_names_the_values() {
 
 #[test]
 fn flood_of_small_frames_is_limited_and_the_connection_recovers() {
+    // A refill credits the time since the previous one, which may precede the first frame.
+    let start_time = Instant::now();
     let nodes: Vec<_> = build_configs(2).into_iter().map(Node::start).collect();
     nodes[0].send_text(1, "first");
     nodes[1].expect_text(0, "first");
-    let start_time = Instant::now();
     let get_count = |node: &Node| node.handle.get_statistics().frames_received[Channel::Shard as usize];
     while nodes[1].handle.get_statistics().frames_dropped == 0 {
         assert!(start_time.elapsed() < TEST_TIMEOUT, "the receiver dropped no frame");

@@ -1,5 +1,6 @@
 //! Exchanges set proofs with peers whose keys need not be known, because the proofs verify from the genesis.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use mesa_crypto::{SetHistory, SetProofError};
 use mesa_storage::DataDirectory;
-use mesa_types::{Confirmation, SetProof};
+use mesa_types::{Confirmation, SetProof, ValidatorId};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::runtime::Runtime;
@@ -25,7 +26,7 @@ const LOG_INTERVAL_ROUNDS: usize = 240;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Reply {
     proofs: Vec<Arc<SetProof>>,
-    /// Shows a removed validator, which can no longer follow the chain, that its successors have started.
+    /// Shows a removed validator that the set of this confirmation runs, and that the server has all of its history.
     confirmation: Option<Confirmation>,
 }
 
@@ -41,8 +42,8 @@ impl SetServer {
         Self { sets, confirmation: Arc::default() }
     }
 
-    pub(super) fn set_confirmation(&self, confirmation: Confirmation) {
-        *self.confirmation.lock() = Some(confirmation);
+    pub(super) fn set_confirmation(&self, confirmation: Option<Confirmation>) {
+        *self.confirmation.lock() = confirmation;
     }
 
     pub fn answer_query(&self, first_number: u64) -> Vec<u8> {
@@ -62,8 +63,8 @@ impl SetServer {
 /// What the peers of one round sent besides proofs.
 #[derive(Default)]
 pub(super) struct Round {
-    /// They are not verified.
-    pub confirmations: Vec<Confirmation>,
+    /// Unverified confirmations, each with the member of the latest set whose address sent it.
+    pub confirmations: Vec<(ValidatorId, Confirmation)>,
     errors: Vec<String>,
 }
 
@@ -115,12 +116,12 @@ impl Discovery {
     ) -> anyhow::Result<Round> {
         loop {
             let (mut round, mut has_new_set) = (Round::default(), false);
-            for (address, reply) in self.query_peers(sets) {
+            for (address, member, reply) in self.query_peers(sets) {
                 let Ok(reply) = reply.map_err(|error| round.errors.push(format!("{address}: {error}")))
                 else {
                     continue;
                 };
-                round.confirmations.extend(reply.confirmation);
+                round.confirmations.extend(member.zip(reply.confirmation));
                 let adopt_proof = |proof| adopt_set(proof).map(|is_new| has_new_set |= is_new);
                 match reply.proofs.into_iter().try_for_each(adopt_proof) {
                     Err(error) if error.is::<SetProofError>() => {
@@ -135,21 +136,21 @@ impl Discovery {
         }
     }
 
-    fn query_peers(&self, sets: &SetHistory) -> Vec<(String, std::io::Result<Reply>)> {
+    /// Returns each queried address with the member that has it, if any, and its reply.
+    fn query_peers(&self, sets: &SetHistory) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
         let (latest, random) = (sets.get_latest(), &mut rand::rng());
-        let members = super::list_members(&latest).into_iter().choose_multiple(random, QUERIED_PEER_COUNT);
-        let mut addresses = self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
-        addresses.extend(
-            members
-                .into_iter()
-                .map(|id| super::peers::get_address(latest.get_set(), id, &self.configured_addresses)),
-        );
-        addresses.sort_unstable();
-        addresses.dedup();
+        let bootstrap_peers =
+            self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
+        let mut targets: BTreeMap<_, _> =
+            bootstrap_peers.into_iter().map(|address| (address, None)).collect();
+        for id in super::list_members(&latest).into_iter().choose_multiple(random, QUERIED_PEER_COUNT) {
+            let addresses = super::peers::list_addresses(sets, id, &self.configured_addresses);
+            targets.extend(addresses.into_iter().map(|address| (address, Some(id))));
+        }
         let first_number = u64::from(latest.get_set().number) + 1;
-        self.runtime.block_on(join_all(addresses.into_iter().map(async |address| {
+        self.runtime.block_on(join_all(targets.into_iter().map(async |(address, member)| {
             let reply = mesa_network::query_peer(&address, first_number, QUERY_TIMEOUT).await;
-            (address, reply.and_then(|bytes| borsh::from_slice(&bytes)))
+            (address, member, reply.and_then(|bytes| borsh::from_slice(&bytes)))
         })))
     }
 }

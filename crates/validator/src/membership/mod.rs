@@ -3,19 +3,22 @@
 mod discovery;
 mod peers;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use mesa_consensus::Input;
+use mesa_consensus::{Input, RecoveryPhase};
+use mesa_crypto::Committee;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{Confirmation, SetProof, Slot, ValidatorSet};
+use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
 pub(crate) use self::discovery::{Discovery, SetServer};
-pub(crate) use self::peers::{build_peer_table, list_members};
+pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
 use crate::evidence::EvidenceStore;
+use crate::health::Health;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
@@ -23,7 +26,8 @@ use crate::routing::PeerSender;
 
 /// A removed validator refuses transactions from this many slots before the new set, so that its outbox drains.
 const DRAIN_SLOTS: u64 = 128;
-/// It exits once this many slots of the new set are finalized. Its peers disconnect it after twice as many.
+/// A member with complete history releases the removed validators once this many slots of its set are finalized, and
+/// disconnects them after twice as many.
 const HANDOVER_SLOTS: u64 = 256;
 /// Peers are asked for set proofs after this many window timeouts without a confirmed block.
 const QUERY_WINDOW_TIMEOUTS: u32 = 5;
@@ -59,8 +63,8 @@ pub(crate) struct Membership {
     data_directory: PathBuf,
     peer_sender: PeerSender,
     mempool: MempoolHandle,
-    /// The number of the last set whose predecessor's members are disconnected. It is held while a set is adopted.
-    settled_number: Mutex<u32>,
+    /// The removed validators in the transport's table. It is held while a set is adopted.
+    former_peers: Mutex<FormerPeers>,
     /// The slot from which transactions are refused.
     drain_slot: AtomicU64,
 }
@@ -72,8 +76,8 @@ impl Membership {
         peer_sender: PeerSender,
         mempool: MempoolHandle,
     ) -> Self {
-        let (settled_number, drain_slot) = (Mutex::new(0), u64::MAX.into());
-        let membership = Self { identity, data_directory, peer_sender, mempool, settled_number, drain_slot };
+        let (former_peers, drain_slot) = (Mutex::new(FormerPeers::INITIAL), u64::MAX.into());
+        let membership = Self { identity, data_directory, peer_sender, mempool, former_peers, drain_slot };
         membership.update_drain_slot();
         membership
     }
@@ -85,7 +89,7 @@ impl Membership {
 
     /// Makes the set of `proof` durable and known to the other threads, unless it is already. Returns whether it was new.
     pub fn adopt_set(&self, proof: Arc<SetProof>) -> anyhow::Result<bool> {
-        let (_lock, sets) = (self.settled_number.lock(), &self.identity.sets);
+        let (mut former_peers, sets) = (self.former_peers.lock(), &self.identity.sets);
         if !sets.append_proof(proof)? {
             return Ok(false);
         }
@@ -97,7 +101,8 @@ impl Membership {
             "validator set {number} starts at slot {start_slot}, and gives this validator stake {stake}"
         );
         self.update_drain_slot();
-        self.peer_sender.network.update_peers(build_peer_table(&self.identity, true));
+        former_peers.includes_previous_set = true;
+        self.peer_sender.network.update_peers(build_peer_table(&self.identity, *former_peers));
         self.peer_sender.set_committee(committee.clone());
         self.mempool.set_committee(committee);
         Ok(true)
@@ -119,69 +124,119 @@ impl Membership {
         server: &SetServer,
         store: &ChainStore,
         inbox: &Inbox,
+        health: &Health,
     ) -> anyhow::Result<()> {
         let window_timeout = Duration::from_millis(self.identity.genesis.window_timeout_ms);
         let (mut last_slot, mut progress_time) = (Slot(0), Instant::now());
         let (evidence, mut checked_number) = (EvidenceStore::new(&self.data_directory), 0);
+        let (mut releasing_members, mut is_wait_logged) = (BTreeSet::new(), false);
         loop {
             let set_number = self.identity.sets.get_latest().get_set().number;
-            if std::mem::replace(&mut checked_number, set_number) != set_number
-                && let Err(error) = evidence.rename_former_proofs(&self.identity.sets)
-            {
-                tracing::warn!(%error, "cannot rename a proof against a former validator");
+            if std::mem::replace(&mut checked_number, set_number) != set_number {
+                releasing_members.clear();
+                if let Err(error) = evidence.rename_former_proofs(&self.identity.sets) {
+                    tracing::warn!(%error, "cannot rename a proof against a former validator");
+                }
             }
             std::thread::sleep(window_timeout);
-            let mut confirmations = Vec::new();
+            self.check_key_is_exclusive(store, health)?;
+            self.update_handover(server, store);
             let slot = store.get_position(ReadLevel::Confirmed).slot;
             if std::mem::replace(&mut last_slot, slot) != slot {
                 progress_time = Instant::now();
-            } else if progress_time.elapsed() >= window_timeout * QUERY_WINDOW_TIMEOUTS {
-                confirmations = discovery
-                    .fetch_sets(&self.identity.sets, |proof| {
-                        let is_new = self.adopt_set(proof.clone())?;
-                        if is_new {
-                            inbox.post_local(Input::SetProof(proof));
-                        }
-                        Ok(is_new)
-                    })?
-                    .confirmations;
-                progress_time = Instant::now();
             }
-            self.check_handover(server, store, &confirmations)?;
+            let has_left = self.has_left(store);
+            if !has_left && progress_time.elapsed() < window_timeout * QUERY_WINDOW_TIMEOUTS {
+                continue;
+            }
+            let round = discovery.fetch_sets(&self.identity.sets, |proof| {
+                let is_new = self.adopt_set(proof.clone())?;
+                if is_new {
+                    inbox.post_local(Input::SetProof(proof));
+                }
+                Ok(is_new)
+            })?;
+            progress_time = Instant::now();
+            if self.identity.sets.get_latest().get_set().number != set_number {
+                continue;
+            }
+            let releases =
+                round.confirmations.into_iter().filter(|(_, confirmation)| self.is_release(confirmation));
+            releasing_members.extend(releases.map(|(member, _)| member));
+            self.check_retirement(&releasing_members)?;
+            if has_left && !std::mem::replace(&mut is_wait_logged, true) {
+                tracing::info!("removed; serving history until over 1/3 of the new stake has all of it");
+            }
         }
     }
 
-    /// `confirmations` are unverified ones from peers.
-    fn check_handover(
-        &self,
-        server: &SetServer,
-        store: &ChainStore,
-        confirmations: &[Confirmation],
-    ) -> Result<(), Retired> {
-        let finalized = store.get_position(ReadLevel::Finalized);
-        let mut settled_number = self.settled_number.lock();
-        let latest = self.identity.sets.get_latest();
-        let &ValidatorSet { number, start_slot, .. } = latest.get_set();
-        let finalized_slot_count = finalized.slot.0.saturating_sub(start_slot.0);
-        let is_by_latest = |confirmation| latest.verify_confirmation(confirmation).is_ok();
-        if self.identity.get_stake(&latest) == 0
-            && (finalized_slot_count >= HANDOVER_SLOTS
-                || self.identity.get_stake(&self.identity.get_previous_committee()) == 0
-                || confirmations.iter().any(is_by_latest))
-        {
-            return Err(Retired {
-                set_number: number,
-                pending_count: self.mempool.outbox.lock().get_occupancy(),
-            });
-        }
-        if *settled_number < number
-            && finalized_slot_count >= 2 * HANDOVER_SLOTS
-            && let Some(confirmation) = store.find_finality(finalized.height)
-        {
-            *settled_number = number;
-            server.set_confirmation(confirmation);
-            self.peer_sender.network.update_peers(build_peer_table(&self.identity, false));
-        }
+    /// Fails if over 1/3 of the stake, and so an honest validator, is connected to another process with our key. A start
+    /// waits in rule R2 instead, because the peers may only be waiting for its predecessor's connections to time out.
+    fn check_key_is_exclusive(&self, store: &ChainStore, health: &Health) -> anyhow::Result<()> {
+        let committee = self.identity.sets.get_committee(store.get_position(ReadLevel::Confirmed).slot);
+        let is_active = health.get_status().recovery == RecoveryPhase::Active;
+        let refusing_peers = self.peer_sender.network.list_refusing_peers();
+        anyhow::ensure!(
+            !is_active || !holds_over_one_third(&committee, refusing_peers.into_iter()),
+            "another process with this validator's key is connected to over 1/3 of the stake; run only one of the two"
+        );
         Ok(())
     }
+
+    /// Whether the latest set has run without this validator for the whole handover, or the previous one did too.
+    fn has_left(&self, store: &ChainStore) -> bool {
+        let latest = self.identity.sets.get_latest();
+        self.identity.get_stake(&latest) == 0
+            && (count_finalized_slots(store, &latest) >= HANDOVER_SLOTS
+                || self.identity.get_stake(&self.identity.get_previous_committee()) == 0)
+    }
+
+    /// Whether `confirmation` is valid, and belongs to a set after this validator's last.
+    fn is_release(&self, confirmation: &Confirmation) -> bool {
+        let (sets, slot) = (&self.identity.sets, confirmation.vote.slot);
+        let committees = [sets.get_committee(slot), sets.get_latest()];
+        let is_recent = committees[0].get_set().number + 1 >= committees[1].get_set().number;
+        is_recent
+            && committees.iter().all(|committee| self.identity.get_stake(committee) == 0)
+            && sets.verify_confirmation(confirmation).is_ok()
+    }
+
+    /// Fails with [`Retired`] once `releasing_members` hold over 1/3 of the stake, or no peer can accept our id any more.
+    fn check_retirement(&self, releasing_members: &BTreeSet<ValidatorId>) -> Result<(), Retired> {
+        let latest = self.identity.sets.get_latest();
+        if self.identity.check_key().is_ok()
+            && !holds_over_one_third(&latest, releasing_members.iter().copied())
+        {
+            return Ok(());
+        }
+        let pending_count = self.mempool.outbox.lock().get_occupancy();
+        Err(Retired { set_number: latest.get_set().number, pending_count })
+    }
+
+    /// Releases and disconnects removed validators, unless this validator may still need their history.
+    fn update_handover(&self, server: &SetServer, store: &ChainStore) {
+        let (sets, finalized) = (&self.identity.sets, store.get_position(ReadLevel::Finalized));
+        let is_complete = store.get_health().is_complete();
+        let releases = is_complete
+            && count_finalized_slots(store, &sets.get_committee(finalized.slot)) >= HANDOVER_SLOTS;
+        server.set_confirmation(releases.then(|| store.find_finality(finalized.height)).flatten());
+        let mut former_peers = self.former_peers.lock();
+        let expected = FormerPeers {
+            includes_previous_set: count_finalized_slots(store, &sets.get_latest()) < 2 * HANDOVER_SLOTS,
+            accepts_removed: !is_complete,
+        };
+        if std::mem::replace(&mut *former_peers, expected) != expected {
+            self.peer_sender.network.update_peers(build_peer_table(&self.identity, expected));
+        }
+    }
+}
+
+/// Counts the finalized slots from the start of `committee`.
+fn count_finalized_slots(store: &ChainStore, committee: &Committee) -> u64 {
+    store.get_position(ReadLevel::Finalized).slot.0.saturating_sub(committee.get_set().start_slot.0)
+}
+
+fn holds_over_one_third(committee: &Committee, validators: impl Iterator<Item = ValidatorId>) -> bool {
+    let total_stake: u64 = committee.get_set().list_stakes().iter().sum();
+    validators.map(|id| committee.get_stake(id)).sum::<u64>() > total_stake / 3
 }

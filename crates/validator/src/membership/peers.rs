@@ -1,23 +1,41 @@
 //! Derives the transport's peers from the validator sets.
 
-use mesa_crypto::Committee;
+use mesa_crypto::{Committee, SetHistory};
 use mesa_network::{PeerEntry, PeerRole, PeerTable};
 use mesa_replica::Topology;
-use mesa_types::validator_set::Member;
-use mesa_types::{ValidatorId, ValidatorSet};
+use mesa_types::validator_set::{Member, is_peer_address};
+use mesa_types::{Slot, ValidatorId};
 
 use crate::identity::Identity;
 
-/// Lists the members of the latest set, and with `includes_previous_set` also those that it removes.
-pub(crate) fn build_peer_table(identity: &Identity, includes_previous_set: bool) -> PeerTable {
+/// A member listens on its latest address, or until it has moved on the one before.
+const MAX_ADDRESSES_PER_PEER: usize = 2;
+
+/// Which validators without stake in the latest set remain peers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FormerPeers {
+    /// The members of the previous set stay connected.
+    pub includes_previous_set: bool,
+    /// Any removed validator that still has its id may connect, to supply history.
+    pub accepts_removed: bool,
+}
+
+impl FormerPeers {
+    /// Applies from a start until the first check of the handover.
+    pub const INITIAL: Self = Self { includes_previous_set: true, accepts_removed: false };
+}
+
+/// Lists the members of the latest set, and the `former` ones.
+pub(crate) fn build_peer_table(identity: &Identity, former: FormerPeers) -> PeerTable {
     let latest = identity.sets.get_latest();
-    let set = latest.get_set();
+    let role = if former.accepts_removed { PeerRole::OnDemand } else { PeerRole::Retired };
     let build_entry = |(id, member): (ValidatorId, &Member)| {
-        let address = get_address(set, id, &identity.peer_addresses);
-        PeerEntry { key: member.info.key, address, role: PeerRole::Retired }
+        let addresses = list_addresses(&identity.sets, id, &identity.peer_addresses);
+        PeerEntry { key: member.info.key, addresses, role }
     };
-    let mut entries: Vec<_> = (0..=u16::MAX).map(ValidatorId).zip(&set.members).map(build_entry).collect();
-    let previous = includes_previous_set.then(|| identity.get_previous_committee());
+    let mut entries: Vec<_> =
+        (0..=u16::MAX).map(ValidatorId).zip(&latest.get_set().members).map(build_entry).collect();
+    let previous = former.includes_previous_set.then(|| identity.get_previous_committee());
     let topology = Topology::from_protocol(&identity.build_protocol());
     for id in previous.into_iter().chain([latest]).flat_map(|committee| list_members(&committee)) {
         entries[id.to_index()].role = match topology {
@@ -28,12 +46,31 @@ pub(crate) fn build_peer_table(identity: &Identity, includes_previous_set: bool)
     PeerTable(entries)
 }
 
-/// Returns the address of `id` in `set`, or else in `configured_addresses`.
-pub(super) fn get_address(set: &ValidatorSet, id: ValidatorId, configured_addresses: &[String]) -> String {
-    match (&set.members[id.to_index()].address[..], configured_addresses.get(id.to_index())) {
-        ([], Some(configured)) => configured.clone(),
-        (address, _) => String::from_utf8_lossy(address).into_owned(),
+/// Lists the last distinct addresses of the key that has `id` in the latest set, newest first. The ledger accepts any
+/// bytes as an address, so malformed ones are omitted. A genesis key without one has its `configured_addresses` entry.
+pub(super) fn list_addresses(
+    sets: &SetHistory,
+    id: ValidatorId,
+    configured_addresses: &[String],
+) -> Vec<String> {
+    let (key, proofs, genesis) =
+        (sets.get_latest().get_key(id), sets.list_proofs(1), sets.get_committee(Slot(0)));
+    let configured = configured_addresses.get(id.to_index()).filter(|_| genesis.get_key(id) == key);
+    let members = proofs.iter().rev().map(|proof| &proof.set).chain([genesis.get_set()]);
+    let members =
+        members.map_while(|set| set.members.get(id.to_index()).filter(|member| Some(member.info.key) == key));
+    let mut addresses = Vec::new();
+    for member in members {
+        let address = match configured {
+            Some(configured) if member.address.is_empty() => configured.clone(),
+            _ if is_peer_address(&member.address) => String::from_utf8_lossy(&member.address).into_owned(),
+            _ => continue,
+        };
+        if !addresses.contains(&address) && addresses.len() < MAX_ADDRESSES_PER_PEER {
+            addresses.push(address);
+        }
     }
+    addresses
 }
 
 /// Lists the validators that have stake.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mesa_api::Readiness;
-use mesa_consensus::RecoveryPhase;
+use mesa_consensus::{MAX_FULL_MESH_VALIDATORS, RecoveryPhase};
 use mesa_rpc::RpcServer;
 use mesa_types::{Genesis, Slot};
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use sd_notify::NotifyState;
 use serde::Serialize;
 
 use super::overload::{AdmissionSample, OverloadDetector};
+use crate::membership::list_members;
 use crate::node::ValidatorNode;
 
 /// Longer than the longest window timeout (W3), so that one dead leader is not a stall.
@@ -110,7 +111,7 @@ impl ConditionTracker {
             (Some(reason), _) => (State::Halted, reason.to_string()),
             _ if self.node.membership.is_leaving(slot) => (
                 State::Leaving,
-                "removed from the validator set; refusing transactions until it exits".into(),
+                "removed from the validator set; refusing transactions, and exiting once over 1/3 of the new stake has all history".into(),
             ),
             (None, RecoveryPhase::Starting) => {
                 (State::Starting, "replaying the local log, or waiting for replies from a quorum".into())
@@ -138,6 +139,10 @@ impl ConditionTracker {
                 );
                 (State::Stalled, reason)
             }
+            _ if !self.has_quorum_connection() => (
+                State::Stalled,
+                "the connected validators are not a quorum, so no finalized read can succeed".into(),
+            ),
             _ if is_overloaded => (
                 State::Overloaded,
                 format!("the mempool is full at {} transactions, and admits none", self.mempool_capacity),
@@ -156,6 +161,16 @@ impl ConditionTracker {
             _ => (State::Ready, "voting and accepting transactions".into()),
         };
         Condition { state, reason }
+    }
+
+    /// An overlay reaches a quorum through its neighbors, so only a mesh needs these connections.
+    fn has_quorum_connection(&self) -> bool {
+        let (node, committee) = (&self.node, self.node.get_committee());
+        let is_reachable = |id: &_| *id == node.validator || node.peer_sender.network.is_connected(*id);
+        let stakes =
+            list_members(&committee).into_iter().filter(is_reachable).map(|id| committee.get_stake(id));
+        node.membership.identity.genesis.validators.len() > MAX_FULL_MESH_VALIDATORS
+            || stakes.sum::<u64>() >= committee.get_quorum_stake()
     }
 
     /// Returns whether the validator refuses everyone's transactions.

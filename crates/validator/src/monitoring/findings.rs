@@ -13,7 +13,10 @@ const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
 pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
     let (node, committee) = (&monitor.node, monitor.node.get_committee());
     let mut down = node.peer_sender.network.list_neighbors();
-    down.retain(|peer| committee.get_stake(*peer) > 0 && !node.peer_sender.network.is_connected(*peer));
+    // A scheduled member counts too, because `submit-approvals` relies on this finding from the set's first slot.
+    let latest = node.membership.identity.sets.get_latest();
+    let is_member = |peer| committee.get_stake(peer) > 0 || latest.get_stake(peer) > 0;
+    down.retain(|peer| is_member(*peer) && !node.peer_sender.network.is_connected(*peer));
     let (mut late, demoted) = node.health.list_slow_leaders();
     late.retain(|peer| !down.contains(peer));
     let proven = monitor.evidence.list_proofs().into_iter().map(|(validator, offense, _)| {

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mesa_api::methods::GetValidators;
+use mesa_api::methods::{GetStatus, GetValidators};
 use mesa_api::{ReadOptions, SetInfo, Validators};
 use mesa_client::{Client, build_approval, check_change};
 use mesa_crypto::{Committee, KeyFile};
 use mesa_types::governance::ChangeApproval;
 use mesa_types::{Hash, Instruction, SignatureScheme, SigningDomain, Slot, ValidatorChange, ValidatorId};
 
+use super::change_checks::{check_connectivity, check_history, check_running_stake};
 use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
 use super::change_report::{ChangeReport, format_validators};
 use crate::output::OutputFormat;
@@ -64,6 +65,9 @@ pub enum Operation {
         /// Files of `approve-change`.
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Reassign a removed validator's id although the validator at --rpc lacks history.
+        #[arg(long = "allow-repairing")]
+        allows_repairing: bool,
         #[command(flatten)]
         signer: KeyArguments,
         #[command(flatten)]
@@ -125,6 +129,7 @@ impl SetState {
             "validator set {number} is already decided; `mesa admin validators` shows the result"
         );
         let next = check_change(&genesis.genesis, &self.latest, change, self.slot)?;
+        check_connectivity(genesis.genesis.validators.len(), &next)?;
         let digest = Hash(change.compute_digest(&genesis.chain_id));
         let approvers =
             self.validators.current.members.iter().filter(|member| member.approval == Some(digest));
@@ -203,13 +208,21 @@ impl SetState {
 }
 
 /// Checks every file, and then sends those approvals that the chain lacks until they form a quorum.
-async fn submit_approvals(sender: &Sender, paths: &[PathBuf]) -> anyhow::Result<()> {
+async fn submit_approvals(sender: &Sender, paths: &[PathBuf], allows_repairing: bool) -> anyhow::Result<()> {
     let state = SetState::read_from(sender.get_client().clone()).await?;
     let chain_id = state.latest.get_chain_id();
     let change = ChangeFile::read_json(&paths[0], chain_id)?.to_change()?;
     let mut report = state.build_report(&change)?;
     if let Some(SetInfo { number, start_slot, .. }) = state.validators.next {
         anyhow::bail!("validator set {number} starts at slot {start_slot}; submit the approvals after that");
+    }
+    let (genesis, current) = (&state.client.get_genesis().genesis, state.latest.get_set());
+    let next = check_change(genesis, &state.latest, &change, state.slot)?;
+    let status = state.client.call(&GetStatus {}).await?.value;
+    ensure!(!status.node.is_archive, "--rpc names an archive, expected a validator");
+    check_running_stake(genesis, current, &next, &status)?;
+    if !allows_repairing {
+        check_history(current, &next, &status)?;
     }
     let mut signatures = BTreeMap::new();
     for path in paths {
@@ -253,9 +266,9 @@ impl Operation {
             Self::Validators { network } => {
                 return SetState::read_from(network.connect_client().await?).await?.print_validators(output);
             }
-            Self::SubmitApprovals { files, signer, network } => {
+            Self::SubmitApprovals { files, allows_repairing, signer, network } => {
                 let sender = signer.open_sender(&network).await?;
-                submit_approvals(&sender, &files).await?;
+                submit_approvals(&sender, &files, allows_repairing).await?;
                 return SetState::read_from(sender.get_client().clone()).await?.print_validators(output);
             }
             Self::ProposeChange { file, proposal, delay, network } => {
