@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
-use mesa_storage::{BlockLog, ChainPosition, ChainStore};
+use mesa_storage::{BlockLog, ChainPosition, ChainStore, StoredBlock};
+use mesa_validator::node_parts::check_adjacent_blocks;
 use tokio::runtime::Handle;
 
 use crate::block_log::{ConfirmedBlock, append_blocks};
@@ -65,17 +66,33 @@ impl Follower {
 }
 
 /// Replaces damaged and missing blocks of the history. A range that no source has does not delay the later ones.
+/// Halts the archive, and returns, if a source proves another block than a stored one.
 pub(crate) fn repair_history(
-    store: &ChainStore,
+    store: &Arc<ChainStore>,
+    freshness: &Freshness,
     mut sources: Sources,
     runtime: &Handle,
 ) -> anyhow::Result<()> {
+    let has_conflict = |blocks: &[StoredBlock]| {
+        check_adjacent_blocks(store, blocks)
+            .map_err(|error| freshness.record_halt(error.to_string()))
+            .is_err()
+    };
     loop {
+        if let Some(height) = freshness.take_disputed_height()
+            && let Some(blocks) = runtime.block_on(sources.fetch_blocks(height))
+            && has_conflict(&blocks[..1])
+        {
+            return Ok(());
+        }
         for mut heights in store.list_backfill_heights() {
             while !heights.is_empty()
                 && let Some(mut blocks) = runtime.block_on(sources.fetch_blocks(heights.start))
             {
                 blocks.truncate((heights.end - heights.start) as usize);
+                if has_conflict(&blocks) {
+                    return Ok(());
+                }
                 store.backfill_blocks(&blocks)?;
                 tracing::info!(first_height = heights.start, block_count = blocks.len(), "history repaired");
                 heights.start += blocks.len() as u64;

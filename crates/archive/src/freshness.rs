@@ -2,19 +2,21 @@
 //!
 //! Reports are not signed, and one validator can report any height. The chain counts as current as of a time once it
 //! has reached the heights that over 1/3 of the stake reported after that time, because one of those reports is honest.
+//! A report counts only if the validator has the archive's block at its height, because a restart (rule R4) can abandon blocks.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use mesa_api::Commitment;
-use mesa_api::methods::GetSlot;
+use mesa_api::methods::{GetBlock, GetSlot};
+use mesa_api::{Commitment, ReadOptions, Response};
 use mesa_client::ClientError;
 use mesa_crypto::SetHistory;
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{ChainId, Slot, ValidatorId};
+use mesa_validator::node_parts::LocalChain;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -43,6 +45,8 @@ pub(crate) struct Freshness {
     /// When the latest read barrier began. Validators are asked for their finalized height only on demand.
     barrier_time: watch::Sender<Instant>,
     passed_barrier_count: AtomicU64,
+    /// A height at which a validator claims another block than the stored one.
+    disputed_height: Mutex<Option<u64>>,
 }
 
 /// Whether the `stakes` whose `flags` are set hold over 1/3 of the total.
@@ -79,6 +83,7 @@ impl Freshness {
             finalized_reports: watch::Sender::new(vec![None; address_count]),
             barrier_time: watch::Sender::new(Instant::now()),
             passed_barrier_count: AtomicU64::new(0),
+            disputed_height: Mutex::default(),
         }
     }
 
@@ -90,6 +95,11 @@ impl Freshness {
 
     pub fn get_halt_reason(&self) -> Option<&String> {
         self.halt_reason.get()
+    }
+
+    /// Returns a height at which a validator has claimed another block since the last call. The claim is unverified.
+    pub fn take_disputed_height(&self) -> Option<u64> {
+        self.disputed_height.lock().take()
     }
 
     /// Call it before the server starts, and before the store gets a block.
@@ -164,6 +174,21 @@ impl Freshness {
         }
     }
 
+    /// Whether `endpoint` has the archive's block at `height`.
+    async fn has_stored_block(&self, endpoint: &mut Endpoint, store: &Arc<ChainStore>, height: u64) -> bool {
+        let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+        let Ok(Response { value: block, .. }) =
+            endpoint.read(&GetBlock { height: Some(height) }, options).await
+        else {
+            return false;
+        };
+        let stored_id = store.find_block_id(height);
+        if stored_id.is_some_and(|id| id != block.id) {
+            *self.disputed_height.lock() = Some(height);
+        }
+        stored_id == Some(block.id)
+    }
+
     async fn poll_validator(
         self: Arc<Self>,
         index: usize,
@@ -182,8 +207,11 @@ impl Freshness {
                 barriers.changed().await.expect("self owns the sender");
             }
             let request_time = Instant::now();
+            // A finalized read covers every block that was finalized before it, unless a restart has abandoned that.
+            let min_height = if level == ReadLevel::Finalized { store.get_position(level).height } else { 0 };
             // Without a minimum slot, a validator that is stale answers only after a quorum round.
             let result = endpoint.read(&GetSlot {}, commitment.into()).await;
+            let result = result.map(|response| response.context.height);
             // A failed request is ordinary, but a wrong entry of `validator_addresses` needs the operator.
             let failure =
                 result.as_ref().err().filter(|error| !error.is::<ClientError>() && !error.is::<Elapsed>());
@@ -192,19 +220,23 @@ impl Freshness {
             {
                 tracing::warn!("ignoring entry {index} of validator_addresses: {failure}");
             }
-            let Ok(response) = result else {
+            let has_reached = if let Some(height) = result.ok().filter(|height| *height >= min_height) {
+                let wait = publications.wait_for(|()| store.get_position(level).height >= height);
+                let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
+                has_height && (height == 0 || self.has_stored_block(&mut endpoint, &store, height).await)
+            } else {
+                false
+            };
+            if !has_reached {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if barriers.borrow().elapsed() < self.stall_timeout {
                     barriers.mark_changed();
                 }
                 continue;
-            };
-            let wait =
-                publications.wait_for(|()| store.get_position(level).height >= response.context.height);
-            let has_reached = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
+            }
             // A report that is about to expire would end a catch-up only for a moment.
             let is_timely = self.is_current() || request_time.elapsed() <= self.stall_timeout / 4;
-            if has_reached && (is_timely || level == ReadLevel::Finalized) {
+            if is_timely || level == ReadLevel::Finalized {
                 reports.send_modify(|reports| reports[index] = Some(request_time));
             }
             if level == ReadLevel::Confirmed {

@@ -105,13 +105,15 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let [sources, repair_sources] = [(); 2].map(|()| Sources::new(sets.clone(), &addresses));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
+    let repair_freshness = freshness.clone();
     let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };
     let publisher = Publisher { node, server, served_check, blocks, execution };
     supervisor.spawn_thread("follower", move || {
         follower.follow_chain(read_blocks(chain_id, records, tip.height + 1))
     })?;
     supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
-    supervisor.spawn_thread("repair", move || repair_history(&store, repair_sources, &handle))?;
+    supervisor
+        .spawn_thread("repair", move || repair_history(&store, &repair_freshness, repair_sources, &handle))?;
     tracing::info!(rpc = %config.rpc_listen, "started");
 
     let error = fatal_errors.recv()?;

@@ -12,6 +12,7 @@ use mesa_types::ValidatorId;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::verification::verify_batch;
+use super::chain_conflict::check_adjacent_blocks;
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::{Completion, Transfers};
 use super::protocol::{BlockBatch, Object};
@@ -44,6 +45,7 @@ impl BackfillTarget for std::sync::Arc<ChainStore> {
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
+        check_adjacent_blocks(self, blocks)?;
         Ok(self.backfill_blocks(blocks)?)
     }
 }

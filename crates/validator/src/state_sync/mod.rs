@@ -2,6 +2,7 @@
 //! then backfills the skipped history. `docs/storage.md` describes the protocol.
 
 mod backfill;
+mod chain_conflict;
 mod fetcher;
 mod link;
 mod protocol;
@@ -20,9 +21,12 @@ use mesa_network::{Channel, NetworkHandle};
 use mesa_replica::{REPLAY_SAMPLE_DURATION, ReplaySample};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_types::ValidatorId;
+use rand::seq::IteratorRandom;
 
 use self::backfill::Backfill;
 pub use self::backfill::verification::verify_batch;
+use self::chain_conflict::{ChainConflict, check_peer_chains};
+pub use self::chain_conflict::{LocalChain, check_adjacent_blocks};
 use self::fetcher::Fetcher;
 use self::link::SendFrame;
 pub(crate) use self::link::{SyncHandle, SyncQueues};
@@ -36,6 +40,8 @@ use crate::threads::Supervisor;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A catch-up without a new block for this long compares its chain with a peer's.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Ends [`crate::run_validator`] so that the caller starts the process again.
 #[derive(Debug)]
@@ -87,12 +93,13 @@ impl StateSync {
     fn run_client(self, mut fetcher: Fetcher, lag_reports: Receiver<()>) -> anyhow::Result<()> {
         let mut backfill = Backfill::new();
         let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
+        let (mut confirmed_height, mut progress_time) = (0, Instant::now());
         loop {
             match lag_reports.recv_deadline(next_backfill.min(Instant::now() + POLL_INTERVAL)) {
                 // A halted validator must replay the disputed block, not skip it.
-                Ok(()) if self.health.get_status().halt.is_none() => {
-                    self.install_snapshot_if_faster(&mut fetcher)?
-                }
+                Ok(()) if self.health.get_status().halt.is_none() => self
+                    .install_snapshot_if_faster(&mut fetcher)
+                    .or_else(|error| self.halt_on_conflict(error))?,
                 Ok(()) | Err(RecvTimeoutError::Timeout) => fetcher.discard_replies(),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
@@ -100,14 +107,37 @@ impl StateSync {
             if std::mem::replace(&mut first_stored_height, height) != height {
                 self.inbox.post_local(Input::StoredRangeChanged { first_stored_height });
             }
+            let status = self.health.get_status();
+            if std::mem::replace(&mut confirmed_height, status.confirmed_height) != status.confirmed_height
+                || !status.is_catching_up
+            {
+                progress_time = Instant::now();
+            } else if progress_time.elapsed() >= STALL_TIMEOUT && status.halt.is_none() {
+                // Consensus only drops the blocks of a chain that forks below its finalized block.
+                let peer = self.list_peers().into_iter().choose(&mut rand::rng());
+                match check_peer_chains(&self.store, &mut fetcher, &self.sets, peer.as_slice()) {
+                    Err(error) if error.is::<ChainConflict>() => self.halt_on_conflict(error)?,
+                    _ => {}
+                }
+                progress_time = Instant::now();
+            }
             if Instant::now() >= next_backfill {
-                let delay = match self.health.get_status().is_catching_up {
+                let delay = match status.is_catching_up {
                     true => POLL_INTERVAL,
-                    false => backfill.run_step(&self.store, &mut fetcher, &self.sets, &self.list_peers())?,
+                    false => backfill
+                        .run_step(&self.store, &mut fetcher, &self.sets, &self.list_peers())
+                        .or_else(|error| self.halt_on_conflict(error).map(|()| POLL_INTERVAL))?,
                 };
                 next_backfill = Instant::now() + delay;
             }
         }
+    }
+
+    /// Halts the validator if `error` is a [`ChainConflict`], and fails with any other.
+    fn halt_on_conflict(&self, error: anyhow::Error) -> anyhow::Result<()> {
+        let description = error.downcast::<ChainConflict>()?.to_string();
+        self.inbox.post_local(Input::Halt { description });
+        Ok(())
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {
@@ -130,8 +160,14 @@ impl StateSync {
             return Ok(());
         }
         let (directory, sets, protocol) = (&self.directory, &self.sets, &*self.protocol);
-        let mut download =
-            SnapshotDownload { fetcher, directory, sets, protocol, verify_file: &verify_snapshot_file };
+        let mut download = SnapshotDownload {
+            fetcher,
+            directory,
+            chain: &self.store,
+            sets,
+            protocol,
+            verify_file: &verify_snapshot_file,
+        };
         match download.install_snapshot(offers)? {
             Some(height) if sample_replay().is_restart_faster(height) => {
                 return Err(RestartRequired::Snapshot { height }.into());

@@ -13,6 +13,7 @@ use mesa_storage::{DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError}
 use mesa_types::ValidatorId;
 use rand::seq::SliceRandom;
 
+use super::chain_conflict::{ChainConflict, LocalChain, check_snapshot_chain};
 use super::fetcher::transfer::Transfers;
 use super::fetcher::{Fetcher, SlowTransfer};
 use super::protocol::{Object, SnapshotOffer};
@@ -70,6 +71,7 @@ pub(super) fn plan_attempts(offers: &Offers) -> Vec<(SnapshotOffer, Vec<Validato
 pub(super) struct SnapshotDownload<'a> {
     pub fetcher: &'a mut Fetcher,
     pub directory: &'a DataDirectory,
+    pub chain: &'a dyn LocalChain,
     pub sets: &'a SetHistory,
     pub protocol: &'a Protocol,
     pub verify_file: &'a dyn Fn(&Path) -> Result<(), String>,
@@ -77,7 +79,7 @@ pub(super) struct SnapshotDownload<'a> {
 
 impl SnapshotDownload<'_> {
     /// Tries `offers`, and returns the height of the one that it has published. The only errors are those of the local
-    /// disk.
+    /// disk, and a [`ChainConflict`].
     pub fn install_snapshot(&mut self, offers: Offers) -> anyhow::Result<Option<u64>> {
         let mut attempts = plan_attempts(&offers);
         for min_bytes_per_second in MIN_BYTES_PER_SECOND {
@@ -86,7 +88,7 @@ impl SnapshotDownload<'_> {
                 let result = self.try_offer(offer, &sources, min_bytes_per_second);
                 let _ = std::fs::remove_file(self.directory.get_download_path());
                 let Err(error) = result else { return Ok(Some(offer.height)) };
-                if error.is::<LocalDiskError>() {
+                if error.is::<LocalDiskError>() || error.is::<ChainConflict>() {
                     return Err(error);
                 }
                 tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error:#}");
@@ -120,6 +122,8 @@ impl SnapshotDownload<'_> {
             },
         )?;
         (self.verify_file)(&path).map_err(|reason| anyhow!("the auditor refuses the snapshot: {reason}"))?;
+        // Replay continues during the download, so this comes last.
+        check_snapshot_chain(self.chain, self.fetcher, self.sets, sources, &sidecar)?;
         // Publishing checks that the file's header, whose `state_hash` is now verified, is the finalized one.
         match self.directory.publish_snapshot(&path, sidecar) {
             Err(error @ StorageError::Io { .. }) => Err(error).context(LocalDiskError),

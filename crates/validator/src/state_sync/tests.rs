@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::SyncHandle;
 use super::backfill::verification::verify_batch;
 use super::backfill::{Backfill, BackfillTarget};
+use super::chain_conflict::{ChainConflict, LocalChain, check_adjacent_blocks, check_snapshot_chain};
 use super::fetcher::Fetcher;
 use super::protocol::*;
 use super::snapshot_download::{SnapshotDownload, collect_offers, plan_attempts};
@@ -33,6 +34,11 @@ impl Chain {
     }
 
     fn with_height(last_height: u64) -> Self {
+        Self::with_fork(last_height, u64::MAX)
+    }
+
+    /// Builds a chain whose blocks from `fork_height` on differ from those of [`Chain::with_height`].
+    fn with_fork(last_height: u64, fork_height: u64) -> Self {
         let keys = ValidatorKeys::new(SigningKey::from_seed([1; 32]));
         let genesis = Genesis {
             version: 1,
@@ -53,7 +59,7 @@ impl Chain {
                 height,
                 parent_id: result.block_id,
                 confirmed_id: BlockId(chain_id.0),
-                timestamp_ms: 0,
+                timestamp_ms: u64::from(height >= fork_height),
                 payload_hash: Hash::digest(&[]),
             };
             let (block_id, mut receipts) = (header.compute_id(&chain_id), ReceiptList::default());
@@ -94,6 +100,16 @@ impl Chain {
     }
 }
 
+impl LocalChain for Chain {
+    fn get_confirmed_height(&self) -> u64 {
+        self.blocks.last().map_or(0, |block| block.summary.header.height)
+    }
+
+    fn find_summary(&self, height: u64) -> Option<BlockSummary> {
+        self.blocks.iter().map(|block| block.summary).find(|summary| summary.header.height == height)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Behavior {
     Honest,
@@ -111,6 +127,11 @@ enum Behavior {
 /// Runs a download from peers with `behaviors`. Returns whether it published the right file, and the peers that
 /// were asked for the file's chunks.
 fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
+    let (result, sources) = download_onto_chain(&Chain::with_height(0), behaviors);
+    (result.unwrap(), sources)
+}
+
+fn download_onto_chain(local_chain: &Chain, behaviors: &[Behavior]) -> (anyhow::Result<bool>, Vec<Behavior>) {
     let (chain, temporary) = (Chain::new(), tempfile::tempdir().unwrap());
     let directory = DataDirectory::open(temporary.path(), chain.committee.get_chain_id()).unwrap();
     let last = chain.blocks.last().unwrap().summary;
@@ -181,11 +202,13 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
     let mut download = SnapshotDownload {
         fetcher: &mut fetcher,
         directory: &directory,
+        chain: local_chain,
         sets,
         protocol,
         verify_file: &verify_file,
     };
-    let is_published = download.install_snapshot(offers).unwrap() == Some(HEIGHT);
+    let result = download.install_snapshot(offers).map(|height| height == Some(HEIGHT));
+    let is_published = matches!(result, Ok(true));
     let published: Vec<_> = directory
         .list_snapshots()
         .unwrap()
@@ -194,7 +217,67 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
         .collect();
     assert!(published == if is_published { vec![file.to_vec()] } else { vec![] });
     assert!(!directory.get_download_path().exists());
-    (is_published, sources.lock().clone())
+    (result, sources.lock().clone())
+}
+
+#[test]
+fn a_snapshot_of_another_chain_is_not_published() {
+    for local_height in 1..=HEIGHT + 1 {
+        assert!(download_onto_chain(&Chain::with_height(local_height), &[Behavior::Honest]).0.unwrap());
+        let (result, _) = download_onto_chain(&Chain::with_fork(local_height, 1), &[Behavior::Honest]);
+        assert!(result.unwrap_err().is::<ChainConflict>(), "local_height {local_height}");
+    }
+}
+
+#[test]
+fn a_distant_snapshot_needs_its_source_to_have_the_local_block() {
+    let check_snapshot = |fork_height, build_batch: fn(&Chain) -> Option<BlockBatch>| {
+        let (source, (handle, queues)) = (Chain::with_fork(10, fork_height), SyncHandle::new());
+        let object = build_batch(&source).map(|batch| encode(&batch));
+        let answer_request = move |peer, frame: bytes::Bytes| {
+            let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
+                panic!("expected a request")
+            };
+            assert_eq!(request.object, Object::Blocks { heights: 4..5 });
+            let chunk = object.clone().map(|bytes| Chunk { object_length: bytes.len() as u64, bytes });
+            handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+        };
+        let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(60));
+        let ancestors = source.blocks[8..].iter().map(|block| block.summary).collect();
+        let sidecar = SnapshotSidecar { finality: source.build_confirmation(), ancestors };
+        let (local_chain, sets) = (Chain::with_height(4), source.build_sets());
+        check_snapshot_chain(&local_chain, &mut fetcher, &sets, &[ValidatorId(0)], &sidecar)
+            .map_err(|error| error.is::<ChainConflict>())
+    };
+    fn build_blocks(chain: &Chain, confirmation: Confirmation) -> Option<BlockBatch> {
+        let results = chain.blocks[3..].iter().map(|block| block.summary.result).collect();
+        Some(BlockBatch::Blocks { blocks: chain.blocks[3..4].to_vec(), results, confirmation })
+    }
+    for (fork_height, expected) in [(5, Ok(())), (4, Err(true)), (1, Err(true))] {
+        assert_eq!(
+            check_snapshot(fork_height, |chain| build_blocks(chain, chain.build_confirmation())),
+            expected
+        );
+    }
+    let build_unconfirmed = |chain: &Chain| build_blocks(chain, Chain::new().build_confirmation());
+    assert_eq!(check_snapshot(1, build_unconfirmed), Err(false), "an unproven block halts nothing");
+    assert_eq!(check_snapshot(5, |_| None), Err(false));
+    assert_eq!(check_snapshot(5, |_| Some(BlockBatch::Gap { next_height: 9 })), Ok(()));
+}
+
+#[test]
+fn fetched_blocks_must_link_to_the_stored_ones_at_both_ends() {
+    let has_link = |fork_height, stored_heights: &[u64]| {
+        let (source, mut local_chain) = (Chain::with_fork(6, fork_height), Chain::with_height(9));
+        local_chain.blocks.retain(|block| stored_heights.contains(&block.summary.header.height));
+        let (blocks, confirmation) = (source.blocks[3..].to_vec(), source.build_confirmation());
+        let blocks = verify_batch(&source.build_sets(), &(4..7), blocks, &[], &confirmation).unwrap();
+        check_adjacent_blocks(&local_chain, &blocks).is_ok()
+    };
+    assert!(has_link(7, &[3, 6, 7]));
+    assert!(!has_link(3, &[3]));
+    assert!(!has_link(5, &[3, 6]));
+    assert!(!has_link(5, &[3, 7]));
 }
 
 #[test]
