@@ -169,6 +169,11 @@ impl Export {
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    if let Some((file, out)) = arguments.file.as_ref().zip(arguments.out.as_ref().filter(|out| out.exists()))
+    {
+        let is_input = file.canonicalize().ok() == Some(out.canonicalize()?);
+        anyhow::ensure!(!is_input, "--out is the wallet list {}, expected another file", file.display());
+    }
     run_future(async {
         let export = Export::prepare(&arguments).await?;
         let mut result = json!({ "height": export.height });

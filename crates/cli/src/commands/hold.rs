@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mesa_api::methods::{GetHolds, GetStatus, GetWallet};
+use mesa_api::methods::{GetStatus, GetWallet};
 use mesa_api::{AssetInfo, ErrorCode, HoldInfo, ReadOptions};
 use mesa_client::Client;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
-use mesa_types::{AccountId, AssetId, Instruction, Slot, WalletId};
+use mesa_types::{AssetId, Instruction, WalletId};
 use serde_json::json;
 
 use super::transfer::PaymentArguments;
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
-use crate::user::catalog::{Catalog, parse_positive_amount, read_accounts};
+use crate::user::catalog::{Catalog, parse_positive_amount, read_account_holds, read_accounts};
 use crate::user::execution::{Sender, SignerArguments, parse_duration};
 use crate::user::format::format_table;
 use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet};
@@ -82,19 +82,6 @@ struct ResolvedHold<'a> {
     asset: &'a AssetInfo,
 }
 
-/// Returns the holds of `account` and the slot of the last page.
-async fn read_account_holds(client: &Client, account: AccountId) -> anyhow::Result<(Vec<HoldInfo>, Slot)> {
-    let (mut holds, mut cursor) = (Vec::new(), None);
-    loop {
-        let response = client.read(&GetHolds { account, cursor }, ReadOptions::CONFIRMED).await?;
-        holds.extend(response.value.items);
-        cursor = response.value.next_cursor;
-        if cursor.is_none() {
-            return Ok((holds, response.context.slot));
-        }
-    }
-}
-
 async fn list_holds<'a>(
     client: &Client,
     catalog: &'a Catalog,
@@ -102,7 +89,7 @@ async fn list_holds<'a>(
 ) -> anyhow::Result<Vec<ResolvedHold<'a>>> {
     let mut resolved = Vec::new();
     for account in client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.accounts {
-        let (holds, slot) = read_account_holds(client, account.id).await?;
+        let (holds, slot) = read_account_holds(client, account.id, ReadOptions::CONFIRMED).await?;
         let accounts =
             read_accounts(client, holds.iter().flat_map(|hold| [hold.from, hold.to]), slot).await?;
         let asset = catalog.get_asset(account.asset)?;

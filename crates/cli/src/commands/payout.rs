@@ -2,24 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
-use mesa_api::methods::{GetSlot, GetWallet};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
+use mesa_api::{AccountInfo, Commitment, ErrorCode, ReadOptions, WalletInfo};
 use mesa_client::Outcome;
 use mesa_types::{AssetId, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
-use crate::payout::earlier_payments::{Transfer, find_earlier_payments, report_earlier_payments};
-use crate::payout::results::{Summary, count_rows, format_summary, has_unresolved_row, write_results};
+use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
+use crate::payout::earlier_payments::{Search, Transfer, find_first_height};
+use crate::payout::results::{
+    Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
+};
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::describe_missing_account;
 use crate::user::execution::{KeyArguments, Sender, parse_reference};
-use crate::user::journal::{Action, Contents, DuplicateOptions, Ending, Entry, Journal, Record, RowKey};
+use crate::user::journal::{Action, Contents, Cutoff, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 use crate::user::text_file::EncodingArguments;
@@ -27,6 +31,8 @@ use crate::user::text_file::EncodingArguments;
 /// The rows that are signed, journaled and confirmed together.
 const BATCH_ROWS: usize = mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 const CONCURRENT_LOOKUPS: usize = 256;
+/// The fee check covers the fee changes that are scheduled within this time.
+const FEE_ESTIMATE_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,7 +44,7 @@ pub struct Arguments {
     /// The payout's identity. Runs with one id continue one payout. The default is the file's absolute path.
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     id: Option<String>,
-    /// Confirm that the rows on these lines, or all rows, are new payments although the ledger has equal ones.
+    /// Confirm that the rows on these lines, or all rows, are new payments although they match an earlier payment or row.
     #[arg(long, value_name = "LINE", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     pay_again: Option<Vec<u64>>,
     /// Count the rows that equal earlier payments in the ledger as paid, and pay only the others.
@@ -61,14 +67,8 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-/// What a run sends.
-struct Plan<'a> {
-    transfers: Vec<Transfer<'a>>,
-    /// The rows that `--skip-paid` counts as paid.
-    skipped: Vec<Entry>,
-    /// The payer's nonce in the state that was searched for earlier payments.
-    first_nonce: u64,
-}
+/// The wallets that a run has read. `None` means that the wallet does not exist.
+type Wallets = HashMap<WalletId, Option<WalletInfo>>;
 
 struct Payout<'a> {
     arguments: &'a Arguments,
@@ -89,11 +89,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
         let result_path = path.with_extension("result.csv");
         let mut journal = payout.open_journal(&path, &result_path)?;
-        let (options, mut summary) = (payout.merge_options(journal.get_contents())?, Summary::default());
-        payout.check_rows(journal.get_contents(), &options)?;
+        let (pay_again, mut summary) = (arguments.pay_again.as_deref(), Summary::default());
+        let choices = Choices::new(&payout.rows, journal.get_contents(), pay_again, arguments.skip_paid)?;
+        payout.check_sent_rows(journal.get_contents())?;
         if arguments.dry_run {
-            let plan = payout.plan_transfers(journal.get_contents(), &options, &mut summary).await?;
-            count_rows(&payout.rows, &journal.get_contents().index_rows(), &mut summary);
+            let (plan, _) = payout.plan_transfers(journal.get_contents(), &choices, &mut summary).await?;
+            let unpaid_rows = UnpaidRows::Matched(HashMap::new());
+            count_rows(&payout.rows, &journal.get_contents().index_rows(), &unpaid_rows, &mut summary);
             summary.unpaid -= plan.skipped.len();
             summary.already_paid += plan.skipped.len();
             return output.print_result(&summary, || {
@@ -101,14 +103,18 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             });
         }
         journal.mark_pending(&payout.sender.state)?;
-        let result = payout.pay_rows(&mut journal, options, &result_path, &mut summary).await;
+        let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary).await;
         if !journal.get_contents().has_begun() {
             journal.mark_reported(&payout.sender.state);
             return result;
         }
+        let unpaid_rows = payout.search_unpaid_rows(journal.get_contents()).await.map_or(
+            UnpaidRows::Unknown("the ledger was not searched for a payment by another run"),
+            UnpaidRows::Matched,
+        );
         let attempts = journal.get_contents().index_rows();
-        count_rows(&payout.rows, &attempts, &mut summary);
-        write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path, false)?;
+        count_rows(&payout.rows, &attempts, &unpaid_rows, &mut summary);
+        write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path, &unpaid_rows)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
         output.print_result(&summary, || format_summary(&summary))?;
         let remaining_count = summary.unpaid + summary.unresolved;
@@ -123,6 +129,11 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         );
         Ok(())
     })
+}
+
+fn build_instruction(&Transfer { row, leg, .. }: &Transfer<'_>) -> Instruction {
+    let reference = parse_reference(&row.payment.reference).expect("the sheet's references are valid");
+    Instruction::Transfer { leg, reference }
 }
 
 fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
@@ -155,66 +166,26 @@ impl<'a> Payout<'a> {
         if id.is_none() && !journal.get_contents().has_begun() {
             journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
         }
-        ensure!(
-            journal.get_contents().has_begun()
-                || !result_path.exists()
-                || id.is_some() && !has_unresolved_row(result_path)?,
-            "{} exists, but the state directory has no journal of this file for wallet {payer}, so rows may be paid already; \
-             use the path, --id, --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
-            result_path.display()
-        );
+        self.check_result_file(journal.get_contents(), result_path)?;
         Ok(journal)
     }
 
-    /// Adds this run's options to those of the payout's earlier runs.
-    fn merge_options(&self, contents: &Contents) -> anyhow::Result<DuplicateOptions> {
-        let (Arguments { pay_again, skip_paid, since, .. }, mut options) =
-            (self.arguments, contents.options.clone().unwrap_or_default());
-        // Rows that are added to a completed payout must not be skipped on an earlier run's word.
-        options.skip_paid = *skip_paid || options.skip_paid && !contents.is_complete;
-        options.since_ms = since.or(options.since_ms);
-        let Some(lines) = pay_again else { return Ok(options) };
-        let find_row = |line: &u64| {
-            let index = self.rows.binary_search_by_key(line, |row| row.0).ok();
-            index
-                .map(|index| &self.rows[index])
-                .with_context(|| format!("--pay-again names line {line}, which has no row"))
-        };
-        let rows = match &lines[..] {
-            [] => self.rows.iter().collect(),
-            lines => lines.iter().map(find_row).collect::<anyhow::Result<Vec<_>>>()?,
-        };
-        let attempts = contents.index_rows();
-        let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
-        let is_unfinished_import = contents.options.is_none()
-            && !(contents.list_unresolved().is_empty() && self.rows.iter().all(|(_, row)| is_sent(row)));
-        for (line, row) in rows {
-            let is_resumed = !options.confirmed_rows.insert(row.clone()) && !contents.is_complete;
-            ensure!(
-                is_resumed || is_unfinished_import || !is_sent(row),
-                "--pay-again covers line {line}, which this payout has already sent, so this run paid nothing; \
-                 give a new payout a new --id, or name only unpaid lines"
-            );
-        }
-        Ok(options)
+    /// Refuses a result file that a run with another journal wrote.
+    fn check_result_file(&self, contents: &Contents, result_path: &Path) -> anyhow::Result<()> {
+        ensure!(
+            contents.has_begun()
+                || !result_path.exists()
+                || self.arguments.id.is_some() && !has_unresolved_row(result_path)?,
+            "{} exists, but the state directory has no journal of this file for wallet {}, so rows may be paid already; \
+             use the path, --id, --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
+            result_path.display(),
+            self.sender.wallet.get_id()
+        );
+        Ok(())
     }
 
-    /// Refuses a file that holds its list twice, or whose paid rows have changed: an edited row is a new payment.
-    fn check_rows(&self, contents: &Contents, options: &DuplicateOptions) -> anyhow::Result<()> {
-        if let Some((line, _)) = self.rows.iter().find(|(_, row)| row.occurrence > 0) {
-            let [distinct_count, repeated_count] = [0, 1]
-                .map(|occurrence| self.rows.iter().filter(|(_, row)| row.occurrence == occurrence).count());
-            let is_confirmed =
-                |(_, row): &(u64, RowKey)| row.occurrence == 0 || options.confirmed_rows.contains(row);
-            ensure!(
-                distinct_count == 1 || repeated_count < distinct_count || self.rows.iter().all(is_confirmed),
-                "every row is repeated, first on line {line}, so the file may hold the list twice; remove the copy, or pass --pay-again"
-            );
-            let copy_count = self.rows.len() - distinct_count;
-            eprintln!(
-                "warning: {copy_count} rows repeat an earlier row, first on line {line}; each is a payment"
-            );
-        }
+    /// Refuses a file whose paid rows have changed: an edited row is a new payment.
+    fn check_sent_rows(&self, contents: &Contents) -> anyhow::Result<()> {
         let mut attempts = contents.index_rows();
         for (_, row) in &self.rows {
             attempts.remove(row);
@@ -230,10 +201,7 @@ impl<'a> Payout<'a> {
         Ok(())
     }
 
-    async fn read_wallets(
-        &self,
-        ids: BTreeSet<WalletId>,
-    ) -> anyhow::Result<HashMap<WalletId, Option<WalletInfo>>> {
+    async fn read_wallets(&self, ids: BTreeSet<WalletId>) -> anyhow::Result<Wallets> {
         let progress = start_progress_bar("Checking recipients", ids.len());
         let read_wallet = async |wallet| match self
             .sender
@@ -248,53 +216,122 @@ impl<'a> Payout<'a> {
         Ok(lookups.inspect(|_| progress.inc(1)).try_collect().await?)
     }
 
-    /// Returns the transfer of each unpaid row, after checking every recipient, the ledger and the payer's funds.
-    async fn plan_transfers(
+    /// Reads the wallets that the unsent rows need, and returns those rows too.
+    async fn read_unsent_rows(&self, contents: &Contents) -> anyhow::Result<(Vec<&(u64, RowKey)>, Wallets)> {
+        let (attempts, wallet) = (contents.index_rows(), &self.sender.wallet);
+        let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
+        let rows = Vec::from_iter(self.rows.iter().filter(|(_, row)| !is_sent(row)));
+        let ids =
+            rows.iter().map(|(_, row)| row.payment.wallet).chain([wallet.get_id(), wallet.get_fee_payer()]);
+        let wallets = if rows.is_empty() { Wallets::new() } else { self.read_wallets(ids.collect()).await? };
+        Ok((rows, wallets))
+    }
+
+    fn find_account<'w>(
         &self,
+        wallets: &'w Wallets,
+        wallet: WalletId,
+        asset: AssetId,
+    ) -> anyhow::Result<&'w AccountInfo> {
+        let info = wallets[&wallet].as_ref().with_context(|| format!("wallet {wallet} does not exist"))?;
+        let asset = self.sender.catalog.get_asset(asset)?;
+        info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
+    }
+
+    fn build_transfer<'r>(
+        &self,
+        wallets: &Wallets,
+        (line, row): &'r (u64, RowKey),
+    ) -> anyhow::Result<Transfer<'r>> {
+        let Payment { wallet, asset, amount, .. } = row.payment;
+        let [from, to] =
+            [self.sender.wallet.get_id(), wallet].map(|wallet| self.find_account(wallets, wallet, asset));
+        Ok(Transfer { line: *line, row, leg: Leg { from: from?.id, to: to?.id, amount } })
+    }
+
+    /// Checks every unsent row, the ledger and the funds. Also returns the payer's nonce in the state that was searched.
+    async fn plan_transfers<'r>(
+        &'r self,
         contents: &Contents,
-        options: &DuplicateOptions,
+        choices: &Choices<'r>,
         summary: &mut Summary,
-    ) -> anyhow::Result<Plan<'_>> {
-        let (catalog, payer) = (&self.sender.catalog, self.sender.wallet.get_id());
-        let (attempts, fee_payer) = (contents.index_rows(), self.sender.wallet.get_fee_payer());
-        let is_unpaid = |row: &RowKey| !attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
-        // A confirmed row keeps its earlier payment after it is paid, so that a resumed run matches as the first did.
-        let rows: Vec<_> = self
-            .rows
-            .iter()
-            .filter(|(_, row)| is_unpaid(row) || options.confirmed_rows.contains(row))
-            .collect();
-        let wallets = self
-            .read_wallets(rows.iter().map(|(_, row)| row.payment.wallet).chain([payer, fee_payer]).collect())
-            .await?;
-        let find_account = |wallet, asset| {
-            let info =
-                wallets[&wallet].as_ref().with_context(|| format!("wallet {wallet} does not exist"))?;
-            let asset = catalog.get_asset(asset)?;
-            info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
-        };
+    ) -> anyhow::Result<(Plan<'r>, u64)> {
+        let (rows, wallets) = self.read_unsent_rows(contents).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
-        for &(line, ref row) in rows {
-            let Payment { wallet, asset, amount, .. } = row.payment;
-            match find_account(payer, asset)
-                .and_then(|from| Ok(Leg { from: from.id, to: find_account(wallet, asset)?.id, amount }))
-            {
-                Ok(leg) => transfers.push(Transfer { line, row, leg }),
-                Err(error) => errors.push((line, error.to_string())),
+        for row in rows {
+            match self.build_transfer(&wallets, row) {
+                Ok(transfer) => transfers.push(transfer),
+                Err(error) => errors.push((row.0, error.to_string())),
             }
         }
         report_line_errors(&errors)?;
-        let plan = self.check_ledger(transfers, is_unpaid, contents, options).await?;
-        let (transfers, mut totals) = (&plan.transfers, BTreeMap::<_, i128>::new());
-        for Transfer { row, leg, .. } in transfers {
-            *totals.entry((payer, row.payment.asset)).or_default() += i128::from(leg.amount);
+        let (plan, nonce) = self.check_ledger(&transfers, contents, choices).await?;
+        self.check_transfers(&plan.transfers, &wallets).await?;
+        self.check_funds(&plan.transfers, &wallets, summary).await?;
+        Ok((plan, nonce))
+    }
+
+    /// Refuses the `transfers` that the network would not execute.
+    async fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
+        let rules_version = self.sender.get_client().call(&GetStatus {}).await?.value.rules_version;
+        let check_transfer = |transfer: &Transfer<'_>| {
+            let Payment { wallet, asset, ref reference, .. } = transfer.row.payment;
+            for wallet in [self.sender.wallet.get_id(), wallet] {
+                ensure!(
+                    !self.find_account(wallets, wallet, asset)?.is_frozen,
+                    "the {} account of wallet {wallet} is frozen",
+                    self.sender.catalog.get_asset(asset)?.symbol
+                );
+            }
+            let min_version = build_instruction(transfer).get_min_rules_version();
+            ensure!(
+                min_version <= rules_version,
+                "a reference of {} bytes needs rules version {min_version}, but the network runs version {rules_version}",
+                reference.len()
+            );
+            Ok(())
+        };
+        let find_error =
+            |transfer: &Transfer<'_>| Some((transfer.line, check_transfer(transfer).err()?.to_string()));
+        let mut errors = Vec::from_iter(transfers.iter().filter_map(find_error));
+        errors.sort();
+        report_line_errors(&errors)
+    }
+
+    /// Returns the fees of `transfers`, which depend on the signers and on the length of each reference.
+    async fn compute_fees(&self, transfers: &[Transfer<'_>]) -> anyhow::Result<i128> {
+        let mut groups = BTreeMap::new();
+        for transfer in transfers {
+            groups.entry(transfer.row.payment.reference.len()).or_insert((transfer, 0)).1 += 1;
         }
-        let fees = i128::from(self.sender.get_client().get_genesis().min_fee) * transfers.len() as i128;
+        let mut fees = 0;
+        for (transfer, count) in groups.into_values() {
+            let draft =
+                self.sender.wallet.prepare_draft(build_instruction(transfer), FEE_ESTIMATE_LIFETIME).await?;
+            fees += count * i128::from(draft.get_body().envelope.fee);
+        }
+        Ok(fees)
+    }
+
+    /// Checks that the payer and the sponsor can afford `transfers`, and adds their totals to `summary`.
+    async fn check_funds(
+        &self,
+        transfers: &[Transfer<'_>],
+        wallets: &Wallets,
+        summary: &mut Summary,
+    ) -> anyhow::Result<()> {
+        let (Sender { catalog, wallet, .. }, mut totals) = (&self.sender, BTreeMap::<_, i128>::new());
+        for Transfer { row, leg, .. } in transfers {
+            *totals.entry((wallet.get_id(), row.payment.asset)).or_default() += i128::from(leg.amount);
+        }
+        let fees = self.compute_fees(transfers).await?;
         let formatted_totals =
             totals.iter().map(|((_, asset), total)| catalog.format_funds(*asset, *total)).collect();
-        *totals.entry((fee_payer, AssetId::FEE)).or_default() += fees;
+        if fees > 0 {
+            *totals.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
+        }
         for ((payer, asset), total) in totals {
-            let account = find_account(payer, asset)?;
+            let account = self.find_account(wallets, payer, asset)?;
             let available = i128::from(account.balance.saturating_sub(account.held));
             let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
             ensure!(
@@ -303,51 +340,69 @@ impl<'a> Payout<'a> {
             );
         }
         (summary.totals, summary.fees) = (formatted_totals, catalog.format_funds(AssetId::FEE, fees));
-        Ok(plan)
+        Ok(())
     }
 
-    /// Refuses the `transfers` that the ledger shows as paid, unless an option says what they are.
-    async fn check_ledger<'rows>(
+    /// Returns the lowest height that a search needs for rows with `cutoffs`.
+    async fn select_first_height(
         &self,
-        transfers: Vec<Transfer<'rows>>,
-        is_unpaid: impl Fn(&RowKey) -> bool,
+        cutoffs: &[Option<Cutoff>],
+        options: ReadOptions,
+    ) -> anyhow::Result<u64> {
+        let get_height = |cutoff: &Option<Cutoff>| match cutoff {
+            Some(Cutoff::Height(height)) => Some(*height),
+            _ => None,
+        };
+        match cutoffs.iter().map(get_height).min() {
+            None => Ok(u64::MAX),
+            Some(Some(height)) => Ok(height),
+            Some(None) => find_first_height(&self.sender, self.arguments.since, options).await,
+        }
+    }
+
+    /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the payer's nonce before that.
+    async fn check_ledger<'r>(
+        &'r self,
+        transfers: &[Transfer<'r>],
         contents: &Contents,
-        options: &DuplicateOptions,
-    ) -> anyhow::Result<Plan<'rows>> {
+        choices: &Choices<'r>,
+    ) -> anyhow::Result<(Plan<'r>, u64)> {
+        const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, or pass --pay-again";
         let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await;
         let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
-        let mut plan = Plan { transfers: Vec::new(), skipped: Vec::new(), first_nonce: payer.value.nonce };
-        let is_confirmed = |transfer: &Transfer<'_>| options.confirmed_rows.contains(transfer.row);
-        let mut matches = Vec::new();
-        if !transfers.iter().all(is_confirmed) {
-            let journaled_ids = contents.attempts.iter().map(|attempt| attempt.transaction.id).collect();
-            matches = find_earlier_payments(&self.sender, &payer, &transfers, &journaled_ids, options.since_ms).await.context(
-                "cannot search the ledger for earlier payments; limit the search with --since, or pass --pay-again",
-            )?;
+        let (end_height, options) =
+            (payer.context.height + 1, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot));
+        let build_plan =
+            |payments: &[_]| choices.plan_transfers(&self.rows, transfers, payments, contents, end_height);
+        let cutoffs = choices.list_cutoffs(transfers, contents, end_height);
+        let first_height = self.select_first_height(&cutoffs, options).await.context(SEARCH_ERROR)?;
+        if first_height >= end_height {
+            return Ok((build_plan(&[])?, payer.value.nonce));
         }
-        matches.resize_with(transfers.len(), || None);
-        let mut conflicts = Vec::new();
-        for (transfer, found) in transfers.iter().zip(matches).filter(|(transfer, _)| is_unpaid(transfer.row))
-        {
-            match found.filter(|_| !is_confirmed(transfer)) {
-                Some(payment) if options.skip_paid && payment.reference == transfer.row.payment.reference => {
-                    ensure!(
-                        mesa_types::Transaction::decode(&payment.transaction.0).is_ok(),
-                        "cannot skip line {}: transaction {} has an unknown version or instruction; upgrade mesa",
-                        transfer.line,
-                        payment.id
-                    );
-                    let (row, ending) =
-                        (Some(transfer.row.clone()), Some(Ending::Applied { slot: payment.slot }));
-                    plan.skipped.push(Entry { transaction: payment.transaction, row, ending })
-                }
-                Some(payment) => conflicts.push((transfer.line, payment)),
-                None => plan.transfers.push(*transfer),
-            }
+        let search = Search { sender: &self.sender, transfers, contents, first_height, options };
+        // Proofs take most of a search's time, and a refusal needs none.
+        build_plan(&search.list_payments(false).await.context(SEARCH_ERROR)?)?;
+        search.verify_nonce(payer.value.nonce).await.context(SEARCH_ERROR)?;
+        Ok((build_plan(&search.list_payments(true).await.context(SEARCH_ERROR)?)?, payer.value.nonce))
+    }
+
+    /// Describes, by line, the payment that matches each unsent row and is not confirmed, such as another run's.
+    async fn search_unpaid_rows(&self, contents: &Contents) -> anyhow::Result<HashMap<u64, String>> {
+        ensure!(contents.list_unresolved().is_empty(), "the payout's own transactions have no outcome");
+        let (rows, wallets) = self.read_unsent_rows(contents).await?;
+        let transfers =
+            Vec::from_iter(rows.into_iter().filter_map(|row| self.build_transfer(&wallets, row).ok()));
+        if transfers.is_empty() {
+            return Ok(HashMap::new());
         }
-        report_earlier_payments(&conflicts, conflicts.len() + plan.skipped.len() + plan.transfers.len())?;
-        plan.transfers.sort_by_key(|transfer| &transfer.row.payment);
-        Ok(plan)
+        let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await?;
+        let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
+        let cutoffs = Choices::new(&self.rows, contents, None, false)?.list_cutoffs(&transfers, contents, 0);
+        let first_height = self.select_first_height(&cutoffs, options).await?;
+        let search = Search { sender: &self.sender, transfers: &transfers, contents, first_height, options };
+        let payments = search.list_payments(false).await?;
+        let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
+        Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }
 
     /// Signs, journals and sends `batch`, whose first row reserves the nonces of the others.
@@ -359,11 +414,7 @@ impl<'a> Payout<'a> {
         summary: &mut Summary,
     ) -> anyhow::Result<()> {
         let wallet = &self.sender.wallet;
-        let build_transfer = |&Transfer { row, leg, .. }: &Transfer<'_>| Instruction::Transfer {
-            leg,
-            reference: parse_reference(&row.payment.reference).expect("the sheet's references are valid"),
-        };
-        let transactions = wallet.sign_batch(batch.iter().map(build_transfer).collect()).await?;
+        let transactions = wallet.sign_batch(batch.iter().map(build_instruction).collect()).await?;
         let nonce = transactions[0].envelope.nonce;
         ensure!(
             nonce == expected_nonce,
@@ -398,21 +449,22 @@ impl<'a> Payout<'a> {
         Ok(())
     }
 
-    async fn pay_rows(
-        &self,
+    async fn pay_rows<'r>(
+        &'r self,
         journal: &mut Journal,
-        options: DuplicateOptions,
+        choices: &Choices<'r>,
         result_path: &Path,
         summary: &mut Summary,
     ) -> anyhow::Result<()> {
         let Sender { wallet, state, .. } = &self.sender;
         state.end_interrupted(wallet).await?;
-        journal.resolve_transactions(wallet, Action::Resend, Commitment::Confirmed).await?;
-        let Plan { transfers, skipped, first_nonce } =
-            self.plan_transfers(journal.get_contents(), &options, summary).await?;
-        if Some(&options) != journal.get_contents().options.as_ref() {
-            journal.append_record(Record::Options(options))?;
-        }
+        let action = select_action(&self.sender, journal.get_contents()).await?;
+        journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
+        let (Plan { transfers, skipped, decisions }, first_nonce) =
+            self.plan_transfers(journal.get_contents(), choices, summary).await?;
+        // Another machine may have begun during the search.
+        self.check_result_file(journal.get_contents(), result_path)?;
+        journal.append_record(Record::Decisions(decisions))?;
         if !skipped.is_empty() {
             journal.append_record(Record::Signed(skipped))?;
         }
@@ -422,7 +474,7 @@ impl<'a> Payout<'a> {
             &self.sender.catalog,
             &journal.get_contents().index_rows(),
             result_path,
-            true,
+            &UnpaidRows::Unknown("the payout is running or was interrupted"),
         )?;
         let progress = start_progress_bar("Paying", transfers.len());
         wallet.observe_chain_nonce(first_nonce);

@@ -7,6 +7,7 @@ use mesa_client::{Client, ClientOptions, Resolution};
 use mesa_types::{ChainId, Code, Slot, TransactionId};
 
 use crate::output::OutputFormat;
+use crate::payout::duplicates::select_action;
 use crate::user::execution::{KeyArguments, Sender};
 use crate::user::format::format_name;
 use crate::user::journal::{Action, Attempt, Journal};
@@ -89,10 +90,18 @@ async fn resolve_unjournaled(
     })
 }
 
+/// Omits the rows that a payout skipped because another wallet's transaction had paid them.
+fn list_own_attempts<'a>(sender: &Sender, journal: &'a Journal) -> Vec<&'a Attempt> {
+    let attempts = journal.get_contents().attempts.iter();
+    attempts.filter(|attempt| attempt.transaction.envelope.wallet == sender.wallet.get_id()).collect()
+}
+
 /// Reports the transactions that `journal` sent before a restore as discarded, if the restored state lacks them.
 async fn resolve_before_restore(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
-    let attempts = &journal.get_contents().attempts;
-    let nonce = attempts.iter().map(|attempt| attempt.transaction.envelope.nonce).min().unwrap_or(0);
+    let attempts = list_own_attempts(sender, journal);
+    let Some(nonce) = attempts.iter().map(|attempt| attempt.transaction.envelope.nonce).min() else {
+        return Ok(Vec::new());
+    };
     // The lookup fails if the nonce was consumed before this chain's genesis.
     sender.get_client().call(&GetTransactionByNonce { wallet: sender.wallet.get_id(), nonce }).await?;
     Ok(attempts.iter().map(|attempt| Report::new((attempt.transaction.id, None))).collect())
@@ -117,7 +126,7 @@ async fn resolve_on_archive(
         "--old-archive ends at height {height}, expected the height in {name:?}"
     );
     let mut reports = Vec::new();
-    for Attempt { transaction, row, ending } in &journal.get_contents().attempts {
+    for Attempt { transaction, row, ending } in list_own_attempts(sender, journal) {
         let (id, nonce) = (transaction.id, transaction.envelope.nonce);
         if nonce >= state.nonce {
             reports.push(Report::new((id, None)));
@@ -140,12 +149,15 @@ pub fn run_command(
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());
-        for directory in [state].into_iter().chain(state.predecessor.as_deref()) {
+        for (index, directory) in [state].into_iter().chain(&state.predecessors).enumerate() {
             if let Some(id) = id {
                 directory.reopen_unproven(wallet.get_id(), id)?;
             }
             let (lock, journals) = directory.open_interrupted(wallet.get_id())?;
             locks.push(lock);
+            if id.is_none() {
+                directory.check_idle(wallet.get_id(), &journals)?;
+            }
             for mut journal in journals {
                 if id.is_some_and(|id| {
                     journal.get_contents().list_unresolved().iter().all(|found| found.id != id)
@@ -155,15 +167,25 @@ pub fn run_command(
                 let path = journal.get_path().display().to_string();
                 eprintln!("Resolving {path}");
                 if directory.chain_id == state.chain_id {
-                    let results = journal.resolve_transactions(wallet, action, *commitment).await.with_context(|| {
+                    let resolve_journal = async {
+                        let action = if cancel {
+                            action
+                        } else {
+                            select_action(&sender, journal.get_contents()).await?
+                        };
+                        journal.resolve_transactions(wallet, action, *commitment).await
+                    };
+                    let results = resolve_journal.await.with_context(|| {
                         format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned")
                     })?;
                     reports.extend(results.into_iter().map(Report::new));
-                } else if let Some(address) = &old_archive {
+                } else if let (Some(address), 1) = (&old_archive, index) {
+                    // The genesis names the last height of its direct predecessor only.
                     reports.extend(resolve_on_archive(&sender, &journal, address, directory.chain_id).await?);
                 } else {
+                    let remedy = if index == 1 { "repeat this command with --old-archive, or " } else { "" };
                     reports.extend(resolve_before_restore(&sender, &journal).await.with_context(|| {
-                        format!("{path} may have applied before the restore; repeat this command with --old-archive, or look it up yourself and remove that file")
+                        format!("{path} may have applied before the restore; {remedy}look it up yourself and remove that file")
                     })?);
                 }
                 resolved_journals.push(journal);

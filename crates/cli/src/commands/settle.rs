@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetWallet;
 use mesa_client::{Client, Draft};
@@ -80,6 +80,10 @@ async fn build_draft(client: &Client, arguments: &CreateArguments) -> anyhow::Re
             let [from, to, amount, asset] = text.split(',').map(str::trim).collect::<Vec<_>>()[..] else {
                 bail!("expected FROM,TO,AMOUNT,ASSET");
             };
+            ensure!(
+                amount.contains('.') || !asset.bytes().all(|byte| byte.is_ascii_digit()),
+                "{amount},{asset} may be one amount; write it without a comma, and the asset as a symbol or id:N"
+            );
             let asset = catalog.find_asset(Some(asset))?;
             let find = async |name| {
                 let wallet = parse_wallet(name).map_err(anyhow::Error::msg)?.resolve_wallet(client).await?;

@@ -40,6 +40,12 @@ enum Command {
         file: PathBuf,
         /// The wallet's address or id.
         wallet: WalletName,
+        /// The file holds the wallet's trade key. Its funds belong to whoever has its main key.
+        #[arg(long)]
+        trade_key: bool,
+        /// A guardian that you trust, since it can replace the key and take the funds. Name each one that the wallet has.
+        #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
+        guardian: Vec<WalletArgument>,
     },
     /// Show a wallet's address, keys, guardians and nonce.
     Show(OwnerArguments),
@@ -128,6 +134,29 @@ fn link_new_key(path: &Path, wallet: WalletId) -> anyhow::Result<PublicKey> {
     Ok(KeyFile::record_wallet(path, wallet)?.key.get_public_key())
 }
 
+/// Fails unless only `key` and `trusted_guardians` control the wallet. Anyone can give a wallet any key or trade key.
+fn check_ownership(
+    catalog: &Catalog,
+    info: &WalletInfo,
+    key: PublicKey,
+    trusted_guardians: &[WalletId],
+) -> anyhow::Result<()> {
+    let wallet = info.id;
+    ensure!(
+        info.key == key || info.trade_key != Some(key),
+        "the key is only the trade key of wallet {wallet}, whose funds belong to key {}; to trade for that owner, pass --trade-key",
+        info.key
+    );
+    ensure!(info.key == key, "wallet {wallet} has key {}, expected {key}", info.key);
+    let mut guardians = info.policy.iter().flat_map(|policy| &policy.guardians);
+    ensure!(
+        guardians.all(|guardian| trusted_guardians.contains(guardian)),
+        "wallet {wallet} has guardians, who can take its funds: {}. Do not use it unless you chose them; then pass --guardian for each",
+        catalog.format_policy(info.policy.as_ref())
+    );
+    Ok(())
+}
+
 impl NewKeyArguments {
     fn get_key(
         &self,
@@ -145,19 +174,17 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Open { new_key, signer } => {
                 open_wallet(&signer.open_sender(&network).await?, &new_key, output).await
             }
-            Command::Link { file, wallet } => {
+            Command::Link { file, wallet, trade_key: is_trade_key, guardian: trusted_names } => {
                 let client = network.connect_client().await?;
                 let wallet = client.resolve_wallet(wallet)?;
                 let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
                 let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
-                ensure!(
-                    info.key == key || info.trade_key == Some(key),
-                    "wallet {wallet} has key {}, expected {key}",
-                    info.key
-                );
-                if info.policy.is_some() {
-                    let guardians = Catalog::read(&client).await?.format_policy(info.policy.as_ref());
-                    eprintln!("warning: wallet {wallet} has guardians: {guardians}");
+                let trusted_guardians =
+                    try_join_all(trusted_names.iter().map(|name| name.resolve_wallet(&client))).await?;
+                if is_trade_key {
+                    ensure!(info.trade_key == Some(key), "wallet {wallet} does not have the trade key {key}");
+                } else {
+                    check_ownership(&Catalog::read(&client).await?, &info, key, &trusted_guardians)?;
                 }
                 KeyFile::record_wallet(&file, wallet)?;
                 let address = client.get_wallet_address(wallet);

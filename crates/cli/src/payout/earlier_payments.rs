@@ -1,22 +1,25 @@
-//! Finds the rows of a payout that the ledger shows as paid, whichever file, directory or machine paid them.
+//! Finds the payer's payments with the recipient and the amount of a payout's row, however they were made.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
-use mesa_api::methods::GetBlock;
-use mesa_api::{EventInfo, ReadOptions, Response, WalletInfo};
-use mesa_types::{AccountId, Leg, Slot, TransactionId};
+use mesa_api::methods::{FindHeight, GetBlock, GetTransactionByNonce};
+use mesa_api::{ErrorCode, EventInfo, ReadOptions, TransactionRecord};
+use mesa_client::Client;
+use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId};
 
-use super::sheet::MAX_REPORTED_ERRORS;
-use crate::user::account_history::AccountHistory;
-use crate::user::execution::Sender;
-use crate::user::format::{escape_for_terminal, format_time};
-use crate::user::journal::RowKey;
+use super::sheet::Payment;
+use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
+use crate::user::catalog::read_account_holds;
+use crate::user::execution::{Sender, check_against_proof};
+use crate::user::journal::{Contents, Cutoff, RowKey};
 use crate::user::postings::Posting;
 
 /// How long a list is recognized without its references: over a long weekend, but not until a weekly payout.
 const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
+const CONCURRENT_PROOFS: usize = 16;
 
 /// A row with its accounts.
 #[derive(Clone, Copy)]
@@ -26,128 +29,207 @@ pub struct Transfer<'a> {
     pub leg: Leg,
 }
 
-/// A transfer in the ledger with a row's recipient and amount.
+/// A transfer, a leg of a settlement, a capture or a live hold.
 pub struct EarlierPayment {
+    pub payment: Payment,
     pub id: TransactionId,
     pub transaction: Base64,
     pub slot: Slot,
-    pub reference: String,
-    timestamp_ms: u64,
+    pub timestamp_ms: u64,
+    /// Whether it is in the last [`COPY_PERIOD_MS`].
+    pub is_recent: bool,
+    /// Whether the recipient has yet to capture it.
+    pub is_live_hold: bool,
+    height: u64,
+    /// `None` if the payer is not the transaction's sender.
+    nonce: Option<u64>,
 }
 
-/// Returns, for each of `transfers`, an earlier payment of `payer` with its recipient, amount and reference. Each
-/// payment matches one row at most, and those in `journaled_ids` match none.
-///
-/// Saving a file again may rewrite its references. So recent payments match with any reference, if most of a list of
-/// several rows then matches.
-pub async fn find_earlier_payments(
-    sender: &Sender,
-    payer: &Response<WalletInfo>,
-    transfers: &[Transfer<'_>],
-    journaled_ids: &HashSet<TransactionId>,
-    since_ms: Option<u64>,
-) -> anyhow::Result<Vec<Option<EarlierPayment>>> {
-    let client = sender.get_client();
-    let legs: HashSet<_> = transfers.iter().map(|Transfer { leg, .. }| (leg.to, leg.amount)).collect();
-    let mut payments: HashMap<_, Vec<_>> = HashMap::new();
-    let is_source = |account: AccountId| transfers.iter().any(|transfer| transfer.leg.from == account);
-    for account in payer.value.accounts.iter().filter(|account| is_source(account.id)) {
-        let history = AccountHistory { client, latest: Response { context: payer.context, value: *account } };
-        let first_height = match since_ms {
-            Some(since_ms) => history.find_height(since_ms).await?,
-            None => 1,
-        };
-        ensure!(
-            since_ms.is_none() || first_height < history.get_end_height(),
-            "--since is after the latest block, expected a time in the past"
-        );
-        if let (1, Some(predecessor)) = (first_height, &sender.state.predecessor) {
-            bail!(
-                "this chain was restored from chain {}, whose payments are only on its archive; look the rows up there, \
-                 then set --since to a time after the restore",
-                predecessor.chain_id
-            );
+impl EarlierPayment {
+    pub fn is_before(&self, cutoff: Cutoff) -> bool {
+        match cutoff {
+            Cutoff::Height(height) => self.height < height,
+            Cutoff::Nonce(end_nonce) => self.nonce.is_some_and(|nonce| nonce < end_nonce),
         }
-        let opening_balance = match first_height {
-            1 => history.read_opening_balance(1).await?,
-            // What precedes the period may be pruned.
-            height => history.read_closing_balance(height).await?,
+    }
+}
+
+/// Returns the first height that can hold a payment which was made from `since_ms` on.
+pub async fn find_first_height(
+    sender: &Sender,
+    since_ms: Option<u64>,
+    options: ReadOptions,
+) -> anyhow::Result<u64> {
+    let height = match since_ms {
+        Some(timestamp_ms) => (sender.get_client().read(&FindHeight { timestamp_ms }, options).await?.value)
+            .context("--since is after the latest block, expected a time in the past")?,
+        None => 1,
+    };
+    if let (1, Some(predecessor)) = (height, sender.state.predecessors.first()) {
+        bail!(
+            "this chain was restored from chain {}, whose payments are only on its archive; look the rows up there, \
+             then set --since to a time after the restore",
+            predecessor.chain_id
+        );
+    }
+    // The first blocks after an outage are dated at its start.
+    Ok(height.saturating_sub(MAX_LAG_BLOCKS).max(1))
+}
+
+/// Proves the records of `postings`, so that a validator can neither alter nor invent one.
+async fn verify_postings(client: &Client, postings: &[Posting<'_>], asset: AssetId) -> anyhow::Result<()> {
+    let mut records = Vec::new();
+    for Posting { record, amount, .. } in postings {
+        // A block receipt credits the treasury in every block with a fee, and pays nothing.
+        let is_treasury_credit = record.wallet.is_none() && *amount > 0 && asset == AssetId::FEE;
+        records.extend((!is_treasury_credit).then_some(*record));
+    }
+    records.dedup_by_key(|record| record.receipt.id);
+    let verify_block = async |records: &[&TransactionRecord]| match records {
+        // This avoids the download of the whole block.
+        [record] => check_against_proof(client, record).await,
+        records => Ok(client.verify_records(records).await?),
+    };
+    let blocks = futures_util::stream::iter(records.chunk_by(|first, second| first.slot == second.slot));
+    blocks.map(verify_block).buffer_unordered(CONCURRENT_PROOFS).try_collect().await
+}
+
+/// A search of the sender's history.
+pub struct Search<'a> {
+    pub sender: &'a Sender,
+    pub transfers: &'a [Transfer<'a>],
+    /// The payments that this journal assigns to a row are omitted.
+    pub contents: &'a Contents,
+    pub first_height: u64,
+    /// The oldest state at which the search may end.
+    pub options: ReadOptions,
+}
+
+impl Search<'_> {
+    /// Returns the record that placed hold `hold_id`, unless it precedes the search and is pruned.
+    async fn read_hold_record(&self, hold_id: u64) -> anyhow::Result<Option<TransactionRecord>> {
+        let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
+        let method = GetTransactionByNonce { wallet, nonce: hold_id };
+        // Pruned history does not return, so a retry would only wait for its timeout.
+        match client.read_once(&method, self.options).await {
+            Ok(response) => Ok(response.value),
+            Err(error)
+                if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                    && (self.first_height > 1 || !self.sender.state.predecessors.is_empty()) =>
+            {
+                Ok(None)
+            }
+            Err(_) => Ok(client.read(&method, self.options).await?.value),
+        }
+    }
+
+    /// Lists the payments, oldest first. Without `verifies_records`, they are one validator's word, which suffices
+    /// to refuse a row, but not to send or skip one.
+    pub async fn list_payments(&self, verifies_records: bool) -> anyhow::Result<Vec<EarlierPayment>> {
+        let (client, payer) = (self.sender.get_client(), self.sender.wallet.get_id());
+        let rows: HashMap<(AccountId, u64), &Payment> = self
+            .transfers
+            .iter()
+            .map(|Transfer { leg, row, .. }| ((leg.to, leg.amount), &row.payment))
+            .collect();
+        // A settlement pays several rows with one id.
+        let mut assigned_counts = HashMap::<_, usize>::new();
+        for attempt in self.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+            let Some(RowKey { payment, .. }) = &attempt.row else { continue };
+            let key = (attempt.transaction.id, payment.wallet, payment.asset, payment.amount);
+            *assigned_counts.entry(key).or_default() += 1;
+        }
+        let build_payment = |record: &TransactionRecord, row: &Payment, is_live_hold| EarlierPayment {
+            payment: Payment { reference: record.reference.clone(), ..*row },
+            id: record.receipt.id,
+            transaction: record.transaction.clone(),
+            slot: record.slot,
+            timestamp_ms: record.timestamp_ms,
+            is_recent: false,
+            is_live_hold,
+            height: record.height,
+            nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
         };
-        let collect_payments = async |postings: Vec<Posting<'_>>| {
-            for Posting { record, kind, other_account, amount, .. } in postings {
-                // An unknown instruction counts as a payment if it credits a row's recipient with the debited amount.
-                let recipient = match kind {
-                    "transfer" => other_account,
-                    "unknown" => record.receipt.events.iter().find_map(|event| match event {
-                        EventInfo::Credit(credit)
-                            if i128::from(credit.amount) == -amount
-                                && legs.contains(&(credit.account, credit.amount)) =>
-                        {
-                            Some(credit.account)
-                        }
-                        _ => None,
-                    }),
-                    _ => None,
-                };
-                if let (Some(to), Ok(amount)) = (recipient, u64::try_from(-amount))
-                    && legs.contains(&(to, amount))
-                    && !journaled_ids.contains(&record.receipt.id)
+        let mut payments = Vec::new();
+        for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
+            // Before the balance, so that a hold that is captured meanwhile is in the history.
+            let (holds, slot) = read_account_holds(client, account, self.options).await?;
+            for hold in holds.iter().filter(|hold| hold.from == account) {
+                if let Some(row) = rows.get(&(hold.to, hold.amount))
+                    && let Some(record) = self.read_hold_record(hold.hold_id).await?
                 {
-                    payments.entry((to, amount, record.reference.clone())).or_default().push(
-                        EarlierPayment {
-                            id: record.receipt.id,
-                            transaction: record.transaction.clone(),
-                            slot: record.slot,
-                            reference: record.reference.clone(),
-                            timestamp_ms: record.timestamp_ms,
-                        },
-                    );
+                    payments.push(build_payment(&record, row, true));
                 }
             }
-            Ok(())
-        };
-        history
-            .visit_postings(first_height..history.get_end_height(), opening_balance, collect_payments)
-            .await?;
+            let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
+            let (asset, history) = (latest.value.asset, AccountHistory { client, latest });
+            let opening_balance = match self.first_height {
+                1 => history.read_opening_balance(1).await?,
+                // What precedes the period may be pruned.
+                height => history.read_closing_balance(height).await?,
+            };
+            let collect_payments = async |postings: Vec<Posting<'_>>| {
+                if verifies_records {
+                    verify_postings(client, &postings, asset).await?;
+                }
+                for Posting { record, kind, other_account, amount, .. } in postings {
+                    let Ok(amount) = u64::try_from(-amount) else { continue };
+                    // An unknown instruction counts as a payment if it credits a row's recipient with the debited amount.
+                    let find_credited_row = |event: &EventInfo| match event {
+                        EventInfo::Credit(credit) if kind == "unknown" && credit.amount == amount => {
+                            rows.get(&(credit.account, amount))
+                        }
+                        _ => None,
+                    };
+                    let row = match other_account {
+                        Some(recipient) => rows.get(&(recipient, amount)),
+                        None => record.receipt.events.iter().find_map(find_credited_row),
+                    };
+                    let Some(row) = row else { continue };
+                    let key = (record.receipt.id, row.wallet, row.asset, amount);
+                    if let Some(count @ 1..) = assigned_counts.get_mut(&key) {
+                        *count -= 1;
+                        continue;
+                    }
+                    let mut payment = build_payment(record, row, false);
+                    // This capture does not repeat the reference of its hold.
+                    if let Ok(transaction) = Transaction::decode(&record.transaction.0)
+                        && let Instruction::CaptureHold { hold_id, .. } = transaction.body.instruction
+                        && let Some(hold_record) = self.read_hold_record(hold_id).await?
+                    {
+                        if verifies_records {
+                            check_against_proof(client, &hold_record).await?;
+                        }
+                        payment.payment.reference = hold_record.reference;
+                    }
+                    payments.push(payment);
+                }
+                Ok(())
+            };
+            let heights = self.first_height..history.get_end_height();
+            history.visit_postings(heights, opening_balance, collect_payments).await?;
+        }
+        let now_ms =
+            client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value.timestamp_ms;
+        for payment in &mut payments {
+            payment.is_recent = now_ms.saturating_sub(payment.timestamp_ms) < COPY_PERIOD_MS;
+        }
+        payments.sort_by_key(|payment| payment.height);
+        Ok(payments)
     }
-    let take_equal = |Transfer { row, leg, .. }: &Transfer<'_>| {
-        payments.get_mut(&(leg.to, leg.amount, row.payment.reference.clone()))?.pop()
-    };
-    let mut matches: Vec<_> = transfers.iter().map(take_equal).collect();
-    let now_ms = client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value.timestamp_ms;
-    let mut recent_payments: HashMap<_, Vec<_>> = HashMap::new();
-    for ((to, amount, _), mut remaining) in payments {
-        remaining.retain(|payment| now_ms.saturating_sub(payment.timestamp_ms) < COPY_PERIOD_MS);
-        recent_payments.entry((to, amount)).or_default().append(&mut remaining);
-    }
-    let unmatched = transfers.iter().enumerate().filter(|(index, _)| matches[*index].is_none());
-    let recent_matches: Vec<_> = unmatched
-        .filter_map(|(index, Transfer { leg, .. })| {
-            Some((index, recent_payments.get_mut(&(leg.to, leg.amount))?.pop()?))
-        })
-        .collect();
-    if matches.iter().flatten().count() + recent_matches.len() > (transfers.len() / 2).max(1) {
-        recent_matches.into_iter().for_each(|(index, payment)| matches[index] = Some(payment));
-    }
-    Ok(matches)
-}
 
-/// Fails with the first few of `conflicts`, each under its line, unless there is none.
-pub fn report_earlier_payments(conflicts: &[(u64, EarlierPayment)], row_count: usize) -> anyhow::Result<()> {
-    let format_conflict = |(line, payment): &(u64, EarlierPayment)| {
-        let (time, reference) = (format_time(payment.timestamp_ms), escape_for_terminal(&payment.reference));
-        format!(
-            "\n  line {line}: paid at {time} with reference \"{reference}\" by transaction {}",
-            payment.id
-        )
-    };
-    ensure!(
-        conflicts.is_empty(),
-        "the ledger already shows {} of the {row_count} unpaid rows as paid, so this run paid nothing:{}\n\
-         Pass --pay-again=LINE,... for those that are new payments (--pay-again for all), \
-         and --skip-paid to omit the others whose reference is equal too",
-        conflicts.len(),
-        conflicts.iter().take(MAX_REPORTED_ERRORS).map(format_conflict).collect::<String>()
-    );
-    Ok(())
+    /// Fails unless the transaction before `nonce` precedes the end of the search. A validator could otherwise combine
+    /// the current nonce with a proven but old balance.
+    pub async fn verify_nonce(&self, nonce: u64) -> anyhow::Result<()> {
+        let has_whole_history = self.first_height == 1 && self.sender.state.predecessors.is_empty();
+        let Some(last_nonce) = nonce.checked_sub(1).filter(|_| has_whole_history) else { return Ok(()) };
+        let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
+        let actual = client.get_verified_nonce_receipt(wallet, last_nonce, self.options).await?.context.slot;
+        let expected = self.options.min_context_slot.unwrap_or_default();
+        ensure!(
+            actual <= expected,
+            "nonce {last_nonce} was consumed in slot {actual}, expected at most {expected}"
+        );
+        Ok(())
+    }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{bail, ensure};
 use csv::StringRecord;
-use mesa_api::{AddressError, AssetInfo};
+use mesa_api::{AddressError, AssetInfo, WalletName};
 
 use super::cell::{CURRENCY_SIGNS, DecimalSeparator, parse_cell_amount};
 use super::sheet::{Columns, SheetOptions, parse_wallet_cell};
@@ -87,6 +87,43 @@ pub fn check_alignment(
         joined = format!("{joined},{cell}");
         if separators.iter().any(|separator| parse_cell_amount(&joined, asset, Some(*separator)).is_ok()) {
             bail!("the cells {joined} may be one amount; quote it, or write the amount with a decimal point");
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a row with more cells than the header if an unquoted delimiter in a text cell explains them as well as a
+/// trailing delimiter does, and the row would then pay differently.
+pub fn check_extra_cells(
+    record: &StringRecord,
+    columns: &Columns,
+    asset: &AssetInfo,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<()> {
+    let get_cell = |index: usize| record.get(index).unwrap_or_default();
+    let has_address = matches!(parse_wallet_cell(get_cell(columns.wallet)), Ok(WalletName::Address(_)));
+    let is_text =
+        |index: &usize| ![Some(columns.wallet), Some(columns.amount), columns.asset].contains(&Some(*index));
+    let last_index = columns.wallet.max(columns.amount);
+    // Only the first text column after each of the others gives a new reading.
+    let text_indexes =
+        (0..last_index).filter(|index| is_text(index) && (*index == 0 || !is_text(&(index - 1))));
+    for text_index in text_indexes.filter(|index| !has_address || *index > columns.wallet) {
+        for shift in 1..=record.len().saturating_sub(columns.count) {
+            let get_shifted = |index: usize| get_cell(if index > text_index { index + shift } else { index });
+            let (wallet, amount) = (get_shifted(columns.wallet), get_shifted(columns.amount));
+            let is_asset =
+                |cell: &str| is_symbol(cell, options) || cell.is_empty() && options.asset.is_some();
+            ensure!(
+                parse_wallet_cell(wallet).is_err()
+                    || parse_cell_amount(amount, asset, options.decimal_separator).is_err()
+                    || !columns.asset.map(get_shifted).is_none_or(is_asset),
+                "the row has {} cells, expected {}, so it may pay {amount} to wallet {wallet}; quote a value that \
+                 contains {2:?}, or remove the last {2:?}",
+                record.len(),
+                columns.count,
+                char::from(columns.delimiter)
+            );
         }
     }
     Ok(())

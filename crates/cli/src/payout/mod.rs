@@ -1,9 +1,13 @@
-//! The parts of `mesa payout`: reading the CSV file, the ledger search that prevents a second payment, and the results.
+//! The parts of `mesa payout`: reading the CSV file, the ledger search and the rule that prevent a second payment, and
+//! the results.
 
 mod cell;
+pub mod duplicates;
 pub mod earlier_payments;
 mod misreads;
+mod references;
 pub mod results;
 pub mod sheet;
+mod totals;
 
 pub use cell::DecimalSeparator;

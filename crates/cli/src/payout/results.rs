@@ -20,7 +20,7 @@ pub struct Summary {
     pub paid: usize,
     /// In a dry run, the rows that a real run would send.
     pub unpaid: usize,
-    /// Sent without a known outcome. The next run resolves them.
+    /// Sent without a known outcome, or matched by a payment that another run or command made.
     pub unresolved: usize,
     /// The amounts that this run sends, and its fees.
     pub totals: Vec<String>,
@@ -55,12 +55,36 @@ pub fn format_summary(summary: &Summary) -> String {
     text
 }
 
+/// What is known about the rows that the payout has not paid.
+pub enum UnpaidRows {
+    /// Any of them may be paid, for this cause.
+    Unknown(&'static str),
+    /// The lines whose row matches a payment in the ledger, each with a description of it.
+    Matched(HashMap<u64, String>),
+}
+
+impl UnpaidRows {
+    /// Returns why the row on `line` may be paid.
+    fn find_doubt(&self, line: u64) -> Option<String> {
+        match self {
+            Self::Unknown(cause) => Some((*cause).into()),
+            Self::Matched(payments) => Some(format!("the ledger shows it as {}", payments.get(&line)?)),
+        }
+    }
+}
+
 /// Adds the state of each of `rows` to `summary`, whose `paid` is already set.
-pub fn count_rows(rows: &[(u64, RowKey)], attempts: &HashMap<&RowKey, &Attempt>, summary: &mut Summary) {
-    for (_, row) in rows {
+pub fn count_rows(
+    rows: &[(u64, RowKey)],
+    attempts: &HashMap<&RowKey, &Attempt>,
+    unpaid_rows: &UnpaidRows,
+    summary: &mut Summary,
+) {
+    for (line, row) in rows {
         match attempts.get(row).map(|attempt| &attempt.ending) {
             Some(Some(Ending::Applied { .. })) => summary.already_paid += 1,
             Some(None) => summary.unresolved += 1,
+            _ if unpaid_rows.find_doubt(*line).is_some() => summary.unresolved += 1,
             Some(Some(Ending::Unapplied { .. })) | None => summary.unpaid += 1,
         }
     }
@@ -78,22 +102,23 @@ pub fn has_unresolved_row(path: &Path) -> anyhow::Result<bool> {
     Ok(!reader.byte_records().all(|record| record.is_ok_and(|record| &record[index] != b"unresolved")))
 }
 
-/// Writes the result file, with one line for each of `rows`. While the payout `is_running`, no row counts as unpaid.
+/// Writes the result file, with one line for each of `rows`.
 pub fn write_results(
     rows: &[(u64, RowKey)],
     catalog: &Catalog,
     attempts: &HashMap<&RowKey, &Attempt>,
     path: &Path,
-    is_running: bool,
+    unpaid_rows: &UnpaidRows,
 ) -> anyhow::Result<()> {
     let mut file = PendingFile::create(path)?;
     file.get_writer().write_all(BYTE_ORDER_MARK)?;
     let mut writer = csv::Writer::from_writer(file.get_writer());
     for &(line, ref row) in rows {
         let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
+        let doubt = unpaid_rows.find_doubt(line).map(|doubt| escape_for_spreadsheet(&doubt));
         let (status, detail, slot) = match attempt {
             Some(Attempt { ending: Some(Ending::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
-            _ if is_running => ("unresolved", "the payout is running or was interrupted", None),
+            _ if doubt.is_some() => ("unresolved", doubt.as_deref().unwrap_or_default(), None),
             Some(Attempt { ending: Some(Ending::Unapplied { cause }), .. }) => {
                 ("unpaid", cause.as_str(), None)
             }

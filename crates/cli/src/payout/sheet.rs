@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
 use super::misreads::{
-    check_alignment, check_hidden_rows, check_implied_asset, find_other_currency, resembles_payment,
+    check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, find_other_currency,
+    resembles_payment,
 };
+use super::totals::{RowShape, find_total_rows, is_total_label};
 use crate::user::catalog::Catalog;
 use crate::user::execution::parse_reference;
 
@@ -152,6 +154,7 @@ fn parse_payment(
     };
     let amount = parse_cell_amount(get_cell(Some(columns.amount)), asset, options.decimal_separator)?;
     check_alignment(record, columns, asset, options)?;
+    check_extra_cells(record, columns, asset, options)?;
     let reference = get_cell(columns.reference);
     ensure!(
         !reference.contains("E+") || reference.replace(',', ".").parse::<f64>().is_err(),
@@ -235,6 +238,7 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
     );
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
     let (mut rows, mut errors, mut header) = (Vec::new(), Vec::new(), StringRecord::new());
+    let mut shapes = Vec::new();
     for (line, record) in iter_records(&text, columns.delimiter) {
         let mut parse_record = || {
             ensure!(
@@ -259,12 +263,17 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
                     "asset is {}, but the amount's column is {amount_title:?}",
                     asset.symbol
                 );
+                let has_address =
+                    matches!(parse_wallet_cell(&record[columns.wallet]), Ok(WalletName::Address(_)));
+                shapes.push(RowShape::new(line, &record, &payment, has_address));
                 rows.push(Row { line, payment });
             }
             anyhow::Ok(())
         };
         errors.extend(parse_record().err().map(|error| (line, format!("{error:#}"))));
     }
+    errors.extend(find_total_rows(&shapes));
+    errors.sort();
     report_line_errors(&errors)?;
     ensure!(!rows.is_empty(), "the file has no rows below its header");
     Ok(rows)
@@ -281,7 +290,7 @@ pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<Wa
     });
     let (delimiter, header_line, column, column_count) =
         headers.next().transpose()?.unwrap_or((b',', 0, 0, 1));
-    let mut wallets = Vec::new();
+    let (mut wallets, mut address_count) = (Vec::new(), 0);
     for (line, record) in iter_records(&text, delimiter).filter(|(_, record)| !record.as_slice().is_empty()) {
         let wallet = parse_wallet_cell(record.get(column).unwrap_or_default());
         if line <= header_line {
@@ -300,6 +309,16 @@ pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<Wa
             !record.iter().flat_map(|cell| cell.lines().skip(1)).any(is_row),
             "line {line}: a quoted cell is not closed, so it would hide the following rows"
         );
+        if let Ok(WalletName::Id(WalletId(id))) = wallet {
+            let (number, row_count) = (id as usize, wallets.len());
+            ensure!(
+                !(number <= row_count && record.iter().any(is_total_label)
+                    || row_count >= 2 && [number, address_count] == [row_count; 2]),
+                "line {line}: the row may be a total, with a count in its wallet column; remove it, or write an address"
+            );
+        } else {
+            address_count += 1;
+        }
         wallets.push(
             wallet.and_then(|name| catalog.resolve_wallet(name)).with_context(|| format!("line {line}"))?,
         );
@@ -389,6 +408,57 @@ mod tests {
     }
 
     #[test]
+    fn total_rows_are_refused_and_similar_payments_are_not() {
+        let address = mesa_api::WalletAddress::new(&mesa_types::ChainId::ZERO, WalletId(2)).to_string();
+        for (rows, total_line) in [
+            ("A,7,10\nB,9,20\nTotal,2,30", Some(4)),
+            ("A,2,10\nB,9,20\nGrand total:,2,30", Some(4)),
+            ("A,2,10\nB,9,20\n,2,30", Some(4)),
+            ("A,7,10\nB,9,20\nRazem,2,30", Some(4)),
+            ("A,7,10\nB,9,20\nRazem,16,30", Some(4)),
+            ("A,ADDRESS,10\nB,ADDRESS,20\nRazem,5,30", Some(4)),
+            ("A,7,10\nB,9,20\nTotal,ADDRESS,30", Some(4)),
+            ("A,7,10\nTotal,1,10", Some(3)),
+            ("Total,2,30\nA,7,10\nB,9,20", Some(2)),
+            ("A,7,1\nB,8,10\nC,9,20\nSubtotal,2,30\nD,6,5", Some(5)),
+            ("A,7,10\nB,9,20\nC,8,30", None),
+            ("A,2,10\nA,2,20\nA,2,30", None),
+            ("A,7,10\nB,9,10", None),
+            ("A,7,10\nB,9,20\nC,ADDRESS,30", None),
+            ("A,7,10\nTotal SA,9,20", None),
+            ("Invoice total,7,10\nInvoice total,1,10", None),
+        ] {
+            let result = parse_with_asset(
+                &format!("name,wallet,amount\n{}", rows.replace("ADDRESS", &address)),
+                Some(0),
+            );
+            match total_line {
+                Some(line) => {
+                    assert!(result.expect_err(rows).contains(&format!("line {line}: the row may be a total")))
+                }
+                None => assert_eq!(result.err(), None, "{rows}"),
+            }
+        }
+    }
+
+    #[test]
+    fn shifted_row_is_refused_with_every_delimiter() {
+        for delimiter in [",", ";", "\t", "|"] {
+            let parse = |text: &str| parse_with_asset(&text.replace(';', delimiter), Some(0));
+            for text in [
+                "center;wallet;amount;reference\n4100;3;2;980.00;",
+                "center;wallet;amount;reference;note\n4100;3;4;2;980.00;;",
+                "wallet;center;amount;reference\n2;4100;3;980.00;",
+                "amount;center;wallet;reference\n5.00;4100;3;2;",
+            ] {
+                assert!(parse(text).expect_err(text).contains("line 2: the row has"), "{text}");
+            }
+            assert!(parse("name;wallet;amount;reference\nBob;2;980.00;INV-1;").is_ok());
+        }
+        assert!(parse_with_asset("name;wallet;amount;reference\nBob;2;980.00;1001;", Some(0)).is_ok());
+    }
+
+    #[test]
     fn addresses_are_checked_by_line() {
         let [own, foreign] = [0, 1].map(|byte| {
             mesa_api::WalletAddress::new(&mesa_types::ChainId([byte; 32]), WalletId(203)).to_string()
@@ -449,6 +519,7 @@ mod tests {
             ("wallet\n1,250", "line 2: the row has 2 cells"),
             ("2\nwallet\n3", "above the header"),
             ("wallet,name\n2,\"Bob\n3,Carol", "not closed"),
+            ("name,wallet\nBob,7\nCarol,9\nTotal,2", "line 4: the row may be a total"),
             ("wallet\n2\nTotal", "line 3: wallet is \"Total\""),
         ] {
             assert!(parse(text).unwrap_err().contains(expected), "{text}");

@@ -13,6 +13,9 @@ use mesa_client::{Client, ClientError};
 
 use super::postings::{Posting, list_postings};
 
+/// Block times pass an outage after half of the median's window, which has at most 257 blocks.
+pub const MAX_LAG_BLOCKS: u64 = 129;
+
 /// Parses a time, or a date plus `day_offset`, into Unix milliseconds.
 pub fn parse_time(text: &str, day_offset: i64) -> Result<u64, &'static str> {
     let parse_date = || {

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, bail};
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{GetAssets, GetBalances, GetMarkets, GetWallet};
+use mesa_api::methods::{GetAssets, GetBalances, GetHolds, GetMarkets, GetWallet};
 use mesa_api::{
-    AccountInfo, AddressError, AssetInfo, InheritedAddresses, MarketInfo, PolicyInfo, ReadOptions,
+    AccountInfo, AddressError, AssetInfo, HoldInfo, InheritedAddresses, MarketInfo, PolicyInfo, ReadOptions,
     WalletAddress, WalletName,
 };
 use mesa_client::Client;
@@ -158,6 +158,23 @@ pub fn describe_missing_account(wallet: WalletId, asset: &AssetInfo) -> String {
     format!(
         "wallet {wallet} has no {symbol} account; open it with `mesa wallet open-account {symbol} --owner {wallet}`"
     )
+}
+
+/// Returns the holds from and to `account`, and the slot of the last page.
+pub async fn read_account_holds(
+    client: &Client,
+    account: AccountId,
+    options: ReadOptions,
+) -> anyhow::Result<(Vec<HoldInfo>, Slot)> {
+    let (mut holds, mut cursor) = (Vec::new(), None);
+    loop {
+        let response = client.read(&GetHolds { account, cursor }, options).await?;
+        holds.extend(response.value.items);
+        cursor = response.value.next_cursor;
+        if cursor.is_none() {
+            return Ok((holds, response.context.slot));
+        }
+    }
 }
 
 /// Reads every account in `ids`, which exist at `min_slot`.

@@ -41,6 +41,8 @@ pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Resul
 pub enum WalletArgument {
     Name(WalletName),
     KeyFile(WalletId, PublicKey),
+    /// A key file that selects what a command reads, so it may hold the trade key.
+    ReaderKeyFile(WalletId, PublicKey),
 }
 
 impl WalletArgument {
@@ -57,8 +59,13 @@ impl WalletArgument {
     ) -> anyhow::Result<WalletId> {
         match self {
             Self::Name(name) => Ok(client.resolve_wallet(name)?),
-            Self::KeyFile(wallet, key) => {
+            Self::KeyFile(wallet, key) | Self::ReaderKeyFile(wallet, key) => {
                 let info = client.read(&GetWallet { wallet }, options).await?.value;
+                // Anyone can make any key the trade key of their own wallet.
+                ensure!(
+                    info.key == key || info.trade_key != Some(key) || matches!(self, Self::ReaderKeyFile(..)),
+                    "the key file has only the trade key of wallet {wallet}, which does not own its funds; name the wallet by its address"
+                );
                 ensure!(
                     info.key == key || info.trade_key == Some(key),
                     "wallet {wallet} has key {}, expected the key file's {key}; the file is of another chain, or its key was replaced",
@@ -116,6 +123,9 @@ impl OwnerArguments {
 
     pub fn get_wallet(&self) -> anyhow::Result<WalletArgument> {
         let read_key = || read_wallet_argument(self.key.as_deref().context("expected a WALLET or --key")?);
-        self.wallet.map_or_else(read_key, Ok)
+        Ok(match self.wallet.map_or_else(read_key, Ok)? {
+            WalletArgument::KeyFile(wallet, key) => WalletArgument::ReaderKeyFile(wallet, key),
+            argument => argument,
+        })
     }
 }

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
+use anyhow::{Context, ensure};
+use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS, InheritedAddresses, WalletAddress, WalletName};
 use mesa_client::{Client, ClientError, ClientOptions};
-use mesa_types::{ChainId, Genesis, Hash};
+use mesa_types::{ChainId, Genesis, Hash, WalletId};
 
 use super::journal::StateDirectory;
 
@@ -59,17 +59,43 @@ pub fn parse_predecessor(genesis: &Genesis) -> Option<ChainId> {
     genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
 }
 
+/// Lists `direct_predecessor`, and the earlier chains that have journals in `root`. The `genesis_name` of chain
+/// `chain_id` has only the prefixes of their addresses.
+fn list_predecessors(
+    root: &Path,
+    chain_id: ChainId,
+    direct_predecessor: Option<ChainId>,
+    genesis_name: &str,
+) -> anyhow::Result<Vec<ChainId>> {
+    let inherited_addresses = InheritedAddresses::from_name(genesis_name);
+    let is_earlier = |id: &ChainId| {
+        let address = WalletName::Address(WalletAddress::new(id, WalletId(0)));
+        ![Some(chain_id), direct_predecessor].contains(&Some(*id))
+            && inherited_addresses.resolve_wallet(&chain_id, address).is_ok()
+    };
+    Ok(direct_predecessor
+        .into_iter()
+        .chain(StateDirectory::list_chains(root)?.into_iter().filter(is_earlier))
+        .collect())
+}
+
 impl NetworkArguments {
     fn get_chain_id(&self) -> anyhow::Result<Option<ChainId>> {
-        Ok(self.genesis.as_deref().map(read_chain_id).transpose()?.or(self.chain_id))
+        let genesis_chain_id = self.genesis.as_deref().map(read_chain_id).transpose()?;
+        if let Some((actual, expected)) = genesis_chain_id.zip(self.chain_id) {
+            ensure!(actual == expected, "--genesis has chain {actual}, expected {expected} from --chain-id");
+        }
+        Ok(genesis_chain_id.or(self.chain_id))
     }
 
     pub fn open_state_directory(&self, client: &Client) -> anyhow::Result<StateDirectory> {
         let directory =
             self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
         let directory = directory.context("the user has no home directory; set --state-dir")?;
-        let predecessor = parse_predecessor(&client.get_genesis().genesis);
-        StateDirectory::open(&std::path::absolute(directory)?, client.get_genesis().chain_id, predecessor)
+        let (root, chain_id) = (std::path::absolute(directory)?, client.get_genesis().chain_id);
+        let genesis = &client.get_genesis().genesis;
+        let predecessors = list_predecessors(&root, chain_id, parse_predecessor(genesis), &genesis.name)?;
+        StateDirectory::open(&root, chain_id, &predecessors)
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {
@@ -99,5 +125,20 @@ impl NetworkArguments {
             }
             result => Ok(result?),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_restored_chain_with_journals_is_a_predecessor() {
+        let (root, chain_ids) = (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|byte| ChainId([byte; 32])));
+        chain_ids.iter().for_each(|id| std::fs::create_dir(root.path().join(id.to_string())).unwrap());
+        let [first, second, current, _unrelated] = chain_ids;
+        let second_name = InheritedAddresses::default().format_with(&first, 4);
+        let name = InheritedAddresses::from_name(&second_name).format_with(&second, 4);
+        assert_eq!(list_predecessors(root.path(), current, Some(second), &name).unwrap(), [second, first]);
     }
 }

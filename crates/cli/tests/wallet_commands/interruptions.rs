@@ -53,6 +53,32 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
 }
 
 #[test]
+fn running_command_fails_resolve_and_blocks_its_repetition() {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    proxy.set_faults(Faults { dropped_method: Some("getReceiptProof"), ..Faults::default() });
+    let mut child = shell.build_command(&format!("{TRANSFER} --rpc {}", proxy.address)).spawn().unwrap();
+    while shell.read_balance("bob", "EUR") != "1000005.00" {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    // A stopped command keeps its journal locked without a timeout.
+    let stop_arguments = ["-c", &format!("kill -STOP {}", child.id())];
+    assert!(std::process::Command::new("sh").args(stop_arguments).status().unwrap().success());
+    let outputs =
+        ["resolve --key alice", TRANSFER].map(|command| shell.build_command(command).output().unwrap());
+    child.kill().unwrap();
+    child.wait().unwrap();
+    for (output, expected) in outputs.iter().zip(["is still running", "could pay twice"]) {
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(expected),
+            "{output:?}"
+        );
+    }
+    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
 fn every_signing_command_applies_once_after_an_interruption() {
     let shell = Shell::start(1);
     for name in ["dave", "trade", "next"] {

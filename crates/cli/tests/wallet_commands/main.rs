@@ -1,6 +1,7 @@
 //! Runs the wallet commands and the Rust client against a cluster of validator processes, as a user would.
 
 mod addresses;
+mod ambiguous_input;
 mod banks;
 mod failover;
 mod interruptions;

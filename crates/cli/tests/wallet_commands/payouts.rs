@@ -1,5 +1,10 @@
 //! `mesa payout` pays each row once.
 
+mod checks;
+mod duplicates;
+mod model;
+
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -14,9 +19,14 @@ fn write_list(shell: &Shell, name: &str, rows: &[&str]) {
     shell.write_file(name, format!("wallet,amount,asset,reference\n{}\n", rows.join("\n")));
 }
 
-fn count_journaled_batches(shell: &Shell) -> usize {
+/// Returns the chain's part of the state directory `state`.
+fn get_state_path(shell: &Shell, state: &str) -> PathBuf {
     let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
-    let entries = std::fs::read_dir(shell.directory.path().join(format!("state/{chain_id}")));
+    shell.directory.path().join(format!("{state}/{chain_id}"))
+}
+
+fn count_journaled_batches(shell: &Shell, state: &str) -> usize {
+    let entries = std::fs::read_dir(get_state_path(shell, state));
     let count_batches = |entry: std::fs::DirEntry| {
         let text = std::fs::read_to_string(entry.path()).unwrap_or_default();
         text.split_inclusive('\n')
@@ -31,8 +41,12 @@ fn interrupt_payout(shell: &Shell, arguments: &str, applies_first_row: bool) {
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
     let dropped_method = Some(if applies_first_row { "getReceiptProof" } else { "submitAndWait" });
     proxy.set_faults(Faults { dropped_method, ..Faults::default() });
-    let read_progress =
-        || (count_journaled_batches(shell), shell.run_json("wallet show alice")["nonce"].as_u64().unwrap());
+    let read_progress = || {
+        (
+            count_journaled_batches(shell, "state"),
+            shell.run_json("wallet show alice")["nonce"].as_u64().unwrap(),
+        )
+    };
     let ((batch_count, nonce), deadline) = (read_progress(), Instant::now() + Duration::from_secs(120));
     let mut child = shell
         .build_command(&format!("payout {arguments} --key alice --rpc {}", proxy.address))
@@ -53,7 +67,7 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
     shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
     for kill_count in 0..3 {
         let (initial_count, deadline) =
-            (count_journaled_batches(&shell), Instant::now() + Duration::from_secs(120));
+            (count_journaled_batches(&shell, "state"), Instant::now() + Duration::from_secs(120));
         let mut child = shell
             .build_command("payout pay.csv --key alice")
             .stdout(Stdio::null())
@@ -61,7 +75,8 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
             .spawn()
             .unwrap();
         // Kills the command once it has journaled another batch, which may or may not have been sent.
-        while count_journaled_batches(&shell) == initial_count && child.try_wait().unwrap().is_none() {
+        while count_journaled_batches(&shell, "state") == initial_count && child.try_wait().unwrap().is_none()
+        {
             assert!(Instant::now() < deadline, "the payout made no progress");
             std::thread::sleep(Duration::from_millis(1 + 10 * kill_count));
         }
@@ -92,8 +107,9 @@ fn payout_recognizes_paid_rows_in_a_resaved_file_and_refuses_edits() {
     shell.write_file("pay.csv", "wallet,amount,asset\n2,1,EUR\n99,1,EUR\n");
     shell.assert_failure(pay, "line 3: wallet 99 does not exist");
     shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,1250.5,EUR,=Café\n2,1,EUR,\n2,1,EUR,\n");
-    assert_eq!(shell.run_json(&format!("{pay} --dry-run"))["totals"], json!(["1252.50 EUR"]));
-    assert_eq!(shell.run_json(pay)["paid"], 3);
+    shell.assert_failure(pay, "line 4: matches line 3");
+    assert_eq!(shell.run_json(&format!("{pay} --pay-again=4 --dry-run"))["totals"], json!(["1252.50 EUR"]));
+    assert_eq!(shell.run_json(&format!("{pay} --pay-again=4"))["paid"], 3);
     assert!(shell.read_file("pay.result.csv").contains(",'=Café,paid,"));
 
     let resaved = "\u{feff}Payroll\r\nTo;Currency;Memo;Amount\r\n2;eur;;1,00\r\n2;eur;=Café;1.250,50 €\r\n2;eur;;1,00\r\n2;eur;new;7\r\n";
@@ -171,8 +187,9 @@ fn ledger_stops_a_paid_list_however_it_is_reached() {
     assert_eq!(shell.read_balance("bob", "EUR"), "1000105.00");
 
     shell.write_file("longer.csv", format!("{list}2,5,EUR,007\n2,100,EUR,February\n"));
-    shell.assert_failure("payout longer.csv --key alice", "already shows 2 of the 4 unpaid rows");
-    let summary = shell.run_json("payout longer.csv --key alice --skip-paid");
+    shell.assert_failure("payout longer.csv --key alice", "already shows 3 of the 4 unpaid rows");
+    shell.assert_failure("payout longer.csv --key alice --skip-paid", "line 4: paid at");
+    let summary = shell.run_json("payout longer.csv --key alice --skip-paid --pay-again=4");
     assert_eq!((&summary["paid"], &summary["already_paid"]), (&json!(2), &json!(2)));
     shell.assert_failure(
         "payout hard.csv --key alice --since 2999-01-01",

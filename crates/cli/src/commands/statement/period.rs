@@ -8,11 +8,9 @@ use mesa_api::methods::{GetBlock, GetRawBlocks};
 use mesa_api::{Page, TransactionRecord};
 use mesa_client::ClientError;
 
-use crate::user::account_history::AccountHistory;
+use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
 use crate::user::format::format_time;
 
-/// Block times pass an outage after half of the median's window, which has at most 257 blocks.
-const MAX_LAG_BLOCKS: u64 = 129;
 /// A smaller difference between a block's time and its leader's clock counts as clock error.
 const MIN_OUTAGE_MS: u64 = 10_000;
 

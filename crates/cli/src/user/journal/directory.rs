@@ -14,8 +14,8 @@ use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record
 pub struct StateDirectory {
     path: PathBuf,
     pub chain_id: ChainId,
-    /// That of the chain from whose archive this one was restored.
-    pub predecessor: Option<Box<Self>>,
+    /// Those of the chains whose state this one inherited, starting with the one from whose archive it was restored.
+    pub predecessors: Vec<Self>,
 }
 
 /// Maps a missing file to `None`.
@@ -48,11 +48,23 @@ fn create_file(path: &Path) -> anyhow::Result<File> {
 }
 
 impl StateDirectory {
-    pub fn open(root: &Path, chain_id: ChainId, predecessor: Option<ChainId>) -> anyhow::Result<Self> {
-        let predecessor = predecessor.map(|id| Self::open(root, id, None).map(Box::new)).transpose()?;
-        let state = Self { path: root.join(chain_id.to_string()), chain_id, predecessor };
+    pub fn open(root: &Path, chain_id: ChainId, predecessors: &[ChainId]) -> anyhow::Result<Self> {
+        let predecessors =
+            predecessors.iter().map(|id| Self::open(root, *id, &[])).collect::<anyhow::Result<_>>()?;
+        let state = Self { path: root.join(chain_id.to_string()), chain_id, predecessors };
         state.migrate_transaction_records()?;
         Ok(state)
+    }
+
+    /// Lists the chains that have a directory in `root`.
+    pub fn list_chains(root: &Path) -> anyhow::Result<Vec<ChainId>> {
+        let read_names = || {
+            let entries = allow_missing(std::fs::read_dir(root))?.into_iter().flatten();
+            entries.map(|entry| Ok(entry?.file_name())).collect::<std::io::Result<Vec<_>>>()
+        };
+        let names =
+            read_names().with_context(|| format!("cannot read {}; set --state-dir", root.display()))?;
+        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
     }
 
     pub(super) fn list_files(&self, prefix: &str, extension: &str) -> anyhow::Result<Vec<PathBuf>> {
@@ -112,7 +124,7 @@ impl StateDirectory {
 
     /// Opens or creates the journal of the payout `id`.
     pub fn open_payout(&self, payer: WalletId, id: &str) -> anyhow::Result<Journal> {
-        if let Some(predecessor) = &self.predecessor {
+        for predecessor in &self.predecessors {
             ensure!(
                 !predecessor.get_payout_paths(payer, id).iter().any(|path| path.exists()),
                 "payout {id} began on chain {}, from which this chain was restored; look its rows up on that chain's archive, \
@@ -145,6 +157,21 @@ impl StateDirectory {
         Ok((lock, journals))
     }
 
+    /// Reads the matching journals with their paths, without taking a lock.
+    pub(super) fn read_journals(
+        &self,
+        prefix: &str,
+        extension: &str,
+    ) -> anyhow::Result<Vec<(PathBuf, Contents)>> {
+        let read_journal = |path: PathBuf| {
+            let read_contents =
+                || Contents::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id);
+            let contents = read_contents().with_context(|| format!("cannot read {}", path.display()))?;
+            Ok((path, contents))
+        };
+        self.list_files(prefix, extension)?.into_iter().map(read_journal).collect()
+    }
+
     /// Lists the unresolved transactions of the matching journals with their paths, without taking a lock.
     pub(super) fn list_transactions(
         &self,
@@ -152,13 +179,22 @@ impl StateDirectory {
         extension: &str,
     ) -> anyhow::Result<Vec<(PathBuf, SignedTransaction)>> {
         let mut transactions = Vec::new();
-        for path in self.list_files(prefix, extension)? {
-            let read_contents =
-                || Contents::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id);
-            let contents = read_contents().with_context(|| format!("cannot read {}", path.display()))?;
+        for (path, contents) in self.read_journals(prefix, extension)? {
             transactions.extend(contents.list_unresolved().into_iter().map(|found| (path.clone(), found)));
         }
         Ok(transactions)
+    }
+
+    /// Fails if `wallet` has a pending journal besides `interrupted`, because its command is then running.
+    pub fn check_idle(&self, wallet: WalletId, interrupted: &[Journal]) -> anyhow::Result<()> {
+        for (path, contents) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
+            ensure!(
+                contents.attempts.is_empty() || interrupted.iter().any(|journal| journal.path == path),
+                "{} is still running; do not pay again, and wait for it, or end it and repeat this command",
+                contents.describe_command()
+            );
+        }
+        Ok(())
     }
 
     /// Finds an unproven transaction, or an unresolved one of a running or interrupted command.

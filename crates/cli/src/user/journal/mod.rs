@@ -9,7 +9,7 @@ mod records;
 mod resolution;
 mod unproven;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
@@ -18,10 +18,12 @@ use anyhow::{Context, bail, ensure};
 pub use directory::StateDirectory;
 use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, TransactionId};
-pub use records::{DuplicateOptions, Ending, Entry, Record, RowKey};
+pub use records::{Cutoff, Decisions, Ending, Entry, Record, RowKey};
 pub use resolution::Action;
 
-const JOURNAL_VERSION: u32 = 2;
+/// Version 3 adds only a payout's [`Decisions`].
+const COMMAND_VERSION: u32 = 2;
+const PAYOUT_VERSION: u32 = 3;
 /// The extension of a journal until its command has reported how each transaction ended.
 const PENDING_EXTENSION: &str = "pending";
 /// The extension of a payout's journal at other times.
@@ -47,10 +49,11 @@ impl Attempt {
 #[derive(Default)]
 pub struct Contents {
     pub payout_id: Option<String>,
-    /// Version 1 did not record them.
-    pub options: Option<DuplicateOptions>,
-    /// Whether the payout's last run reported every row as paid.
-    pub is_complete: bool,
+    pub decisions: Decisions,
+    /// Whether a run has passed its checks. Version 1 did not record that.
+    has_passed_checks: bool,
+    /// The rows of the last [`Record::Options`], until the next signed transaction gives their cutoff.
+    version_2_rows: Vec<RowKey>,
     /// In the order of signing.
     pub attempts: Vec<Attempt>,
     attempt_indexes: HashMap<TransactionId, usize>,
@@ -77,14 +80,25 @@ impl Contents {
     }
 
     fn apply_record(&mut self, record: Record, chain_id: &ChainId) -> anyhow::Result<()> {
-        self.is_complete = matches!(record, Record::Completed);
         match record {
-            Record::Header { version: JOURNAL_VERSION, payout_id } => self.payout_id = payout_id,
-            Record::Header { version, .. } => bail!("version is {version}, expected {JOURNAL_VERSION}"),
-            Record::Options(options) => self.options = Some(options),
+            Record::Header { version: COMMAND_VERSION | PAYOUT_VERSION, payout_id } => {
+                self.payout_id = payout_id
+            }
+            Record::Header { version, .. } => {
+                bail!("version is {version}, expected {COMMAND_VERSION} or {PAYOUT_VERSION}")
+            }
+            Record::Options { confirmed_rows } => {
+                (self.version_2_rows, self.has_passed_checks) = (confirmed_rows, true)
+            }
+            Record::Decisions(decisions) => {
+                (self.decisions, self.version_2_rows, self.has_passed_checks) = (decisions, Vec::new(), true)
+            }
             Record::Signed(entries) => {
                 for Entry { transaction, row, ending } in entries {
                     let transaction = SignedTransaction::decode(chain_id, transaction.0)?;
+                    if ending.is_none() && !self.version_2_rows.is_empty() {
+                        self.convert_version_2_rows(transaction.envelope.nonce);
+                    }
                     self.attempt_indexes.insert(transaction.id, self.attempts.len());
                     self.attempts.push(Attempt { transaction, row, ending });
                 }
@@ -98,14 +112,37 @@ impl Contents {
                     self.attempts[*index].ending = Some(ending);
                 }
             }
-            Record::Completed => {}
+            Record::Completed => self.decisions = Decisions::default(),
         }
         Ok(())
     }
 
+    /// Limits the confirmations of version 2 to the payments before `nonce`, which followed their search. Each of its
+    /// records repeats the rows of the preceding one.
+    fn convert_version_2_rows(&mut self, nonce: u64) {
+        let rows = std::mem::take(&mut self.version_2_rows);
+        let sent_rows: HashSet<_> = self
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.may_have_applied())
+            .flat_map(|attempt| &attempt.row)
+            .collect();
+        for row in rows.into_iter().filter(|row| !sent_rows.contains(row)) {
+            if self.decisions.repeated_rows.insert(row.clone()) {
+                self.decisions.confirmations.push((row, Cutoff::Nonce(nonce)));
+                self.decisions.has_confirmed_all = true;
+            }
+        }
+    }
+
+    /// Whether version 1 began the payout, and no later run has passed its checks.
+    pub fn is_import(&self) -> bool {
+        !self.has_passed_checks && !self.attempts.is_empty()
+    }
+
     /// Whether a run has passed its checks, so that it may have written a result file.
     pub fn has_begun(&self) -> bool {
-        self.options.is_some() || !self.attempts.is_empty()
+        self.has_passed_checks || !self.attempts.is_empty()
     }
 
     /// Returns the latest attempt of each payout row.
@@ -121,9 +158,12 @@ impl Contents {
     }
 }
 
-/// Omits a torn last line. It was never synced, so its transactions were never sent.
+/// Omits a torn last line, which lacks its end or has a zeroed sector. It was never synced, so its transactions were
+/// never sent.
 fn iter_complete_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.split_inclusive(|byte| *byte == b'\n').filter(|line| line.ends_with(b"\n"))
+    let mut lines = bytes.split_inclusive(|byte| *byte == b'\n');
+    let last_line = lines.next_back().filter(|line| line.ends_with(b"\n") && !line.contains(&0));
+    lines.chain(last_line)
 }
 
 /// An open journal. Its lock tells other processes that its command is running.
@@ -161,8 +201,9 @@ impl Journal {
 
     /// Makes `record` durable, wholly or not at all. Its transactions may be sent once this returns.
     pub fn append_record(&mut self, record: Record) -> anyhow::Result<()> {
+        let version = if self.contents.payout_id.is_some() { PAYOUT_VERSION } else { COMMAND_VERSION };
         let header = (self.contents.byte_count == 0)
-            .then(|| Record::Header { version: JOURNAL_VERSION, payout_id: self.contents.payout_id.clone() });
+            .then(|| Record::Header { version, payout_id: self.contents.payout_id.clone() });
         let mut bytes = Vec::new();
         for record in header.iter().chain([&record]) {
             serde_json::to_writer(&mut bytes, record)?;

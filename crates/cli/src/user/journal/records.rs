@@ -1,6 +1,6 @@
 //! The lines of a journal.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use mesa_api::encoding::Base64;
 use mesa_client::SignedTransaction;
@@ -12,8 +12,15 @@ use crate::payout::sheet::Payment;
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
-    Header { version: u32, payout_id: Option<String> },
-    Options(DuplicateOptions),
+    Header {
+        version: u32,
+        payout_id: Option<String>,
+    },
+    /// Only in version 2. Its `skip_paid` and `since_ms` are ignored, because they would cover later rows.
+    Options {
+        confirmed_rows: Vec<RowKey>,
+    },
+    Decisions(Decisions),
     Signed(Vec<Entry>),
     Ended(Vec<(TransactionId, Ending)>),
     Completed,
@@ -50,11 +57,27 @@ pub enum Ending {
     Unapplied { cause: String },
 }
 
-/// How a payout treats the rows that equal earlier payments.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DuplicateOptions {
-    /// The rows that are new payments, whatever the ledger shows.
-    pub confirmed_rows: HashSet<RowKey>,
-    pub skip_paid: bool,
-    pub since_ms: Option<u64>,
+/// The earlier payments that a confirmation covers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cutoff {
+    /// Those in the blocks below this height.
+    Height(u64),
+    /// Those that the payer sent with a lower nonce. Earlier versions journaled no height.
+    Nonce(u64),
+}
+
+/// What the user has confirmed since the payout was last complete.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Decisions {
+    /// The unsent rows that are new payments although they match those before their cutoff.
+    pub confirmations: Vec<(RowKey, Cutoff)>,
+    /// The unsent rows that were accepted although they match another row of the file.
+    pub repeated_rows: HashSet<RowKey>,
+    /// The lines that `--pay-again` has named.
+    pub used_lines: BTreeSet<u64>,
+    /// Whether `--pay-again` was given without lines.
+    pub has_confirmed_all: bool,
+    /// The last search for earlier payments covered the blocks below this height.
+    pub end_height: Option<u64>,
 }

@@ -4,9 +4,9 @@ use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, ReadOptions};
 use mesa_client::{Resolution, SignedTransaction, Wallet};
-use mesa_types::{Code, Instruction, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{Code, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
-use super::{Ending, Journal, Record, StateDirectory};
+use super::{Contents, Ending, Journal, PENDING_EXTENSION, Record, StateDirectory};
 use crate::user::format::format_name;
 
 /// What to do with a transaction that can still apply.
@@ -43,6 +43,16 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
+impl Contents {
+    /// Names the journal's command. It must have a payout id or a transaction.
+    pub(super) fn describe_command(&self) -> String {
+        match &self.payout_id {
+            Some(id) => format!("payout {id}"),
+            None => format!("the command that sent transaction {}", self.attempts[0].transaction.id),
+        }
+    }
+}
+
 impl Journal {
     /// Proves and records how each unresolved transaction ended. The rest of a batch whose first transaction did not
     /// apply was never sent, and has no resolution.
@@ -74,13 +84,11 @@ impl Journal {
 
     /// Names the interrupted command and its remedy.
     pub fn describe_interruption(&self) -> String {
-        match &self.contents.payout_id {
-            Some(id) => format!("payout {id} was interrupted; run it again, or end it with `mesa resolve`"),
-            None => format!(
-                "the command that sent transaction {0} was interrupted; `mesa resolve {0}` shows how it ended",
-                self.contents.attempts[0].transaction.id
-            ),
-        }
+        let remedy = match &self.contents.payout_id {
+            Some(_) => "run it again, or end it with `mesa resolve`".to_owned(),
+            None => format!("`mesa resolve {}` shows how it ended", self.contents.attempts[0].transaction.id),
+        };
+        format!("{} was interrupted; {remedy}", self.contents.describe_command())
     }
 }
 
@@ -93,7 +101,7 @@ impl StateDirectory {
         instruction: &Instruction,
         own_id: Option<TransactionId>,
     ) -> anyhow::Result<()> {
-        if let Some(predecessor) = &self.predecessor {
+        for predecessor in &self.predecessors {
             predecessor.check_repetition(wallet, instruction, own_id)?;
         }
         let instruction = clear_generated_fields(instruction.clone());
@@ -105,6 +113,25 @@ impl StateDirectory {
                     Some(attempt.transaction.id) == own_id || clear_generated_fields(earlier) != instruction,
                     "nothing was sent, because this could pay twice: {}",
                     journal.describe_interruption()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one
+    /// nonce, at most one of them applies.
+    pub(super) fn check_running(&self, body: &TransactionBody) -> anyhow::Result<()> {
+        let instruction = clear_generated_fields(body.instruction.clone());
+        for (_, contents) in self.read_journals(&format!("{}.", body.envelope.wallet), PENDING_EXTENSION)? {
+            for attempt in contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
+                ensure!(
+                    earlier.envelope.nonce == body.envelope.nonce
+                        || clear_generated_fields(earlier.instruction) != instruction,
+                    "nothing was sent, because this could pay twice: {} has not reported its outcome; wait for it, \
+                     or end it and run `mesa resolve`",
+                    contents.describe_command()
                 );
             }
         }

@@ -11,7 +11,7 @@ fn parse_fixture_line(index: usize) -> serde_json::Value {
 
 fn open_state(root: &Path) -> StateDirectory {
     let chain_id = serde_json::from_value(parse_fixture_line(0)["header"]["chain_id"].take()).unwrap();
-    StateDirectory::open(root, chain_id, None).unwrap()
+    StateDirectory::open(root, chain_id, &[]).unwrap()
 }
 
 fn import_text(root: &Path, text: &str, payer: WalletId) -> anyhow::Result<Journal> {
@@ -57,12 +57,15 @@ fn version_1_transaction_record_becomes_an_interrupted_journal() {
 
 #[test]
 fn torn_last_line_is_overwritten() {
-    let root = tempfile::tempdir().unwrap();
-    import_text(root.path(), PAYOUT_V1, PAYER).unwrap().file.write_all(b"{\"signed\":[").unwrap();
-    let open_journal = || open_state(root.path()).open_payout(PAYER, "wages").unwrap();
-    open_journal().append_record(Record::Completed).unwrap();
-    let contents = open_journal().contents;
-    assert_eq!((contents.attempts.len(), contents.is_complete), (2, true));
+    for torn_line in [&b"{\"signed\":["[..], &[&b"{\"signed\":["[..], &[0; 4096], b"]}\n"].concat()] {
+        let root = tempfile::tempdir().unwrap();
+        import_text(root.path(), PAYOUT_V1, PAYER).unwrap().file.write_all(torn_line).unwrap();
+        let open_journal = || open_state(root.path()).open_payout(PAYER, "wages").unwrap();
+        let decisions = Decisions { end_height: Some(7), ..Decisions::default() };
+        open_journal().append_record(Record::Decisions(decisions)).unwrap();
+        let contents = open_journal().contents;
+        assert_eq!((contents.attempts.len(), contents.decisions.end_height), (2, Some(7)));
+    }
 }
 
 #[test]
@@ -78,7 +81,7 @@ fn corrupt_foreign_locked_and_unreadable_journals_are_refused() {
     assert!(state.open_interrupted(PAYER).unwrap().1.is_empty());
     drop(file);
     let text = std::fs::read_to_string(&path).unwrap();
-    for (old, new, expected) in [("signed", "sighed", "line 2 is invalid"), (":2,", ":3,", "version is 3")] {
+    for (old, new, expected) in [("signed", "sighed", "line 2 is invalid"), (":3,", ":4,", "version is 4")] {
         std::fs::write(&path, text.replacen(old, new, 1)).unwrap();
         assert_error(state.open_interrupted(PAYER), expected);
     }
@@ -92,7 +95,7 @@ fn reported_payout_without_an_ending_stays_interrupted_until_a_restore() {
     let directory = tempfile::tempdir().unwrap();
     let (root, state) = (directory.path(), open_state(directory.path()));
     import_text(root, &PAYOUT_V1[..PAYOUT_V1.len() - 5], PAYER).unwrap().mark_pending(&state).unwrap();
-    let successor = StateDirectory::open(root, ChainId::ZERO, Some(state.chain_id)).unwrap();
+    let successor = StateDirectory::open(root, ChainId::ZERO, &[state.chain_id]).unwrap();
     for (current, expected_count) in [(&state, 1), (&successor, 0)] {
         state.open_interrupted(PAYER).unwrap().1.remove(0).mark_reported(current);
         assert_eq!(state.open_interrupted(PAYER).unwrap().1.len(), expected_count);

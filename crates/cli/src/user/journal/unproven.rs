@@ -37,7 +37,7 @@ impl StateDirectory {
     ) -> anyhow::Result<()> {
         let Envelope { wallet, nonce, .. } = body.envelope;
         let instruction = clear_generated_fields(body.instruction.clone());
-        for directory in [self].into_iter().chain(self.predecessor.as_deref()) {
+        for directory in [self].into_iter().chain(&self.predecessors) {
             for (path, earlier) in directory.list_transactions(&format!("{wallet}."), UNPROVEN_EXTENSION)? {
                 let id = earlier.id;
                 if (directory.chain_id, earlier.envelope.nonce) == (self.chain_id, nonce)
@@ -56,7 +56,8 @@ impl StateDirectory {
             }
         }
         // A concurrent command may have reopened a journal before the listing above.
-        self.check_repetition(wallet, &body.instruction, own_id)
+        self.check_repetition(wallet, &body.instruction, own_id)?;
+        self.check_running(body)
     }
 
     /// Fails unless a proof shows that `transaction` failed or that another transaction consumed its nonce.

@@ -1,0 +1,318 @@
+//! The rule that keeps a payout from paying twice.
+//!
+//! A row that matches an earlier payment of the payer, or another row of the file, is sent only if the user confirmed
+//! that row against that payment. A confirmation never covers a later row or a later payment.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::{Context, ensure};
+use mesa_api::ReadOptions;
+use mesa_api::methods::GetSlot;
+use mesa_types::{Instruction, Transaction};
+
+use super::earlier_payments::{EarlierPayment, Search, Transfer};
+use super::references::PaymentIndex;
+use super::sheet::MAX_REPORTED_ERRORS;
+use crate::user::execution::Sender;
+use crate::user::format::{escape_for_terminal, format_time};
+use crate::user::journal::{Action, Contents, Cutoff, Decisions, Ending, Entry, RowKey};
+
+/// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
+///
+/// An edit may change references beyond recognition. So recent payments match with any reference, if most of a list
+/// of several rows then matches.
+fn match_payments<'a>(
+    transfers: &[Transfer<'_>],
+    payments: &'a [EarlierPayment],
+) -> Vec<Option<&'a EarlierPayment>> {
+    let mut payment_index = PaymentIndex::default();
+    for (index, earlier) in payments.iter().enumerate() {
+        payment_index.insert_payment(&earlier.payment, index);
+    }
+    let matches =
+        Vec::from_iter(transfers.iter().map(|transfer| payment_index.find_match(&transfer.row.payment)));
+    let matched_indexes: HashSet<_> = matches.iter().flatten().collect();
+    let mut recent_indexes = HashMap::<_, Vec<_>>::new();
+    for (index, EarlierPayment { payment, is_recent, .. }) in payments.iter().enumerate() {
+        if *is_recent && !matched_indexes.contains(&index) {
+            recent_indexes.entry((payment.wallet, payment.asset, payment.amount)).or_default().push(index);
+        }
+    }
+    let list_matches = Vec::from_iter(transfers.iter().zip(&matches).map(|(transfer, found)| {
+        let row = &transfer.row.payment;
+        found.or_else(|| recent_indexes.get_mut(&(row.wallet, row.asset, row.amount))?.pop())
+    }));
+    let is_copy = list_matches.iter().flatten().count() > (transfers.len() / 2).max(1);
+    let matches = if is_copy { list_matches } else { matches };
+    matches.into_iter().map(|index| Some(&payments[index?])).collect()
+}
+
+/// Describes, for each of `transfers`, a payment that it matches and that its item of `cutoffs` does not cover.
+pub fn describe_conflicts(
+    transfers: &[Transfer<'_>],
+    cutoffs: &[Option<Cutoff>],
+    payments: &[EarlierPayment],
+) -> Vec<Option<String>> {
+    let describe_conflict = |(found, cutoff): (Option<&EarlierPayment>, &Option<Cutoff>)| {
+        let earlier = found.filter(|earlier| !cutoff.is_some_and(|cutoff| earlier.is_before(cutoff)))?;
+        Some(describe_payment(earlier, cutoff.is_some()))
+    };
+    match_payments(transfers, payments).into_iter().zip(cutoffs).map(describe_conflict).collect()
+}
+
+/// What the options of one run add to the decisions of the earlier runs.
+pub struct Choices<'a> {
+    /// The rows that `--pay-again` confirms in this run.
+    confirmed_rows: HashSet<&'a RowKey>,
+    used_lines: BTreeSet<u64>,
+    has_confirmed_all: bool,
+    skips_paid: bool,
+}
+
+/// What a run sends and journals.
+pub struct Plan<'a> {
+    pub transfers: Vec<Transfer<'a>>,
+    /// The rows that `--skip-paid` counts as paid.
+    pub skipped: Vec<Entry>,
+    pub decisions: Decisions,
+}
+
+impl<'a> Choices<'a> {
+    /// `pay_again` lists lines, or is empty for all `rows`. Until the payout is complete, each line and the empty list
+    /// count once, so that the repetition of an interrupted command confirms nothing new.
+    pub fn new(
+        rows: &'a [(u64, RowKey)],
+        contents: &Contents,
+        pay_again: Option<&[u64]>,
+        skips_paid: bool,
+    ) -> anyhow::Result<Self> {
+        let Decisions { used_lines, has_confirmed_all, confirmations, .. } = &contents.decisions;
+        let find_row = |line: &u64| {
+            let index = rows.binary_search_by_key(line, |row| row.0).ok();
+            index
+                .map(|index| &rows[index])
+                .with_context(|| format!("--pay-again names line {line}, which has no row"))
+        };
+        let mut named_rows = match pay_again {
+            Some([]) if !has_confirmed_all => rows.iter().collect(),
+            lines => {
+                let lines = lines.into_iter().flatten().filter(|line| !used_lines.contains(line));
+                lines.map(find_row).collect::<anyhow::Result<Vec<_>>>()?
+            }
+        };
+        // Version 2 did not journal lines, so naming a row that it confirmed may be a repetition.
+        let version_2_rows: HashSet<_> = confirmations
+            .iter()
+            .filter(|(_, cutoff)| matches!(cutoff, Cutoff::Nonce(_)))
+            .map(|(row, _)| row)
+            .collect();
+        named_rows.retain(|(_, row)| !version_2_rows.contains(row));
+        let attempts = contents.index_rows();
+        let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
+        let is_unfinished_import = contents.is_import()
+            && !(contents.list_unresolved().is_empty() && rows.iter().all(|(_, row)| is_sent(row)));
+        for (line, row) in &named_rows {
+            ensure!(
+                is_unfinished_import || !is_sent(row),
+                "--pay-again covers line {line}, which this payout has already sent, so this run paid nothing; \
+                 give a new payout a new --id, or name only unpaid lines"
+            );
+        }
+        Ok(Self {
+            confirmed_rows: named_rows.into_iter().map(|(_, row)| row).collect(),
+            used_lines: used_lines.iter().chain(pay_again.into_iter().flatten()).copied().collect(),
+            has_confirmed_all: *has_confirmed_all || pay_again.is_some_and(<[_]>::is_empty),
+            skips_paid,
+        })
+    }
+
+    /// Returns the confirmation of each of `transfers`. Those of this run cover the blocks below `end_height`.
+    pub fn list_cutoffs(
+        &self,
+        transfers: &[Transfer<'_>],
+        contents: &Contents,
+        end_height: u64,
+    ) -> Vec<Option<Cutoff>> {
+        let cutoffs: HashMap<_, _> =
+            contents.decisions.confirmations.iter().map(|(row, cutoff)| (row, *cutoff)).collect();
+        let find_cutoff = |Transfer { row, .. }: &Transfer<'_>| {
+            self.confirmed_rows
+                .contains(row)
+                .then_some(Cutoff::Height(end_height))
+                .or(cutoffs.get(row).copied())
+        };
+        transfers.iter().map(find_cutoff).collect()
+    }
+
+    /// Selects the payment that `--skip-paid` assigns to each of `transfers`: an equal one that no confirmation covers.
+    fn select_skipped<'p>(
+        &self,
+        transfers: &[Transfer<'_>],
+        cutoffs: &[Option<Cutoff>],
+        payments: &'p [EarlierPayment],
+        contents: &Contents,
+    ) -> Vec<Option<&'p EarlierPayment>> {
+        // Version 1 did not journal --pay-again, so the user may have confirmed every payment before its first.
+        let import_cutoff = contents.attempts.first().filter(|_| contents.is_import());
+        let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
+        let mut equal_payments = HashMap::<_, Vec<_>>::new();
+        for earlier in payments.iter().filter(|earlier| self.skips_paid && !earlier.is_live_hold) {
+            equal_payments.entry(&earlier.payment).or_default().push(earlier);
+        }
+        let take_payment = |(transfer, cutoff): (&Transfer<'_>, &Option<Cutoff>)| {
+            let cutoff = cutoff.or(import_cutoff);
+            let payments = equal_payments.get_mut(&transfer.row.payment)?;
+            payments.pop_if(|earlier| !cutoff.is_some_and(|cutoff| earlier.is_before(cutoff)))
+        };
+        transfers.iter().zip(cutoffs).map(take_payment).collect()
+    }
+
+    /// Applies the rule to `transfers`, which are the unsent ones of `rows`, and to the `payments` of a search that
+    /// began when the chain ended below `end_height`.
+    pub fn plan_transfers(
+        &self,
+        rows: &'a [(u64, RowKey)],
+        transfers: &[Transfer<'a>],
+        payments: &[EarlierPayment],
+        contents: &Contents,
+        end_height: u64,
+    ) -> anyhow::Result<Plan<'a>> {
+        let cutoffs = self.list_cutoffs(transfers, contents, end_height);
+        let skipped = self.select_skipped(transfers, &cutoffs, payments, contents);
+        let decisions = Decisions {
+            used_lines: self.used_lines.clone(),
+            has_confirmed_all: self.has_confirmed_all,
+            end_height: Some(end_height),
+            ..Decisions::default()
+        };
+        let (mut plan, mut conflicts) =
+            (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
+        for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
+            let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
+            if let Some(EarlierPayment { id, transaction, slot, .. }) = skipped[index] {
+                ensure!(
+                    Transaction::decode(&transaction.0).is_ok(),
+                    "cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa"
+                );
+                let ending = Some(Ending::Applied { slot: *slot });
+                plan.skipped.push(Entry { transaction: transaction.clone(), row: Some(row.clone()), ending });
+                continue;
+            }
+            match conflict {
+                Some(description) => conflicts.push((line, description)),
+                None => plan.transfers.push(transfer),
+            }
+            plan.decisions.confirmations.extend(cutoff.map(|cutoff| (row.clone(), cutoff)));
+        }
+        let import_note = if contents.is_import() {
+            ". An earlier release began this payout, so --skip-paid omits only later payments; remove other paid rows"
+        } else {
+            ""
+        };
+        ensure!(
+            conflicts.is_empty(),
+            "the ledger already shows {} of the {} unpaid rows as paid, so this run stopped:{}\n\
+             Pass --pay-again=LINE,... for those that are new payments (--pay-again for all), \
+             and --skip-paid to omit the others whose reference is equal too{import_note}",
+            conflicts.len(),
+            transfers.len(),
+            format_conflicts(&conflicts)
+        );
+        plan.decisions.repeated_rows = self.check_repeated_rows(rows, &plan.transfers, contents)?;
+        plan.transfers.sort_by_key(|transfer| &transfer.row.payment);
+        Ok(plan)
+    }
+
+    /// Refuses each of `transfers` that matches a paid, accepted or preceding row, unless this run confirms it. Returns
+    /// the rows that later runs accept.
+    fn check_repeated_rows(
+        &self,
+        rows: &[(u64, RowKey)],
+        transfers: &[Transfer<'_>],
+        contents: &Contents,
+    ) -> anyhow::Result<HashSet<RowKey>> {
+        let unsent_rows: HashSet<_> = transfers.iter().map(|transfer| transfer.row).collect();
+        let is_new =
+            |row: &RowKey| unsent_rows.contains(row) && !contents.decisions.repeated_rows.contains(row);
+        // A row without a reference matches every other, but not the reverse.
+        let mut indexes = Vec::from_iter(0..rows.len());
+        indexes.sort_by_cached_key(|index| {
+            (is_new(&rows[*index].1), rows[*index].1.payment.reference.is_empty())
+        });
+        let (mut row_index, mut repeated_rows, mut conflicts) =
+            (PaymentIndex::default(), HashSet::new(), Vec::new());
+        for index in indexes {
+            let (line, row) = &rows[index];
+            if let Some((other_line, other_row)) =
+                row_index.find_match(&row.payment).map(|index| &rows[index])
+            {
+                if is_new(row) && !self.confirmed_rows.contains(row) {
+                    conflicts.push((*line, format!("matches line {other_line}")));
+                }
+                repeated_rows
+                    .extend([row, other_row].into_iter().filter(|row| unsent_rows.contains(row)).cloned());
+            }
+            row_index.insert_payment(&row.payment, index);
+        }
+        conflicts.sort();
+        ensure!(
+            conflicts.is_empty(),
+            "{} rows repeat another row, so the file may hold the list twice, and this run stopped:{}\n\
+             Remove them, or pass --pay-again=LINE,... for those that are further payments (--pay-again for all)",
+            conflicts.len(),
+            format_conflicts(&conflicts)
+        );
+        let accepted_rows = contents.decisions.repeated_rows.iter().filter(|row| unsent_rows.contains(row));
+        repeated_rows.extend(accepted_rows.cloned());
+        Ok(repeated_rows)
+    }
+}
+
+fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String {
+    format!(
+        "{} at {} with reference \"{}\" by transaction {}{}",
+        if earlier.is_live_hold { "held for capture" } else { "paid" },
+        format_time(earlier.timestamp_ms),
+        escape_for_terminal(&earlier.payment.reference),
+        earlier.id,
+        if is_row_confirmed {
+            ", after the --pay-again of an earlier run, whose repetition does not cover it"
+        } else {
+            ""
+        }
+    )
+}
+
+fn format_conflicts(conflicts: &[(u64, String)]) -> String {
+    conflicts
+        .iter()
+        .take(MAX_REPORTED_ERRORS)
+        .map(|(line, cause)| format!("\n  line {line}: {cause}"))
+        .collect()
+}
+
+/// Selects how to end the unresolved transactions of a journal. A payout's are sent again only if no payment since its
+/// search matches one of them.
+pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Result<Action> {
+    let (mut transfers, mut expiry_slot) = (Vec::new(), None);
+    for attempt in contents.attempts.iter().filter(|attempt| attempt.ending.is_none()) {
+        let body = Transaction::decode(&attempt.transaction.bytes)?.body;
+        if let (Some(row), Instruction::Transfer { leg, .. }) = (&attempt.row, body.instruction) {
+            transfers.push(Transfer { line: 0, row, leg });
+            expiry_slot = expiry_slot.max(Some(body.envelope.expiry_slot));
+        }
+    }
+    let Some(expiry_slot) = expiry_slot else { return Ok(Action::Resend) };
+    // The quorum round excludes the state of a halted or lagging validator.
+    let slot = sender.get_client().read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+    let Some(first_height) = contents.decisions.end_height.filter(|_| expiry_slot > slot) else {
+        return Ok(Action::Cancel);
+    };
+    let options = ReadOptions::CONFIRMED.with_min_slot(slot);
+    let search = Search { sender, transfers: &transfers, contents, first_height, options };
+    let mut payments =
+        search.list_payments(true).await.context("cannot search the ledger for later payments")?;
+    payments.retain(|earlier| !earlier.is_before(Cutoff::Height(first_height)));
+    let has_match = match_payments(&transfers, &payments).iter().any(Option::is_some);
+    Ok(if has_match { Action::Cancel } else { Action::Resend })
+}

@@ -1,0 +1,196 @@
+//! A row that matches an earlier payment is sent only if the user confirmed that row against that payment.
+
+use serde_json::{Value, json};
+
+use super::{get_state_path, interrupt_payout, write_list};
+use crate::shell::Shell;
+
+const PAY: &str = "payout pay.csv --key alice";
+
+fn transfer_from_other_machine(shell: &Shell, amount: u32, reference: &str) {
+    shell.run_text(&format!(
+        "transfer --key alice --to bob --amount {amount} --asset EUR --reference {reference} --state-dir other"
+    ));
+}
+
+#[test]
+fn row_that_repeats_another_row_needs_its_own_confirmation() {
+    let shell = Shell::start(1);
+    let mut rows = vec!["2,1,EUR,0071", "2,20,EUR,b"];
+    write_list(&shell, "pay.csv", &rows);
+    shell.run_text(PAY);
+    for copy in ["2,1,EUR,0071", "2,1,EUR,71", "2,1,EUR,"] {
+        write_list(&shell, "pay.csv", &[&rows[..], &[copy, "2,300,EUR,c"]].concat());
+        shell.assert_failure(PAY, "line 4: matches line 2");
+        shell.assert_failure(&format!("{PAY} --skip-paid"), "line 4: matches line 2");
+    }
+    rows.push("2,1,EUR,0071");
+    write_list(&shell, "pay.csv", &rows);
+    interrupt_payout(&shell, "pay.csv --pay-again=4", false);
+    shell.run_text("resolve --key alice --cancel");
+    write_list(&shell, "pay.csv", &["2,20,EUR,b", "2,1,EUR,0071", "2,20,EUR,b", "2,1,EUR,0071"]);
+    shell.assert_failure(&format!("{PAY} --pay-again=4"), "line 4: matches line 2");
+    write_list(&shell, "pay.csv", &rows);
+    assert_eq!(shell.run_json(PAY)["paid"], 1);
+
+    write_list(&shell, "doubled.csv", &["2,4000,EUR,d", "2,4000,EUR,d"]);
+    shell.assert_failure("payout doubled.csv --key alice", "line 3: matches line 2");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000022.00");
+}
+
+#[test]
+fn confirmation_covers_no_later_payment() {
+    let shell = Shell::start(1);
+    transfer_from_other_machine(&shell, 1, "rent");
+    write_list(&shell, "pay.csv", &["2,1,EUR,rent", "2,20,EUR,b", "2,300,EUR,c"]);
+    interrupt_payout(&shell, "pay.csv --pay-again", false);
+    transfer_from_other_machine(&shell, 1, "rent");
+    transfer_from_other_machine(&shell, 20, "b");
+    for option in ["", "--pay-again"] {
+        shell.assert_failure(&format!("{PAY} {option}"), "already shows 2 of the 3 unpaid rows");
+    }
+    let results = shell.read_file("pay.result.csv");
+    assert_eq!([",unresolved,", ",unpaid,"].map(|status| results.matches(status).count()), [2, 1]);
+    let summary = shell.run_json(&format!("{PAY} --skip-paid --pay-again=3"));
+    assert_eq!([&summary["paid"], &summary["already_paid"]], [2, 1]);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000342.00");
+}
+
+#[test]
+fn options_of_an_interrupted_run_cover_no_later_row() {
+    let shell = Shell::start(1);
+    transfer_from_other_machine(&shell, 500, "rent");
+    let record = shell.run_json("transfer --key alice --to carol --amount 1")["record"].take();
+    while shell.run_json("status")["finalizedHeight"].as_u64()
+        < record["height"].as_u64().map(|height| height + 300)
+    {}
+    let record = shell.run_json("transfer --key alice --to carol --amount 1")["record"].take();
+    let since = jiff::Timestamp::from_millisecond(record["timestampMs"].as_i64().unwrap()).unwrap();
+    let options = ["--skip-paid".into(), "--pay-again".into(), format!("--since {since}")];
+    for (index, option) in options.iter().enumerate() {
+        let (name, row) = (format!("{index}.csv"), format!("3,{},EUR,a", index + 1));
+        write_list(&shell, &name, &[&row]);
+        interrupt_payout(&shell, &format!("{name} {option}"), false);
+        shell.run_text("resolve --key alice");
+        write_list(&shell, &name, &[&row, "2,500,EUR,rent"]);
+        let repeated_option = if option == "--pay-again" { option } else { "" };
+        shell.assert_failure(&format!("payout {name} --key alice {repeated_option}"), "line 3: paid at");
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000500.00");
+}
+
+#[test]
+fn since_includes_the_blocks_that_an_outage_may_have_misdated() {
+    let shell = Shell::start(1);
+    let command = "transfer --key alice --to bob --amount 5 --asset EUR --reference a";
+    let timestamp_ms = shell.run_json(command)["record"]["timestampMs"].as_i64().unwrap();
+    let since = jiff::Timestamp::from_millisecond(timestamp_ms + 1).unwrap();
+    write_list(&shell, "pay.csv", &["2,5,EUR,a"]);
+    shell.assert_failure(&format!("{PAY} --since {since}"), "line 2: paid at");
+}
+
+#[test]
+fn settlements_holds_and_rewritten_references_are_earlier_payments() {
+    let shell = Shell::start(1);
+    for command in [
+        "hold place --key alice --to bob --amount 1 --asset EUR --reference captured --expires-in 1h",
+        "hold capture --key bob --from alice --id 0",
+        "hold place --key alice --to bob --amount 20 --asset EUR --reference held --expires-in 1h",
+        "settle create deal.json --leg bob,alice,1,USD --leg alice,bob,300,EUR --leg alice,carol,4000,EUR --reference deal",
+        "settle sign deal.json --key alice --yes",
+        "settle sign deal.json --key bob --yes",
+        "settle submit deal.json",
+    ] {
+        shell.run_text(command);
+    }
+    transfer_from_other_machine(&shell, 7, "0071");
+    for row in ["2,1,EUR,captured", "2,20,EUR,held", "2,300,EUR,deal", "2,7,EUR,71", "2,7,EUR,"] {
+        write_list(&shell, "pay.csv", &[row, "3,5,EUR,new", "3,6,EUR,new"]);
+        shell.assert_failure(PAY, "already shows 1 of the 3 unpaid rows");
+    }
+    write_list(&shell, "pay.csv", &["2,20,EUR,held"]);
+    shell.assert_failure(&format!("{PAY} --skip-paid"), "line 2: held for capture");
+    write_list(&shell, "pay.csv", &["2,300,EUR,deal"]);
+    assert_eq!(shell.run_json(&format!("{PAY} --skip-paid"))["already_paid"], 1);
+    write_list(&shell, "pay.csv", &["2,300,EUR,deal", "3,4000,EUR,deal"]);
+    shell.assert_failure(PAY, "line 3: paid at");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000308.00");
+}
+
+#[test]
+fn resumed_batch_is_not_sent_again_after_one_of_its_rows_was_paid() {
+    let shell = Shell::start(1);
+    for (index, command) in ["payout 0.csv --skip-paid", "resolve"].iter().enumerate() {
+        let name = format!("{index}.csv");
+        write_list(&shell, &name, &[&format!("2,{},EUR,a", index + 1), &format!("2,20,EUR,b{index}")]);
+        interrupt_payout(&shell, &name, false);
+        // This leaves the nonces of the batch unconsumed.
+        for command in [
+            format!("settle create {index}.json --leg alice,bob,20,EUR --sender bob --reference b{index}"),
+            format!("settle sign {index}.json --key alice --yes"),
+            format!("settle sign {index}.json --key bob --yes"),
+            format!("settle submit {index}.json --state-dir other"),
+        ] {
+            shell.run_text(&command);
+        }
+        shell.run_text(&format!("{command} --key alice"));
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000041.00");
+}
+
+/// Replaces each line of the interrupted payout's journal, and returns the journal's path.
+fn rewrite_journal(shell: &Shell, rewrite: impl Fn(Value) -> Vec<Value>) -> std::path::PathBuf {
+    let mut paths = get_state_path(shell, "state").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("pending".as_ref())).unwrap();
+    let text = std::fs::read_to_string(&path).unwrap();
+    let records = text.lines().flat_map(|line| rewrite(serde_json::from_str(line).unwrap()));
+    std::fs::write(&path, String::from_iter(records.map(|record| format!("{record}\n")))).unwrap();
+    path
+}
+
+#[test]
+fn confirmation_in_a_version_2_journal_covers_only_the_payments_before_it() {
+    let shell = Shell::start(1);
+    write_list(&shell, "january.csv", &["2,1,EUR,wage", "2,20,EUR,wage"]);
+    shell.run_text("payout january.csv --key alice");
+    write_list(&shell, "pay.csv", &["2,1,EUR,wage", "2,20,EUR,wage"]);
+    interrupt_payout(&shell, "pay.csv --pay-again", false);
+    rewrite_journal(&shell, |mut record| {
+        if let Some(header) = record.get_mut("header") {
+            header["version"] = json!(2);
+        } else if let Some(decisions) = record.get("decisions") {
+            let rows =
+                Vec::from_iter(decisions["confirmations"].as_array().unwrap().iter().map(|pair| &pair[0]));
+            record = json!({ "options": { "confirmed_rows": rows, "skip_paid": true, "since_ms": null } });
+        }
+        vec![record]
+    });
+    transfer_from_other_machine(&shell, 20, "wage");
+    for option in ["", "--pay-again", "--pay-again=2,3"] {
+        shell.assert_failure(&format!("{PAY} {option}"), "already shows 1 of the 2 unpaid rows");
+    }
+    assert_eq!(shell.run_json(&format!("{PAY} --skip-paid"))["paid"], 1);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000042.00");
+}
+
+#[test]
+fn imported_payout_skips_no_payment_that_it_may_have_confirmed() {
+    let shell = Shell::start(1);
+    write_list(&shell, "january.csv", &["2,1,EUR,wage", "2,20,EUR,wage"]);
+    shell.run_text("payout january.csv --key alice");
+    write_list(&shell, "pay.csv", &["2,1,EUR,wage"]);
+    interrupt_payout(&shell, "pay.csv --pay-again", true);
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let path = rewrite_journal(&shell, |record| match record.get("signed") {
+        Some(entries) => vec![
+            json!({ "header": { "version": 1, "chain_id": chain_id, "payer": 1 } }),
+            json!({ "signed": entries[0] }),
+        ],
+        None => Vec::new(),
+    });
+    std::fs::rename(path, shell.directory.path().join("pay.csv.journal")).unwrap();
+    write_list(&shell, "pay.csv", &["2,1,EUR,wage", "2,20,EUR,wage"]);
+    shell.assert_failure(&format!("{PAY} --skip-paid"), "An earlier release began this payout");
+    assert_eq!(shell.run_json(&format!("{PAY} --pay-again"))["paid"], 1);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000042.00");
+}

@@ -1,0 +1,12 @@
+# A total row, a shifted row or a leg with a comma paid wrongly
+
+**Found** by a model tester of the commands: `Total,3,2640.50` paid the whole payroll to wallet 3, `4100;3;2;980.00;` paid wallet 3, and `--leg alice,bob,1,000` paid 1 of asset 0.
+
+**Cause.** Each input has two valid readings, and the parser took the first.
+
+**Fix.** `payout/totals.rs` refuses a row that has the sum of the others and a second sign: a label, an empty cell, a lone id among addresses, or a count as its id. The sum alone was rejected, because 10, 20 and 30 is an ordinary list.
+A row with extra cells is refused if it is also valid when shifted, with any delimiter; refusing every trailing delimiter would hit ordinary exports. After a whole amount, a leg's asset id must be written `id:N`.
+
+**Cost.** None for ordinary files.
+
+**Tests.** `total_rows_are_refused_and_similar_payments_are_not`, `shifted_row_is_refused_with_every_delimiter`, `leg_whose_amount_may_contain_a_comma_is_refused`.

@@ -1,0 +1,14 @@
+# A payout trusted one validator's history
+
+**Found** as a documented limit, and reproduced by a model tester with a proxy that changed one reference: a copy was paid again, or `--skip-paid` left a row unpaid.
+
+**Cause.** The running balance covers amounts, but not recipients or references.
+
+**Fix.** Before it sends or skips a row, the search proves the closing balance, every record with a posting, and that the payer's last nonce precedes that balance.
+Proving only the matching records fails, since a forged record does not match. Proving only debits lets forged credits hide one. A refusal needs no proof, so a first pass runs without them.
+
+**Not fixed.** No proof shows that a history is complete, so a debit can still be omitted together with an equal adjacent credit, or with the treasury's fee credits. Live holds, reservations and `findHeight` have no proofs either.
+
+**Cost.** The history is read twice, with one proof for each block that has a posting of the payer. With `--trusted-set`, an older history needs `--since`.
+
+**Test.** `forged_history_neither_pays_nor_skips_a_row`.
