@@ -13,7 +13,7 @@ use mesa_types::{AssetId, ChainId, Genesis, PublicKey, SignatureScheme, Validato
 use mesa_validator::Tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{DATA_DIRECTORY, Listeners, select_peer_bind_address, write_json};
+use crate::directory::{Listeners, select_peer_bind_address, write_json};
 use crate::hosts::{classify_host, read_text};
 use crate::state::{append_wallet, build_asset, build_global};
 use crate::{ChainParameters, NetworkDirectory};
@@ -33,13 +33,15 @@ pub struct NetworkDescription {
     record_path: PathBuf,
 }
 
-/// The chain that was last created from a description. Every operator must derive the same chain id from it, so only
+/// The chains that were created from a description. Every operator must derive the same chain id from it, so only
 /// this record shows that a network is created a second time.
 #[derive(Serialize, Deserialize)]
 struct CreationRecord {
     version: u32,
     chain_id: ChainId,
     directory: PathBuf,
+    #[serde(default)]
+    earlier_chain_ids: Vec<ChainId>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -69,27 +71,25 @@ impl NetworkDescription {
         Ok(Self { record_path: path.with_extension("created.json"), ..description })
     }
 
-    /// Fails if `chain_id` was created before, unless that directory shows that its validators were never initialized.
-    fn check_chain_unused(&self, chain_id: ChainId) -> anyhow::Result<()> {
+    /// Fails if `chain_id` was created before, and otherwise returns the chains that were. An installation copies the
+    /// created directories, so they do not show whether a chain has run.
+    fn check_chain_unused(&self, chain_id: ChainId) -> anyhow::Result<Vec<ChainId>> {
         let path = &self.record_path;
         if !path.exists() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let context = || format!("cannot read {}", path.display());
         let record: CreationRecord =
             serde_json::from_str(&read_text(path).with_context(context)?).with_context(context)?;
-        let earlier = NetworkDirectory::new(&record.directory);
-        let has_data = |index| earlier.get_validator_path(index).join(DATA_DIRECTORY).exists();
-        let is_unused = earlier.get_genesis_path().exists() && !(0..self.validators.len()).any(has_data);
+        let chain_ids = [record.earlier_chain_ids, vec![record.chain_id]].concat();
         ensure!(
-            record.chain_id != chain_id || is_unused,
-            "this description already created chain {chain_id} in {}, and a second network with that id would accept \
+            !chain_ids.contains(&chain_id),
+            "this description already created chain {chain_id}, and a second network with that id would accept \
              the first one's blocks and transactions. For a new network, set another name in [chain]. To write the \
              same network's files again, delete {}",
-            record.directory.display(),
             path.display()
         );
-        Ok(())
+        Ok(chain_ids)
     }
 
     /// Writes the public files and a configuration per validator, which serves RPC on `rpc_address` and
@@ -117,7 +117,7 @@ impl NetworkDescription {
         let stake_table = validators.iter().map(|(info, _)| info.clone()).collect();
         let state_hash = mesa_ledger::compute_state_hash(&tables);
         let chain_id = Committee::new(&self.chain.build_genesis(state_hash, stake_table)?)?.get_chain_id();
-        self.check_chain_unused(chain_id)?;
+        let earlier_chain_ids = self.check_chain_unused(chain_id)?;
         let monitoring_port =
             rpc_address.port().checked_add(1).context("base port is 65535, expected less")?;
         let genesis = directory.write_genesis(&self.chain, tables, validators)?;
@@ -125,8 +125,12 @@ impl NetworkDescription {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
             directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, &[], tuning)?;
         }
-        let record =
-            CreationRecord { version: 1, chain_id, directory: std::path::absolute(directory.get_path())? };
+        let record = CreationRecord {
+            version: 1,
+            chain_id,
+            directory: std::path::absolute(directory.get_path())?,
+            earlier_chain_ids,
+        };
         // The description may be in a read-only directory, or be a pipe.
         if let Err(error) = write_json(&self.record_path, &record) {
             tracing::warn!("a second network from this description will not be noticed: {error:#}");
@@ -179,12 +183,14 @@ mod tests {
             let description = NetworkDescription::read(&path).unwrap();
             description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default())
         };
-        assert_eq!(create_network("a", "first").unwrap(), create_network("a", "second").unwrap());
-        std::fs::create_dir(temporary.path().join("second/validator-0/data")).unwrap();
-        assert!(create_network("a", "third").unwrap_err().to_string().contains("already created"));
-        std::fs::remove_dir_all(temporary.path().join("second")).unwrap();
+        let genesis = create_network("a", "first").unwrap();
         assert!(create_network("a", "second").unwrap_err().to_string().contains("already created"));
+        std::fs::remove_dir_all(temporary.path().join("first")).unwrap();
+        assert!(create_network("a", "first").unwrap_err().to_string().contains("already created"));
         create_network("b", "second").unwrap();
+        assert!(create_network("a", "third").unwrap_err().to_string().contains("already created"));
+        std::fs::remove_file(temporary.path().join("network.created.json")).unwrap();
+        assert_eq!(create_network("a", "third").unwrap(), genesis);
     }
 
     #[test]
