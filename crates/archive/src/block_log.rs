@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use mesa_storage::{
-    BlockLog, DataDirectory, DirectoryOwner, LogRecord, LogReplay, StoredBlock, StoredSafetyState,
+    BlockLog, DataDirectory, DirectoryOwner, LogReader, LogRecord, LogReplay, StoredBlock, StoredSafetyState,
 };
 use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 
@@ -37,16 +37,22 @@ fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::
     }
 }
 
+/// The writer of an archive's log.
+pub(crate) struct ArchiveLog {
+    log: BlockLog,
+    /// A new or damaged log has no marker until the archive has caught up, so a restart does not hide the damage.
+    has_marker: bool,
+}
+
 /// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
-pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(BlockLog, LogReplay)> {
-    let (mut log, recovered) = BlockLog::open(directory, height)?;
+pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(ArchiveLog, LogReplay)> {
+    let (log, recovered) = BlockLog::open(directory, height)?;
     let damage = check_marker(directory, recovered.safety_state)?;
     directory.bind_owner(DirectoryOwner::Archive)?;
-    if let Some(reason) = damage {
+    if let Some(reason) = &damage {
         tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
-        log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;
     }
-    Ok((log, recovered.records))
+    Ok((ArchiveLog { log, has_marker: damage.is_none() }, recovered.records))
 }
 
 /// Like [`open_log`], for a reader that cannot fetch blocks. It also returns why the log is new or damaged, if it is.
@@ -58,19 +64,34 @@ pub(crate) fn inspect_log(
     Ok((recovered.records, check_marker(directory, recovered.safety_state)?))
 }
 
-/// Makes `blocks` durable. A confirmation precedes its block, so a crash never leaves a block without it.
-pub(crate) fn append_blocks(log: &mut BlockLog, blocks: &[ConfirmedBlock]) -> anyhow::Result<()> {
-    let mut records = Vec::with_capacity(2 * blocks.len());
-    for ConfirmedBlock { block, result, confirmation } in blocks {
-        let height = block.get_header().height;
-        records.extend(
-            confirmation.clone().map(|confirmation| LogRecord::Confirmation { height, confirmation }),
-        );
-        let mut bytes = borsh::to_vec(&(block.get_header(), result))?;
-        bytes.extend_from_slice(block.get_payload());
-        records.push(LogRecord::Proposal { block_id: block.get_id(), height, bytes: bytes.into() });
+impl ArchiveLog {
+    pub fn get_reader(&self) -> LogReader {
+        self.log.get_reader()
     }
-    Ok(log.append_records(&records)?)
+
+    /// Records that the log lacks no block that it once had. Call it while the archive is current.
+    pub fn mark_complete(&mut self) -> anyhow::Result<()> {
+        if !self.has_marker {
+            self.log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;
+            self.has_marker = true;
+        }
+        Ok(())
+    }
+
+    /// Makes `blocks` durable. A confirmation precedes its block, so a crash never leaves a block without it.
+    pub fn append_blocks(&mut self, blocks: &[ConfirmedBlock]) -> anyhow::Result<()> {
+        let mut records = Vec::with_capacity(2 * blocks.len());
+        for ConfirmedBlock { block, result, confirmation } in blocks {
+            let height = block.get_header().height;
+            records.extend(
+                confirmation.clone().map(|confirmation| LogRecord::Confirmation { height, confirmation }),
+            );
+            let mut bytes = borsh::to_vec(&(block.get_header(), result))?;
+            bytes.extend_from_slice(block.get_payload());
+            records.push(LogRecord::Proposal { block_id: block.get_id(), height, bytes: bytes.into() });
+        }
+        Ok(self.log.append_records(&records)?)
+    }
 }
 
 /// Returns the consecutive blocks from `next_height`. After damage, the log has the refetched blocks behind the gap.

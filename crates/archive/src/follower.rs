@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
-use mesa_storage::{BlockLog, ChainPosition, ChainStore, StoredBlock};
+use mesa_storage::{ChainPosition, ChainStore, StoredBlock};
 use mesa_validator::node_parts::check_adjacent_blocks;
 use tokio::runtime::Handle;
 
-use crate::block_log::{ConfirmedBlock, append_blocks};
+use crate::block_log::{ArchiveLog, ConfirmedBlock};
 use crate::freshness::Freshness;
 use crate::sources::Sources;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
-    pub log: BlockLog,
+    pub log: ArchiveLog,
     pub sources: Sources,
     pub freshness: Arc<Freshness>,
     pub runtime: Handle,
@@ -38,6 +38,9 @@ impl Follower {
         }
         tracing::info!(height = self.tip.height, "replayed the block log");
         while self.freshness.get_halt_reason().is_none() {
+            if self.freshness.is_current() {
+                self.log.mark_complete().context("cannot write the block log")?;
+            }
             let height = self.tip.height + 1;
             let Some(blocks) = self.runtime.block_on(self.sources.fetch_blocks(height)) else { continue };
             let (actual, expected) = (blocks[0].block.get_header().parent_id, self.tip.block_id);
@@ -49,7 +52,7 @@ impl Follower {
             }
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
-            append_blocks(&mut self.log, &blocks).context("cannot write the block log")?;
+            self.log.append_blocks(&blocks).context("cannot write the block log")?;
             if !blocks.into_iter().all(|block| self.send_block(block)) {
                 break;
             }

@@ -115,6 +115,8 @@ fn replay_archive(settings: &NodeSettings<'_>, accepted_height: Option<u64>) -> 
     let (height, expected) = (snapshot.header.height, snapshot.header.get_result().state_hash);
     let has_later_blocks =
         inspect_log(&directory, height)?.0.any(|record| matches!(record, Ok(LogRecord::Proposal { .. })));
+    let damage =
+        damage.map(|reason| format!("the archive has not caught up since a start found this: {reason}"));
     let damage = damage.or(has_later_blocks.then(|| format!("block {} is missing", height + 1)));
     match (accepted_height, damage) {
         (Some(accepted), _) => {

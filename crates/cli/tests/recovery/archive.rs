@@ -1,6 +1,7 @@
 //! Archive processes that follow clusters of real validators.
 
 mod changes;
+mod history_loss;
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -28,12 +29,14 @@ struct Archive {
     directory: tempfile::TempDir,
     port: PortReservation,
     child: Option<Child>,
+    /// Further lines of `[tuning]`.
+    extra_tuning: &'static str,
 }
 
 impl Archive {
     fn new() -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { directory, port: PortReservation::reserve_ports(2).unwrap(), child: None }
+        Self { directory, port: PortReservation::reserve_ports(2).unwrap(), child: None, extra_tuning: "" }
     }
 
     fn get_address(&self) -> String {
@@ -58,12 +61,13 @@ impl Archive {
         let config = format!(
             "genesis_file = {:?}\ngenesis_snapshot_file = {:?}\ndata_directory = 'data'\nrpc_listen = {:?}\n\
              monitoring_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
-             [tuning]\ncore_count = 1\nsnapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
+             [tuning]\ncore_count = 1\n{}snapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
             cluster.get_directory().get_genesis_path(),
             cluster.get_directory().get_snapshot_path(),
             self.get_address(),
             self.port.base_port + 1,
             validator_addresses,
+            self.extra_tuning,
         );
         std::fs::write(self.get_path("config.toml"), config).unwrap();
         let log = File::options().create(true).append(true).open(self.get_path("log")).unwrap();
