@@ -31,6 +31,8 @@ const INVALID_SIGNATURE_COST_US: u64 = 100;
 const INVALID_SIGNATURE_PAUSE: Duration = Duration::from_millis(1);
 /// What a job, and each transaction in it, counts against the queue besides its bytes.
 const OVERHEAD_BYTES: usize = 64;
+/// With closed ones, the connections that have queued jobs may number this multiple of `max_connections`.
+const MAX_FLOWS_PER_CONNECTION: usize = 2;
 
 pub(crate) type AdmissionResult = Result<Admission, Refusal>;
 /// Receives the index of a slice's first transaction in its job, the slice, and the node's results.
@@ -94,6 +96,7 @@ impl AdmissionQueue {
     ) -> RpcResult<()> {
         let byte_count =
             transactions.iter().fold(OVERHEAD_BYTES, |sum, bytes| sum + bytes.len() + OVERHEAD_BYTES);
+        self.discard_abandoned_jobs(client);
         let job = Job {
             _charge: client.try_charge(Resource::SubmissionBytes, byte_count)?,
             transactions: transactions.into_iter(),
@@ -102,6 +105,23 @@ impl AdmissionQueue {
         };
         self.queue.push_job(client, job);
         Ok(())
+    }
+
+    /// A client may submit and disconnect, so a closed connection's jobs stay queued until `client` needs their
+    /// capacity. Each new connection has a reserve, so one address could otherwise take any amount.
+    fn discard_abandoned_jobs(&self, client: &ClientConnection) {
+        let discard_jobs = |is_selected: &dyn Fn(&ClientConnection) -> bool| {
+            drop(self.queue.take_client_jobs(|other| other.is_closed.load(Relaxed) && is_selected(other)));
+        };
+        // Each turn visits every flow.
+        let has_excess_flows =
+            || self.queue.count_flows() > MAX_FLOWS_PER_CONNECTION * client.table.max_connections;
+        if !client.has_fair_share(Resource::SubmissionBytes) || has_excess_flows() {
+            discard_jobs(&|other| Arc::ptr_eq(other.get_source(), client.get_source()));
+            if client.table.is_exhausted(Resource::SubmissionBytes) || has_excess_flows() {
+                discard_jobs(&|_| true);
+            }
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -61,7 +61,7 @@ impl Resource {
 /// An amount of each [`Resource`].
 pub(crate) type Usage = [AtomicUsize; Resource::ALL.len()];
 
-/// What the connections from one address have in common.
+/// What the connections from one address have in common, closed ones included.
 pub(crate) struct Source {
     pub address: Option<IpAddr>,
     usage: Usage,
@@ -91,6 +91,8 @@ pub(crate) struct ClientConnection {
     activity_time_us: AtomicU64,
     /// Why the server closes the connection.
     pub eviction: SetOnce<RpcError>,
+    /// Whether the socket is closed. Queued submissions and awaited transactions can outlive it.
+    pub is_closed: AtomicBool,
 }
 
 /// An amount that a client holds until this is dropped.
@@ -119,6 +121,7 @@ impl ClientConnection {
             message_bytes: 0.into(),
             activity_time_us: table.read_clock().into(),
             eviction: SetOnce::new(),
+            is_closed: false.into(),
         })
     }
 
@@ -134,13 +137,20 @@ impl ClientConnection {
         [&self.usage, &self.get_source().usage, &self.table.usage].map(|usage| &usage[resource as usize])
     }
 
-    /// Whether the client may take `amount` more. Beyond its reserve it may overshoot by one amount, so that no request
-    /// is too large for an idle server.
-    pub fn has_share(&self, resource: Resource, amount: usize) -> bool {
+    /// Whether the client may take more without its reserve. It may overshoot by one amount, so that no request is too
+    /// large for an idle server.
+    pub fn has_fair_share(&self, resource: Resource) -> bool {
         let [own, source, total] = self.list_counters(resource).map(|counter| counter.load(Relaxed));
+        let free = self.table.capacities[resource as usize].saturating_sub(total);
+        own < free && source / SOURCE_SHARE_FACTOR < free
+    }
+
+    /// Whether the client may take `amount` more.
+    pub fn has_share(&self, resource: Resource, amount: usize) -> bool {
+        let [own, _, total] = self.list_counters(resource).map(|counter| counter.load(Relaxed));
         let capacity = self.table.capacities[resource as usize];
-        let (free, reserve) = (capacity.saturating_sub(total), capacity.div_ceil(self.table.max_connections));
-        (own < free && source / SOURCE_SHARE_FACTOR < free)
+        let reserve = capacity.div_ceil(self.table.max_connections);
+        self.has_fair_share(resource)
             || (own + amount <= reserve && total / OVERCOMMIT_FACTOR < capacity)
             || (resource == Resource::ResponseBytes && self.table.evict_slow_consumer(own + amount))
     }

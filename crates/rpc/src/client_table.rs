@@ -1,9 +1,10 @@
 //! The open connections of one port, what they hold together, and the choice of one to evict.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use mesa_api::{ErrorCode, RpcError};
@@ -29,6 +30,8 @@ pub(crate) struct ClientTable {
     trusted_proxies: Vec<IpAddr>,
     origin: Instant,
     clients: Mutex<Vec<Arc<ClientConnection>>>,
+    /// A source lasts while any of its connections is open or holds a charge.
+    sources: Mutex<HashMap<IpAddr, Weak<Source>>>,
 }
 
 /// Keeps a client in its table until its socket is closed.
@@ -36,6 +39,7 @@ pub(crate) struct Registration(pub Arc<ClientConnection>);
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.0.is_closed.store(true, Relaxed);
         self.0.table.clients.lock().retain(|client| !Arc::ptr_eq(client, &self.0));
     }
 }
@@ -46,11 +50,6 @@ fn get_source_address(address: IpAddr) -> IpAddr {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
     }
-}
-
-fn find_or_create_source(clients: &[Arc<ClientConnection>], address: Option<IpAddr>) -> Arc<Source> {
-    let source = clients.iter().map(|client| client.get_source()).find(|source| source.address == address);
-    source.cloned().unwrap_or_else(|| Source::new(address))
 }
 
 impl ClientTable {
@@ -73,6 +72,7 @@ impl ClientTable {
             trusted_proxies: config.trusted_proxies.iter().map(IpAddr::to_canonical).collect(),
             origin: Instant::now(),
             clients: Mutex::default(),
+            sources: Mutex::default(),
         })
     }
 
@@ -91,13 +91,28 @@ impl ClientTable {
         self.clients.lock().len()
     }
 
+    /// Whether all clients together hold the capacity of `resource`.
+    pub fn is_exhausted(&self, resource: Resource) -> bool {
+        self.usage[resource as usize].load(Relaxed) >= self.capacities[resource as usize]
+    }
+
+    fn find_or_create_source(&self, address: IpAddr) -> Arc<Source> {
+        let (address, mut sources) = (get_source_address(address), self.sources.lock());
+        sources.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
+            sources.retain(|_, source| source.strong_count() > 0);
+            let source = Source::new(Some(address));
+            sources.insert(address, Arc::downgrade(&source));
+            source
+        })
+    }
+
     /// Adds a connection from `address`. At the limit, it evicts the longest idle one of the address that has the most.
     pub fn register_client(self: &Arc<Self>, address: IpAddr) -> Registration {
-        let address = Some(get_source_address(address));
+        let source = self.find_or_create_source(address);
         let mut clients = self.clients.lock();
         let open_clients = || clients.iter().filter(|client| !client.eviction.initialized());
         if clients.len() >= self.max_connections && open_clients().count() >= self.max_connections {
-            let mut counts = FxHashMap::from_iter([(address, 1)]);
+            let mut counts = FxHashMap::from_iter([(source.address, 1)]);
             open_clients().for_each(|client| *counts.entry(client.get_source().address).or_default() += 1);
             let get_rank = |client: &&Arc<ClientConnection>| {
                 let max_idle_time = if client.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
@@ -109,7 +124,7 @@ impl ClientTable {
                 self.evict_client(client, RpcError::from_full_queue(&subject, RETRY_AFTER_MS));
             }
         }
-        let client = ClientConnection::new(self, find_or_create_source(&clients, address));
+        let client = ClientConnection::new(self, source);
         clients.push(client.clone());
         Registration(client)
     }
@@ -121,14 +136,9 @@ impl ClientTable {
         socket_address: IpAddr,
         forwarded_address: Option<IpAddr>,
     ) {
-        if client.client_source.get().is_some() {
-            return;
-        }
-        // The lock gives concurrent connections of one client the same source.
-        let clients = self.clients.lock();
         client.client_source.get_or_init(|| match forwarded_address {
             Some(address) if self.trusted_proxies.contains(&socket_address.to_canonical()) => {
-                find_or_create_source(&clients, Some(get_source_address(address)))
+                self.find_or_create_source(address)
             }
             _ => client.get_source().clone(),
         });

@@ -41,7 +41,7 @@ pub struct RpcConfig {
     /// A validator that confirms no block for this long counts as stale.
     #[serde(skip)]
     pub stall_timeout: Duration,
-    /// A WebSocket that accepts no message for this long is closed as a slow consumer.
+    /// A WebSocket that accepts no fragment of a message for this long is closed as a slow consumer.
     #[serde(skip)]
     pub write_timeout: Duration,
 }

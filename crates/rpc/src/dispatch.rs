@@ -17,13 +17,11 @@ use crate::large_messages::{LargeMessage, leave_runtime};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
-use crate::statuses::UncheckedResult;
+use crate::submission::SubmissionCall;
 use crate::{lookups, proofs, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
 const MAX_INLINE_PARAMS_BYTES: usize = 512;
-/// A response with more submission results is encoded on a read thread.
-const MAX_INLINE_RESULT_COUNT: usize = 128;
 
 /// Handles a message and returns its response, or `None` if it holds only notifications.
 pub(crate) async fn handle_message(
@@ -117,7 +115,7 @@ impl Route<'_> {
             let params = params.to_owned();
             self.backend.run_read(&self.responder.client, move |_| parse_read_params(&params)).await?
         };
-        self.backend.wait_until_readable::<M>(options).await?;
+        self.backend.wait_until_readable(M::is_immutable(&method), options).await?;
         Ok((method, options.commitment))
     }
 
@@ -176,10 +174,15 @@ impl Route<'_> {
         }
     }
 
-    async fn encode_submissions(&self, response: Response<Vec<UncheckedResult>>) -> RpcResult<Bytes> {
-        let is_small = response.value.len() <= MAX_INLINE_RESULT_COUNT;
+    /// Builds, checks and encodes the results in one step, so that no record exists without a thread or a charge.
+    async fn encode_submissions(&self, call: SubmissionCall) -> RpcResult<Bytes> {
+        let is_small = call.is_small();
         let (backend, responder) = (self.backend.clone(), self.responder.clone());
-        let encode = move || responder.encode_response(Ok(backend.check_results(response)), None);
+        let encode = move || {
+            let staleness = backend.get_staleness();
+            let result = call.build_results(&backend).map(|response| backend.check_results(response));
+            responder.encode_response(result, staleness)
+        };
         if is_small {
             return Ok(encode());
         }
@@ -193,13 +196,16 @@ impl Route<'_> {
             GetStatus::NAME => call.parse_params().map(|GetStatus {}| {
                 responder.encode_response(Ok(state::get_status(backend)), backend.get_staleness())
             }),
-            GetGenesis::NAME => call
-                .parse_params()
-                .map(|GetGenesis {}| responder.encode_response(Ok(state::get_genesis(backend)), None)),
+            GetGenesis::NAME => call.parse_params().map(|GetGenesis {}| {
+                responder.encode_response(Ok(state::get_genesis(backend)), backend.get_staleness())
+            }),
             GetSetProofs::NAME => {
                 let (method, responder) = (call.parse_params()?, responder.clone());
                 let answer = move |backend: &Backend| {
-                    Ok(responder.encode_response(Ok(proofs::list_set_proofs(backend, method)), None))
+                    Ok(responder.encode_response(
+                        Ok(proofs::list_set_proofs(backend, method)),
+                        backend.get_staleness(),
+                    ))
                 };
                 backend.run_read(client, answer).await
             }

@@ -70,6 +70,10 @@ impl<T> State<T> {
     fn find_flow(&mut self, client: &Arc<ClientConnection>) -> Option<&mut Flow<T>> {
         self.flows.iter_mut().find(|flow| Arc::ptr_eq(&flow.client, client))
     }
+
+    fn remove_idle_flows(&mut self) {
+        self.flows.retain(|flow| !flow.jobs.is_empty() || flow.turn_count > 0 || flow.resume_time.is_some());
+    }
 }
 
 impl<T> FairQueue<T> {
@@ -123,7 +127,7 @@ impl<T> FairQueue<T> {
         for flow in &mut state.flows {
             flow.resume_time.take_if(|time| *time <= Instant::now());
         }
-        state.flows.retain(|flow| !flow.jobs.is_empty() || flow.turn_count > 0 || flow.resume_time.is_some());
+        state.remove_idle_flows();
         let is_ready = |flow: &&mut Flow<T>| {
             !flow.jobs.is_empty() && flow.turn_count < self.max_turns && flow.resume_time.is_none()
         };
@@ -138,6 +142,29 @@ impl<T> FairQueue<T> {
     /// Takes the next job of `client`, which has its turn.
     pub fn pop_job(&self, client: &Arc<ClientConnection>) -> Option<T> {
         self.state.lock().find_flow(client)?.jobs.pop_front()
+    }
+
+    /// Returns the number of clients that have queued or running jobs, or have just had some.
+    pub fn count_flows(&self) -> usize {
+        self.state.lock().flows.len()
+    }
+
+    /// Removes the first queued job of `client` that `is_selected` accepts. The caller drops it, outside the lock.
+    pub fn take_job(&self, client: &Arc<ClientConnection>, is_selected: impl Fn(&T) -> bool) -> Option<T> {
+        let mut state = self.state.lock();
+        let jobs = &mut state.find_flow(client)?.jobs;
+        let job = jobs.remove(jobs.iter().position(is_selected)?);
+        state.remove_idle_flows();
+        job
+    }
+
+    /// Removes the queued jobs of the clients that `is_selected` accepts. The caller drops them, outside the lock.
+    pub fn take_client_jobs(&self, is_selected: impl Fn(&ClientConnection) -> bool) -> Vec<T> {
+        let mut state = self.state.lock();
+        let flows = state.flows.iter_mut().filter(|flow| is_selected(&flow.client));
+        let jobs = flows.flat_map(|flow| flow.jobs.drain(..)).collect();
+        state.remove_idle_flows();
+        jobs
     }
 
     /// Charges `client` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.

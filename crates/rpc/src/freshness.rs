@@ -65,7 +65,9 @@ impl StallDetector {
 /// What a method's answer means on a stale validator.
 pub(crate) trait ReadSemantics: ReadMethod {
     /// Whether a later block cannot outdate an answer that is not [`Self::is_absent`].
-    const IS_IMMUTABLE: bool = false;
+    fn is_immutable(&self) -> bool {
+        false
+    }
 
     /// Whether `output` says that something does not exist.
     fn is_absent(_output: &Self::Output) -> bool {
@@ -88,6 +90,12 @@ impl ReadSemantics for GetHistory {
     }
 }
 
+impl ReadSemantics for GetBlock {
+    fn is_immutable(&self) -> bool {
+        self.height.is_some()
+    }
+}
+
 macro_rules! define_semantics {
     ($($($method:ty),+: immutable $is_immutable:literal $(, absent $is_absent:expr)?;)*) => {$(
         define_semantics!(@each [$($method),+] $is_immutable [$($is_absent)?]);
@@ -97,7 +105,9 @@ macro_rules! define_semantics {
     )+};
     (@one $method:ty, $is_immutable:literal, [$($is_absent:expr)?]) => {
         impl ReadSemantics for $method {
-            const IS_IMMUTABLE: bool = $is_immutable;
+            fn is_immutable(&self) -> bool {
+                $is_immutable
+            }
             $(fn is_absent(output: &Self::Output) -> bool {
                 let is_absent: fn(&Self::Output) -> bool = $is_absent;
                 is_absent(output)
@@ -116,7 +126,7 @@ define_semantics! {
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
     // An open status says only that the transaction has not ended at the context.
     GetTransactionStatuses, LookUpTransaction: immutable true;
-    GetBlock, GetRawBlocks, GetReceiptProof, GetGenesisBalance: immutable true;
+    GetRawBlocks, GetReceiptProof, GetGenesisBalance: immutable true;
 }
 
 impl Backend {
@@ -183,14 +193,14 @@ impl Backend {
         Ok(())
     }
 
-    /// Waits until the store may answer a read of `M` with `options`.
-    pub async fn wait_until_readable<M: ReadSemantics>(&self, options: ReadOptions) -> RpcResult<()> {
+    /// Waits until the store may answer a read with `options`. `is_immutable` is [`ReadSemantics::is_immutable`].
+    pub async fn wait_until_readable(&self, is_immutable: bool, options: ReadOptions) -> RpcResult<()> {
         let ReadOptions { commitment, min_context_slot } = options;
         let Some(min_slot) = min_context_slot else {
             let needs_barrier = commitment == Commitment::Finalized
                 || self
                     .get_staleness()
-                    .is_some_and(|stale| !M::IS_IMMUTABLE || stale.cause == StaleCause::Behind);
+                    .is_some_and(|stale| !is_immutable || stale.cause == StaleCause::Behind);
             return if needs_barrier { self.wait_for_barrier().await } else { Ok(()) };
         };
         if self.get_context(commitment).slot >= min_slot {

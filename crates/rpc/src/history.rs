@@ -59,15 +59,13 @@ pub(crate) fn convert_page(
 ) -> RpcResult<Page<TransactionRecord>> {
     let mesa_storage::Page { records, mut next_cursor, .. } =
         page.map_err(|error| backend.convert_storage_error(error))?;
-    let (mut items, mut budget, mut hashed_count) = (Vec::<TransactionRecord>::new(), EventBudget::new(), 0);
+    let (mut items, mut budget) = (Vec::new(), EventBudget::new());
     for record in &records {
         let (item, block_receipt_count) = backend.build_checked_record(record)?;
-        if items.last().is_none_or(|previous| previous.height != item.height) {
-            hashed_count += block_receipt_count;
-        }
-        budget.charge_record(&item);
+        budget.charge_hashing(item.height, block_receipt_count);
+        budget.charge_events(item.receipt.events.len());
         items.push(item);
-        if budget.is_spent() || hashed_count >= PAGE_HASHED_RECEIPT_TARGET {
+        if budget.is_spent() {
             next_cursor = Some(record.get_location());
             break;
         }

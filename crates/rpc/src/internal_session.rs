@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::extract::ws::Message as Frame;
 use bytes::Bytes;
 use tokio::sync::mpsc;
+use tokio_tungstenite::tungstenite::Message as Frame;
 
 use crate::backend::Backend;
 use crate::client_table::ClientTable;
@@ -26,9 +26,15 @@ impl InternalSession {
         let reader = futures_util::stream::poll_fn(move |context| {
             request_queue.poll_recv(context).map(|request| Some(Ok(Frame::Binary(request?))))
         });
-        let writer = futures_util::sink::unfold(message_sender, |sender, frame: Frame| async move {
-            sender.send(frame.into_data()).await.map(|()| sender)
-        });
+        let join_fragments = |(sender, mut message): (mpsc::Sender<Bytes>, Vec<u8>), frame: Frame| async move {
+            let is_final = !matches!(&frame, Frame::Frame(fragment) if !fragment.header().is_final);
+            message.extend_from_slice(&frame.into_data());
+            if is_final {
+                sender.send(std::mem::take(&mut message).into()).await?;
+            }
+            Ok::<_, mpsc::error::SendError<_>>((sender, message))
+        };
+        let writer = futures_util::sink::unfold((message_sender, Vec::new()), join_fragments);
         tokio::spawn(run_session(backend, ClientTable::build_internal_client(), reader, Box::pin(writer)));
         Self { requests, messages }
     }

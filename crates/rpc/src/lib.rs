@@ -36,8 +36,10 @@ mod statuses;
 mod stream;
 mod submission;
 mod subscription;
+mod subscription_table;
 mod topics;
 mod tracker;
+mod websocket;
 
 pub use client::Resource;
 pub use config::RpcConfig;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{State, WebSocketUpgrade};
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -28,13 +28,16 @@ use crate::large_messages::{LargeMessage, run_connection_task};
 use crate::origin::check_origin;
 use crate::responder::{Reply, Responder};
 use crate::session::run_session;
+use crate::websocket::accept_websocket;
 
 /// Closes a connection that is idle between HTTP requests, sends a request too slowly, or acknowledges no data.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after `accept` fails, as it does while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The WebSocket library zeroes this many bytes before each read.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The kernel accepts no write beyond this many unsent bytes. It would otherwise buffer megabytes, and report a slow
+/// reader's progress only after a third of them.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
     let origin_check = axum::middleware::from_fn_with_state(backend.clone(), check_origin);
@@ -89,6 +92,8 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(INACTIVITY_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(INACTIVITY_TIMEOUT))
 }
 
@@ -131,13 +136,9 @@ async fn serve_connection(
 async fn upgrade_to_websocket(
     State(backend): State<Arc<Backend>>,
     Extension(registration): Extension<Arc<Registration>>,
-    upgrade: WebSocketUpgrade,
+    request: Request,
 ) -> Response {
-    let upgrade = upgrade
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_message_size(MAX_REQUEST_BYTES)
-        .max_frame_size(MAX_REQUEST_BYTES);
-    upgrade.on_upgrade(|socket| async move {
+    accept_websocket(request, |socket| async move {
         let (writer, reader) = socket.split();
         run_session(backend, registration.0.clone(), reader, writer).await;
         drop(registration);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_api::{Commitment, RpcError};
+use mesa_api::{Commitment, ErrorCode, RpcError};
 use mesa_served_check::Submission;
 use mesa_types::TransactionId;
 
@@ -24,15 +24,35 @@ pub(crate) struct Unwatched {
     pub pending: Vec<Submission>,
 }
 
+/// Whether a later confirmed block could remove the cause of `refusal`, for a transaction that can be decoded.
+fn depends_on_state(refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::Malformed { .. }
+        | Refusal::FeeTooLow { .. }
+        | Refusal::FeeUnaffordable { .. }
+        | Refusal::UnknownSigner { .. }
+        | Refusal::UnauthorizedKey { .. }
+        | Refusal::ApprovalRequired { .. }
+        | Refusal::NonceTooFarAhead { .. } => true,
+        Refusal::InvalidSignature
+        | Refusal::Expired { .. }
+        | Refusal::NonceConsumed { .. }
+        | Refusal::NonceConflict { .. }
+        | Refusal::Unavailable(_)
+        | Refusal::ReadOnly => false,
+    }
+}
+
 impl Backend {
     /// Combines the node's `results` with the confirmed state, numbering the transactions from `first_sequence`.
-    /// With a `target`, the open ones are reported to it later.
+    /// With a `target`, the open ones are reported to it later. `was_stale` is the staleness before the admission.
     pub fn classify_submissions(
         &self,
         first_sequence: u64,
         transactions: &[Bytes],
         results: Vec<AdmissionResult>,
         target: Option<&Arc<OutcomeTarget>>,
+        was_stale: bool,
     ) -> Unwatched {
         let (mut unwatched, mut watched) = (Unwatched::default(), Vec::with_capacity(results.len()));
         let (mut unchecked, admitted) = (Vec::new(), Vec::from_iter(results.iter().flatten().copied()));
@@ -49,8 +69,7 @@ impl Backend {
                 | (
                     _,
                     Some(
-                        refusal @ (Refusal::Malformed { .. }
-                        | Refusal::InvalidSignature
+                        refusal @ (Refusal::InvalidSignature
                         | Refusal::Unavailable(Unavailable::Overloaded { .. })),
                     ),
                 ) => unwatched.refused.push((sequence, id, refusal.into())),
@@ -86,6 +105,16 @@ impl Backend {
                         submission.get_key()
                     );
                     unwatched.refused.push((sequence, id, self.report_contradiction(description)))
+                }
+                (_, Some(refusal))
+                    if depends_on_state(&refusal) && (was_stale || self.get_staleness().is_some()) =>
+                {
+                    let message = format!(
+                        "the validator is not known to follow the network, so its refusal may be outdated; retry, or ask \
+                         another validator: {}",
+                        RpcError::from(refusal).message
+                    );
+                    unwatched.refused.push((sequence, id, RpcError::new(ErrorCode::CatchingUp, message)))
                 }
                 (_, Some(refusal)) => unwatched.refused.push((sequence, id, refusal.into())),
                 (_, None) => unwatched.pending.push(submission),

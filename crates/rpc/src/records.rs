@@ -1,16 +1,18 @@
 //! Builds the records of executed transactions, and refuses those that contradict their own lookup.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
-use mesa_api::{Commitment, RpcError, TransactionRecord, TransactionStatus};
+use mesa_api::{Commitment, TransactionRecord};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
 use mesa_storage::{BlockSummary, ReadLevel};
 use mesa_types::{BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, Slot, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
+use crate::history::PAGE_HASHED_RECEIPT_TARGET;
 
 /// Each takes 8 bytes per receipt.
 const MAX_VERIFIED_BLOCKS: usize = 64;
@@ -69,38 +71,41 @@ impl RecordPosition {
     }
 }
 
-/// Bounds the size of a response, since one receipt can hold thousands of events.
-pub(crate) struct EventBudget(usize);
+/// Bounds the size of a response and the work for it, since one receipt can hold thousands of events.
+pub(crate) struct EventBudget {
+    remaining_event_count: usize,
+    /// The receipts of old blocks that may still be hashed.
+    remaining_hash_count: usize,
+    hashed_heights: BTreeSet<u64>,
+}
 
 impl EventBudget {
     pub fn new() -> Self {
-        Self(RESPONSE_EVENT_TARGET)
+        Self {
+            remaining_event_count: RESPONSE_EVENT_TARGET,
+            remaining_hash_count: PAGE_HASHED_RECEIPT_TARGET,
+            hashed_heights: BTreeSet::new(),
+        }
+    }
+
+    /// For a caller that builds no record, and bounds the number of its lookups.
+    pub fn build_unlimited() -> Self {
+        Self { remaining_event_count: usize::MAX, remaining_hash_count: usize::MAX, ..Self::new() }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.0 == 0
+        self.remaining_event_count == 0 || self.remaining_hash_count == 0
     }
 
-    pub fn charge_record(&mut self, record: &TransactionRecord) {
-        self.0 = self.0.saturating_sub(record.receipt.events.len());
+    pub fn charge_events(&mut self, event_count: usize) {
+        self.remaining_event_count = self.remaining_event_count.saturating_sub(event_count);
     }
 
-    /// Makes the client ask again.
-    pub fn build_refusal() -> TransactionStatus {
-        TransactionStatus::Refused { error: RpcError::from_full_queue("the response", 0) }
-    }
-
-    /// Returns the record while the budget lasts, and then a refusal.
-    pub fn admit_record(
-        &mut self,
-        build_record: impl FnOnce() -> RpcResult<TransactionRecord>,
-    ) -> RpcResult<TransactionStatus> {
-        if self.is_spent() {
-            return Ok(Self::build_refusal());
+    /// Counts the hashing of the block at `height` once.
+    pub fn charge_hashing(&mut self, height: u64, receipt_count: usize) {
+        if self.hashed_heights.insert(height) {
+            self.remaining_hash_count = self.remaining_hash_count.saturating_sub(receipt_count);
         }
-        let record = build_record()?;
-        self.charge_record(&record);
-        Ok(TransactionStatus::Executed(record.into()))
     }
 }
 
@@ -121,14 +126,16 @@ impl Backend {
         Ok(self.locate_block(slot, height, commitment)?.build_record(record.index, &record.entry, receipt))
     }
 
-    /// Checks that the history's `record` consumed the nonce of `submission`.
+    /// Checks that the history's `record` consumed the nonce of `submission`. Also returns the size in receipts of a
+    /// block that had to be hashed for this, or 0.
     pub fn audit_record(
         &self,
         submission: Submission,
         record: &mesa_storage::TransactionRecord,
-    ) -> RpcResult<AuditedStatus> {
+    ) -> RpcResult<(AuditedStatus, usize)> {
         self.run_receipt_check(record.block.height, |verified| {
-            self.reference.audit_execution(submission, build_execution(record), verified)
+            let audit = self.reference.audit_execution(submission, build_execution(record), verified)?;
+            Ok((audit, verified.map_or(0, VerifiedReceipts::count_receipts)))
         })
     }
 

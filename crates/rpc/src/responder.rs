@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_api::{Response, RpcError, ServedResponse, ServerMessage, Staleness};
+use mesa_api::{Notification, Response, RpcError, ServedResponse, ServerMessage, Staleness};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -53,14 +53,32 @@ fn encode_json(value: &impl Serialize) -> Vec<u8> {
     buffer
 }
 
-pub(crate) fn encode_notification(client: &Arc<ClientConnection>, message: &ServerMessage) -> Bytes {
+fn encode_server_message(message: &ServerMessage) -> Vec<u8> {
     #[derive(Serialize)]
     struct Envelope<'a> {
         jsonrpc: &'static str,
         #[serde(flatten)]
         message: &'a ServerMessage,
     }
-    let buffer = encode_json(&Envelope { jsonrpc: "2.0", message });
+    encode_json(&Envelope { jsonrpc: "2.0", message })
+}
+
+/// Charges `buffer` to `client`, or fails if it is large and beyond the client's share.
+fn try_charge_buffer(client: &Arc<ClientConnection>, buffer: Vec<u8>) -> RpcResult<Bytes> {
+    if buffer.len() > SMALL_RESPONSE_BYTES {
+        client.check_share(Resource::ResponseBytes, buffer.len())?;
+    }
+    Ok(charge_buffer(client, buffer))
+}
+
+/// Encodes a subscription's update, whose size depends on the chain and not on a request.
+pub(crate) fn encode_update(client: &Arc<ClientConnection>, notification: Notification) -> RpcResult<Bytes> {
+    let buffer = encode_server_message(&ServerMessage::Subscription(notification.into()));
+    try_charge_buffer(client, buffer)
+}
+
+pub(crate) fn encode_notification(client: &Arc<ClientConnection>, message: &ServerMessage) -> Bytes {
+    let buffer = encode_server_message(message);
     match message {
         // Streams keep the runtime's priority. These are far shorter than the transactions that they answer.
         ServerMessage::Outcomes(_) | ServerMessage::Refusals(_) => wrap_buffer(client, buffer, None),
@@ -126,13 +144,12 @@ impl Responder {
         let result = result.map(|Response { context, value }| ServedResponse { context, value, stale });
         let (result, error) = (result.as_ref().ok(), result.as_ref().err());
         let buffer = encode_json(&Envelope { jsonrpc: "2.0", id: self.id.as_deref(), result, error });
-        if result.is_some()
-            && buffer.len() > SMALL_RESPONSE_BYTES
-            && let Err(error) = self.client.check_share(Resource::ResponseBytes, buffer.len())
-        {
-            return self.encode_error(error);
+        match result {
+            Some(_) => {
+                try_charge_buffer(&self.client, buffer).unwrap_or_else(|error| self.encode_error(error))
+            }
+            None => charge_buffer(&self.client, buffer),
         }
-        charge_buffer(&self.client, buffer)
     }
 }
 

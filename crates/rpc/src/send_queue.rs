@@ -65,6 +65,15 @@ impl SendQueue {
         self.push_message(encode_notification(&self.client, message));
     }
 
+    /// Reports that the connection's share of the response memory has no room for an update. If its own unsent messages
+    /// fill that share, it is a slow consumer.
+    pub fn handle_refused_update(&self) {
+        if self.client.get_usage(Resource::ResponseBytes) > MAX_BACKLOG_BYTES_UNDER_PRESSURE {
+            self.close();
+            self.has_closed.notify_one();
+        }
+    }
+
     /// Drops the backlog and every later message.
     pub fn close(&self) {
         *self.backlog.lock() = Backlog { is_closed: true, ..Backlog::default() };

@@ -1,20 +1,19 @@
 //! One WebSocket: reads requests, writes the send queue, and owns the connection's stream and subscriptions.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::ws::{Message as Frame, Utf8Bytes};
 use bytes::Bytes;
-use futures_util::{FutureExt, Sink, SinkExt, Stream, StreamExt};
-use mesa_api::limits::{MAX_CONNECTION_SUBSCRIPTIONS, MAX_REQUEST_BYTES};
+use futures_util::{FutureExt, Sink, Stream, StreamExt};
+use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::{StreamTransactions, Subscribe, Unsubscribe};
 use mesa_api::{Commitment, ErrorCode, Method, Response, RpcError, ServerMessage, Termination};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::{Error as SocketError, Message as Frame};
 
-use crate::backend::{Backend, RpcResult, check_limit};
+use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
 use crate::dispatch::{handle_message, prepare_finalized_read};
 use crate::finalized_reads::FinalizedReads;
@@ -23,7 +22,8 @@ use crate::request::{Call, Message};
 use crate::responder::{Responder, encode_notification};
 use crate::send_queue::SendQueue;
 use crate::stream::TransactionStream;
-use crate::subscription::Subscription;
+use crate::subscription_table::{QueuedCall, SubscriptionTable};
+use crate::websocket::{MessageWriter, WriteError};
 
 /// The session stops reading while this many bytes of its requests are in progress.
 const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
@@ -41,15 +41,15 @@ struct Session {
     request_bytes: Arc<Semaphore>,
     /// Dropping the session aborts these.
     tasks: JoinSet<()>,
-    subscriptions: HashMap<u64, AbortHandle>,
+    subscription_calls: mpsc::UnboundedSender<QueuedCall>,
     stream: Option<Arc<TransactionStream>>,
     /// The last request, if it was large and not streamed. The length of the next one is known only after it is read.
     large_request: Option<LargeMessage>,
 }
 
-pub(crate) trait FrameReader: Stream<Item = Result<Frame, axum::Error>> + Unpin {}
+pub(crate) trait FrameReader: Stream<Item = Result<Frame, SocketError>> + Unpin {}
 
-impl<T: Stream<Item = Result<Frame, axum::Error>> + Unpin> FrameReader for T {}
+impl<T: Stream<Item = Result<Frame, SocketError>> + Unpin> FrameReader for T {}
 
 pub(crate) async fn run_session(
     backend: Arc<Backend>,
@@ -65,8 +65,10 @@ async fn serve_session(
     backend: Arc<Backend>,
     client: Arc<ClientConnection>,
     reader: impl FrameReader,
-    mut writer: impl Sink<Frame> + Unpin,
+    writer: impl Sink<Frame> + Unpin,
 ) {
+    let mut writer = MessageWriter::new(writer, backend.config.write_timeout);
+    let (subscription_calls, subscription_queue) = mpsc::unbounded_channel();
     let send_queue = Arc::new(SendQueue::new(client.clone()));
     let finalized_reads = Arc::new(FinalizedReads::default());
     let session = Session {
@@ -77,7 +79,7 @@ async fn serve_session(
         finalized_reads: finalized_reads.clone(),
         request_bytes: Arc::new(Semaphore::new(CONNECTION_REQUEST_BYTES)),
         tasks: JoinSet::new(),
-        subscriptions: HashMap::new(),
+        subscription_calls,
         stream: None,
         large_request: None,
     };
@@ -88,6 +90,7 @@ async fn serve_session(
         error = client.eviction.wait() => Some(error.clone()),
         error = session.read_requests(reader) => error,
         never = finalized_reads.answer_reads(&backend, &send_queue) => never,
+        () = SubscriptionTable::new(backend.clone(), send_queue.clone()).answer_calls(subscription_queue) => None,
         error = write_send_queue(&backend, &send_queue, &mut writer) => error,
         () = send_queue.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
         error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some(error),
@@ -97,9 +100,9 @@ async fn serve_session(
     let close = async {
         if let Some(error) = error {
             let termination = ServerMessage::Termination(Termination { subscription: None, error });
-            writer.feed(to_frame(encode_notification(&client, &termination))).await?;
+            writer.feed_message(encode_notification(&client, &termination)).await?;
         }
-        writer.close().await
+        writer.close_socket().await
     };
     // The client may be gone or may never read again.
     tokio::select! {
@@ -109,31 +112,27 @@ async fn serve_session(
     }
 }
 
-fn to_frame(json: Bytes) -> Frame {
-    Frame::Text(Utf8Bytes::try_from(json).expect("JSON is UTF-8"))
-}
-
 /// Returns when the socket fails, or with the error for a slow consumer.
 async fn write_send_queue(
     backend: &Backend,
     send_queue: &SendQueue,
-    writer: &mut (impl Sink<Frame> + Unpin),
+    writer: &mut MessageWriter<impl Sink<Frame> + Unpin>,
 ) -> Option<RpcError> {
     let write_timeout = backend.config.write_timeout;
     loop {
         let messages = send_queue.take_messages().await;
         leave_runtime(&send_queue.client).await;
-        // The library copies each message, and `messages` keeps the copies charged until they are written.
         let write = async {
             for json in messages.iter().filter(|json| !json.is_empty()) {
                 backend.observe_answer(&send_queue.client, json);
-                writer.feed(to_frame(json.clone())).await?;
+                writer.feed_message(json.clone()).await?;
             }
-            writer.flush().await
+            writer.flush_messages().await
         };
-        match timeout(write_timeout, write).await {
-            Ok(result) => result.ok()?,
-            Err(_) => {
+        match write.await {
+            Ok(()) => {}
+            Err(WriteError::Closed) => return None,
+            Err(WriteError::Timeout) => {
                 return Some(build_slow_consumer_error(&format!("a write took over {write_timeout:?}")));
             }
         }
@@ -162,7 +161,7 @@ impl Session {
                 Ok(Frame::Close(_)) => return None,
                 // The library buffers a Pong. The empty message subjects it to the backlog and the write timeout.
                 Ok(Frame::Ping(_)) => self.send_queue.push_message(Bytes::new()),
-                Ok(Frame::Pong(_)) => {}
+                Ok(Frame::Pong(_) | Frame::Frame(_)) => {}
                 Err(error) => {
                     let message =
                         format!("{error}; expected WebSocket messages of at most {MAX_REQUEST_BYTES} bytes");
@@ -204,8 +203,8 @@ impl Session {
         };
         let result = match &*call.method {
             StreamTransactions::NAME => self.stream_transactions(call, permit),
-            Subscribe::NAME => self.start_subscription(call).await,
-            Unsubscribe::NAME => self.end_subscription(call).await,
+            Subscribe::NAME | Unsubscribe::NAME => QueuedCall::parse(&self.client, call, text.len(), permit)
+                .map(|call| drop(self.subscription_calls.send(call))),
             _ => {
                 self.start_call(call, text, permit);
                 Ok(())
@@ -264,47 +263,6 @@ impl Session {
         self.send_response(call, || Response {
             context: self.backend.get_context(Commitment::Confirmed),
             value: (),
-        });
-        Ok(())
-    }
-
-    async fn start_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
-        let request: Subscribe = call.parse_params()?;
-        let id = request.subscription;
-        self.subscriptions.retain(|_, task| !task.is_finished());
-        if self.subscriptions.contains_key(&id) {
-            return Err(RpcError::from_values(
-                ErrorCode::InvalidParams,
-                "subscription",
-                id,
-                "",
-                "an unused number",
-            ));
-        }
-        check_limit("the subscription count", self.subscriptions.len() + 1, MAX_CONNECTION_SUBSCRIPTIONS)?;
-        let charge = self.client.try_charge(Resource::Subscriptions, 1)?;
-        let subscription = Subscription::prepare(&self.backend, &self.client, request).await?;
-        self.send_response(call, || subscription.build_response());
-        let notifications = subscription.send_notifications(self.backend.clone(), self.send_queue.clone());
-        let task = self.tasks.spawn(async move {
-            notifications.await;
-            drop(charge);
-        });
-        self.subscriptions.insert(id, task);
-        Ok(())
-    }
-
-    async fn end_subscription(&mut self, call: &Call<'_>) -> RpcResult<()> {
-        let Unsubscribe { subscription } = call.parse_params()?;
-        let task = self.subscriptions.remove(&subscription).filter(|task| !task.is_finished());
-        if let Some(task) = &task {
-            task.abort();
-            // No notification may follow the response.
-            while !task.is_finished() && self.tasks.join_next().await.is_some() {}
-        }
-        self.send_response(call, || Response {
-            context: self.backend.get_context(Commitment::Confirmed),
-            value: task.is_some(),
         });
         Ok(())
     }

@@ -9,7 +9,7 @@ use mesa_api::{
     AccountInfo, AssetInfo, Book, Commitment, ErrorCode, GenesisInfo, HoldInfo, MarketInfo, OrderInfo, Page,
     PriceLevel, ReadMethod, Response, RpcError, SeatInfo, Status, WalletInfo,
 };
-use mesa_served_check::Reference;
+use mesa_served_check::{AuditedSeat, Reference};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::{AccountId, AssetId, MarketId, PublicKey};
 
@@ -36,10 +36,11 @@ pub(crate) fn read_state<M: StateRead>(
 ) -> RpcResult<Response<M::Output>> {
     retry_outdated(|| {
         let view = backend.store.read_state(to_level(commitment));
-        let (context, result) =
-            (to_context(view.get_position(), commitment), method.read_view(backend, &view));
-        drop(view);
+        let context = to_context(view.get_position(), commitment);
+        // The reference retains a finalized height for only a few blocks, and a read can take longer.
         backend.reference.check_context(context)?;
+        let result = method.read_view(backend, &view);
+        drop(view);
         if result.as_ref().err().is_none_or(|error| error.get_name() == ErrorCode::NotFound) {
             method.check_value(&backend.reference, context.height, result.as_ref().ok())?;
         }
@@ -203,19 +204,28 @@ impl StateRead for GetBook {
     }
 }
 
+/// Reads the seat that `method` names, with its orders. `expected` is the auditor's seat at `view`.
+pub(crate) fn read_seat(
+    backend: &Backend,
+    view: &StateView<'_>,
+    GetOrders { market, wallet }: GetOrders,
+    expected: &AuditedSeat,
+) -> RpcResult<Option<SeatInfo>> {
+    let convert_error = |error| backend.convert_storage_error(error);
+    let seat =
+        view.get_seat(market, wallet).map_err(convert_error)?.map(|seat| SeatInfo::new(&seat, Vec::new()));
+    backend.reference.check_seat(expected, seat.as_ref())?;
+    let Some(seat) = seat else { return Ok(None) };
+    let orders = view.list_orders(market, wallet, None, usize::MAX).map_err(convert_error)?;
+    Ok(Some(SeatInfo { orders: orders.iter().map(OrderInfo::from).collect(), ..seat }))
+}
+
 impl StateRead for GetOrders {
     fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
-        view.get_market(self.market).ok_or_else(|| build_not_found_error("market", self.market))?;
-        let seat =
-            view.get_seat(self.market, self.wallet).map_err(|error| backend.convert_storage_error(error))?;
-        let orders = view
-            .list_orders(self.market, self.wallet, None, usize::MAX)
-            .map_err(|error| backend.convert_storage_error(error))?;
-        Ok(seat.map(|seat| SeatInfo::new(&seat, orders.iter().map(OrderInfo::from).collect())))
-    }
-
-    fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
-        reference.check_seat(height, self.market.0, self.wallet.0, value.and_then(Option::as_ref))
+        let Self { market, wallet } = *self;
+        let expected = backend.reference.find_seat(view.get_position().height, market.0, wallet.0)?;
+        let seat = read_seat(backend, view, Self { market, wallet }, &expected)?;
+        view.get_market(market).map(|_| seat).ok_or_else(|| build_not_found_error("market", market))
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! `superseded` and `expired` permit a client to pay again, so each needs evidence from both sources.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetTransactionStatuses, LookUpTransaction};
 use mesa_api::{
@@ -19,8 +22,9 @@ pub(crate) const PENDING: TransactionStatus = TransactionStatus::Pending { missi
 pub(crate) const LOOKUP_BATCH_SIZE: usize = 64;
 
 /// How the chain has ended a transaction.
+#[derive(Clone)]
 pub(crate) enum FinalStatus {
-    Executed(mesa_storage::TransactionRecord),
+    Executed(Arc<mesa_storage::TransactionRecord>),
     Superseded,
     Expired,
 }
@@ -88,15 +92,20 @@ impl Backend {
         })
     }
 
-    /// Finds how each of `transactions` has ended. This may read the disk.
-    pub fn find_endings(&self, transactions: &[NonceAudit]) -> Vec<RpcResult<(FinalStatus, AuditedStatus)>> {
+    /// Finds how each of `transactions`, at most [`LOOKUP_BATCH_SIZE`], has ended. It returns fewer results if `budget`
+    /// is spent first. This may read the disk.
+    pub fn find_endings(
+        &self,
+        transactions: &[NonceAudit],
+        budget: &mut EventBudget,
+    ) -> Vec<RpcResult<(FinalStatus, AuditedStatus)>> {
         let consumed = transactions
             .iter()
             .filter(|(_, audit)| audit.is_none())
             .map(|(submission, _)| submission.get_key());
-        let nonces: Vec<_> = consumed.map(|key| (key.wallet, key.nonce)).collect();
-        let mut lookups = self.store.find_by_nonces(&nonces).into_iter();
-        let find_ending = |(submission, audit): &NonceAudit| {
+        let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(|key| (key.wallet, key.nonce))));
+        let lookups = BTreeMap::from_iter(nonces.iter().zip(self.store.find_by_nonces(&nonces)));
+        let find_ending = |(submission, audit): &NonceAudit, budget: &mut EventBudget| {
             let key = submission.get_key();
             if let Some(audit) = audit {
                 if audit.is_open() {
@@ -106,36 +115,52 @@ impl Backend {
                 }
                 return self.check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
             }
-            let lookup = lookups.next().expect("each consumed nonce has a lookup");
-            let record = self.check_nonce_record((key.wallet, key.nonce), lookup)?;
-            let audit = self.audit_record(*submission, &record)?;
-            if record.get_receipt().get_id() == key.id {
-                return Ok((FinalStatus::Executed(record), audit));
+            let nonce = (key.wallet, key.nonce);
+            let record = self.check_nonce_record(nonce, lookups[&nonce].clone())?;
+            let receipt = record.get_receipt();
+            budget.charge_events(receipt.iter_events().count());
+            let (audit, hashed_count) = self.audit_record(*submission, &record)?;
+            budget.charge_hashing(record.block.height, hashed_count);
+            if receipt.get_id() == key.id {
+                return Ok((FinalStatus::Executed(record.into()), audit));
             }
             self.check_not_executed(key).map(|()| (FinalStatus::Superseded, audit))
         };
-        transactions.iter().map(find_ending).collect()
+        let mut endings = Vec::<RpcResult<(FinalStatus, AuditedStatus)>>::with_capacity(transactions.len());
+        for transaction in transactions {
+            if budget.is_spent() {
+                break;
+            }
+            // The copies of a transaction share its record and its audit.
+            let shared = (endings.iter().flatten()).find_map(|(status, audit)| {
+                audit.share_with(transaction.0).map(|audit| (status.clone(), audit))
+            });
+            if let Some((FinalStatus::Executed(record), _)) = &shared {
+                budget.charge_events(record.get_receipt().iter_events().count());
+            }
+            endings.push(shared.map_or_else(|| find_ending(transaction, budget), Ok));
+        }
+        endings
     }
 
-    /// Like [`Self::find_endings`], with records while `budget` lasts. Once it is spent, nothing is read.
+    /// Like [`Self::find_endings`], for any number of `transactions`, and with records.
     pub fn find_final_statuses(
         &self,
         transactions: &[NonceAudit],
         budget: &mut EventBudget,
     ) -> Vec<RpcResult<UncheckedResult>> {
-        let mut results = Vec::with_capacity(transactions.len());
+        let mut results = Vec::new();
         for transactions in transactions.chunks(LOOKUP_BATCH_SIZE) {
-            let ids = transactions.iter().map(|(submission, _)| Some(submission.get_key().id));
             if budget.is_spent() {
-                results.extend(
-                    ids.map(|id| Ok(UncheckedResult::from_open_status(id, EventBudget::build_refusal()))),
-                );
-                continue;
+                break;
             }
-            results.extend(ids.zip(self.find_endings(transactions)).map(|(id, ending)| {
+            let ids = transactions.iter().map(|(submission, _)| Some(submission.get_key().id));
+            results.extend(ids.zip(self.find_endings(transactions, budget)).map(|(id, ending)| {
                 let (ending, audit) = ending?;
                 let status = match ending {
-                    FinalStatus::Executed(record) => budget.admit_record(|| self.convert_record(&record))?,
+                    FinalStatus::Executed(record) => {
+                        TransactionStatus::Executed(self.convert_record(&record)?.into())
+                    }
                     FinalStatus::Superseded => TransactionStatus::Superseded,
                     FinalStatus::Expired => TransactionStatus::Expired,
                 };
@@ -209,7 +234,10 @@ impl Backend {
                 let default_status = if awaits_commitment { PENDING } else { TransactionStatus::Unknown };
                 UncheckedResult::from_open_status(None, open_status.unwrap_or(default_status))
             } else {
-                final_statuses.next().expect("each ended transaction has a status")?
+                // `pending` would say that it can still apply, so a refusal makes the client ask again.
+                let build_refusal =
+                    || Ok(UncheckedResult::from_error(None, RpcError::from_full_queue("the response", 0)));
+                final_statuses.next().unwrap_or_else(build_refusal)?
             };
             self.reference
                 .check_status(context, Some(keys[index].id), &status, audit.as_ref())

@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::backend::{Backend, RpcResult};
 use crate::client::Resource;
+use crate::records::EventBudget;
 use crate::send_queue::SendQueue;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
@@ -53,10 +54,16 @@ impl TransactionStream {
         let sink = Arc::downgrade(self) as _;
         let target = backend.tracker.create_target(sink, client, params.early_outcomes);
         let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
+        let was_stale = backend.get_staleness().is_some();
         let handle_slice = move |first_index, transactions: &[Bytes], results| {
             let first_sequence = first_sequence.wrapping_add(first_index);
-            let unwatched =
-                job_backend.classify_submissions(first_sequence, transactions, results, Some(&target));
+            let unwatched = job_backend.classify_submissions(
+                first_sequence,
+                transactions,
+                results,
+                Some(&target),
+                was_stale,
+            );
             stream
                 .report_refusals(unwatched.refused.into_iter().map(|(sequence, _, error)| (sequence, error)));
             for keys in unwatched.ended.chunks(LOOKUP_BATCH_SIZE) {
@@ -108,7 +115,9 @@ impl TransactionStream {
             }
         };
         let (mut blocks, mut refusals) = (BTreeMap::new(), Vec::new());
-        for (submission, result) in submissions.iter().zip(backend.find_endings(&audits)) {
+        for (submission, result) in
+            submissions.iter().zip(backend.find_endings(&audits, &mut EventBudget::build_unlimited()))
+        {
             let sequence = submission.get_sequence();
             let Ok((ending, audit)) = result.map_err(|error| refusals.push((sequence, error))) else {
                 continue;

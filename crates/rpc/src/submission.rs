@@ -1,4 +1,7 @@
 //! The methods `submit` and `submitAndWait`.
+//!
+//! A call can wait for minutes, so until its response is encoded it holds only what it is charged for: a fixed amount
+//! per transaction, and the short receipts of its blocks. Other records are read from the history at the end.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,234 +10,349 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{DEFAULT_WAIT_MS, MAX_BATCH_TRANSACTIONS, MAX_WAIT_MS};
 use mesa_api::methods::{Submit, SubmitAndWait};
-use mesa_api::{Commitment, Response, RpcError, TransactionKey, TransactionStatus};
+use mesa_api::{Commitment, Context, Response, RpcError, TransactionStatus};
 use mesa_served_check::{AuditedStatus, Submission};
-use mesa_storage::{ReadLevel, StateView};
-use mesa_types::{Block, ReceiptView, Slot};
+use mesa_types::{Block, ReceiptView, Slot, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
-use crate::client::ClientConnection;
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outdated};
+use crate::client::{Charge, ClientConnection, Resource};
 use crate::records::EventBudget;
-use crate::statuses::{LOOKUP_BATCH_SIZE, PENDING, UncheckedResult, is_open};
+use crate::statuses::{PENDING, UncheckedResult, has_ended, is_open};
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
+
+/// What each transaction of a call counts against the request memory: its [`Progress`], with an error or an audit.
+const TRANSACTION_STATE_BYTES: usize = 512;
+/// A waiting call keeps no copy of a longer receipt.
+const MAX_RETAINED_RECEIPT_BYTES: usize = 8 << 10;
+/// A response with more results, or more bytes of receipts, is built on a read thread.
+const MAX_INLINE_RESULT_COUNT: usize = 128;
+const MAX_INLINE_RECEIPT_BYTES: usize = 16 << 10;
 
 pub(crate) fn unwrap_transactions(transactions: Vec<Base64>) -> RpcResult<Vec<Bytes>> {
     check_limit("the transaction count", transactions.len(), MAX_BATCH_TRANSACTIONS)?;
     Ok(transactions.into_iter().map(|encoded| encoded.0).collect())
 }
 
-/// Passes `transactions` to the node. Returns each one's result, or `None` if `target` will get it.
-async fn admit_transactions(
-    backend: &Arc<Backend>,
-    client: &Arc<ClientConnection>,
-    transactions: Vec<Bytes>,
-    target: Option<Arc<OutcomeTarget>>,
-) -> RpcResult<(Vec<Option<UncheckedResult>>, EventBudget)> {
-    if target.is_some() {
-        backend.tracker.check_capacity(client, transactions.len())?;
-    }
-    let (mut results, mut ended) = (Vec::from_iter(transactions.iter().map(|_| None)), Vec::new());
-    // The batch size bounds the channel.
-    let ((sender, mut slices), job_backend) = (mpsc::unbounded_channel(), backend.clone());
-    backend.admission_queue.push_job(client, transactions, move |first_index, transactions, results| {
-        sender
-            .send(job_backend.classify_submissions(first_index, transactions, results, target.as_ref()))
-            .ok();
-    })?;
-    while let Some(mut slice) = slices.recv().await {
-        for (index, id, error) in slice.refused {
-            results[index as usize] = Some(UncheckedResult::from_error(id, error));
-        }
-        for submission in slice.pending {
-            let (index, id) = (submission.get_sequence(), submission.get_key().id);
-            let status = backend.find_open_status(&id).unwrap_or(PENDING);
-            results[index as usize] = Some(UncheckedResult::from_open_status(Some(id), status));
-        }
-        ended.append(&mut slice.ended);
-    }
-    let budget = look_up_endings(backend, client, &ended, &mut results, EventBudget::new()).await?;
-    Ok((results, budget))
+/// What a call knows about one of its transactions.
+enum Progress {
+    /// A malformed transaction has no id.
+    Refused(Option<TransactionId>, RpcError),
+    /// It is admitted, and the call does not wait for it.
+    Pending(Submission),
+    /// The tracker has not reported it.
+    Watched(Submission),
+    /// The confirmed chain has ended it. The history says how.
+    Ended(Submission),
+    Audited(Submission, BlockEnding, AuditedStatus),
 }
 
-/// Sets the `results` of `submissions`, which the confirmed chain has ended. Returns what remains of `budget`.
-async fn look_up_endings(
-    backend: &Arc<Backend>,
-    client: &Arc<ClientConnection>,
-    submissions: &[Submission],
-    results: &mut [Option<UncheckedResult>],
-    mut budget: EventBudget,
-) -> RpcResult<EventBudget> {
-    for submissions in submissions.chunks(LOOKUP_BATCH_SIZE) {
-        let (job_backend, job_submissions) = (backend.clone(), submissions.to_vec());
-        let look_up = move || {
-            let (_, audits) = job_backend.audit_nonces(&job_submissions, Commitment::Confirmed)?;
-            RpcResult::Ok((job_backend.find_final_statuses(&audits, &mut budget), budget))
-        };
-        let (statuses, remaining_budget) = backend.read_pool.run_job(client, look_up).await?;
-        budget = remaining_budget;
-        for (submission, status) in submissions.iter().zip(statuses) {
-            let build_refusal = |error| UncheckedResult::from_error(Some(submission.get_key().id), error);
-            results[submission.get_sequence() as usize] = Some(status.unwrap_or_else(build_refusal));
+/// How a block ended a watched transaction.
+enum BlockEnding {
+    Executed(RetainedExecution),
+    Superseded { height: u64 },
+    Expired,
+}
+
+struct RetainedExecution {
+    slot: Slot,
+    height: u64,
+    entry_index: u32,
+    entry: Vec<u8>,
+    receipt: Vec<u8>,
+    _charge: Charge,
+}
+
+impl BlockEnding {
+    /// Whether this ending of `submission` holds at the block of the context.
+    fn is_reached(&self, submission: &Submission, Context { slot, height, .. }: Context) -> bool {
+        match *self {
+            Self::Executed(RetainedExecution { height: ending_height, .. })
+            | Self::Superseded { height: ending_height } => ending_height <= height,
+            Self::Expired => submission.get_key().expiry_slot <= slot,
         }
     }
-    Ok(budget)
+
+    /// Returns `None` if `budget` has no room for the record.
+    fn build_status(
+        &self,
+        backend: &Backend,
+        commitment: Commitment,
+        budget: &mut EventBudget,
+    ) -> RpcResult<Option<TransactionStatus>> {
+        Ok(match self {
+            Self::Superseded { .. } => Some(TransactionStatus::Superseded),
+            Self::Expired => Some(TransactionStatus::Expired),
+            Self::Executed(_) if budget.is_spent() => None,
+            Self::Executed(RetainedExecution { slot, height, entry_index, entry, receipt, .. }) => {
+                let receipt =
+                    ReceiptView::decode_prefix(&mut &receipt[..]).expect("the bytes are a receipt's copy");
+                let record = backend.locate_block(*slot, *height, commitment)?.build_record(
+                    *entry_index,
+                    entry,
+                    receipt,
+                );
+                budget.charge_events(record.receipt.events.len());
+                Some(TransactionStatus::Executed(record.into()))
+            }
+        })
+    }
+}
+
+/// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
+struct Waiter {
+    client: Arc<ClientConnection>,
+    sender: mpsc::UnboundedSender<(u64, Result<Progress, RpcError>)>,
+}
+
+impl OutcomeSink for Waiter {
+    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
+        let (slot, height) = (block.get_header().slot, block.get_header().height);
+        for (submission, ending, audit) in endings {
+            let ending = match ending {
+                Ending::Executed { entry_index, entry, receipt } => {
+                    // The audit has the receipt too.
+                    let receipt = receipt.as_bytes();
+                    let byte_count = entry.len() + 2 * receipt.len();
+                    let is_retained = receipt.len() <= MAX_RETAINED_RECEIPT_BYTES
+                        && self.client.has_share(Resource::RequestBytes, byte_count);
+                    is_retained.then(|| {
+                        BlockEnding::Executed(RetainedExecution {
+                            slot,
+                            height,
+                            entry_index,
+                            entry: entry.into(),
+                            receipt: receipt.into(),
+                            _charge: self.client.force_charge(Resource::RequestBytes, byte_count),
+                        })
+                    })
+                }
+                Ending::Superseded => Some(BlockEnding::Superseded { height }),
+                Ending::Expired => Some(BlockEnding::Expired),
+            };
+            let progress = ending
+                .map_or(Progress::Ended(submission), |ending| Progress::Audited(submission, ending, audit));
+            // The call may have timed out.
+            self.sender.send((submission.get_sequence(), Ok(progress))).ok();
+        }
+    }
+
+    fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
+        for (sequence, error) in refusals {
+            self.sender.send((sequence, Err(error))).ok();
+        }
+    }
+}
+
+/// A call whose transactions have passed admission.
+pub(crate) struct SubmissionCall {
+    transactions: Vec<Progress>,
+    /// A final status is reported once it holds at this commitment.
+    commitment: Commitment,
+    /// Whether a transaction that has ended in the confirmed chain may still be open at `commitment`.
+    awaits_finality: bool,
+    _charge: Charge,
+}
+
+impl SubmissionCall {
+    /// Passes `transactions` to the node. With a `target`, the open ones are reported to it.
+    async fn admit_transactions(
+        backend: &Arc<Backend>,
+        client: &Arc<ClientConnection>,
+        transactions: Vec<Base64>,
+        target: Option<Arc<OutcomeTarget>>,
+    ) -> RpcResult<Self> {
+        let transactions = unwrap_transactions(transactions)?;
+        let _charge =
+            client.try_charge(Resource::RequestBytes, transactions.len() * TRANSACTION_STATE_BYTES)?;
+        let mut states = Vec::from_iter(transactions.iter().map(|_| None));
+        if target.is_some() {
+            backend.tracker.check_capacity(client, transactions.len())?;
+            for ((index, bytes), state) in (0..).zip(&transactions).zip(&mut states) {
+                *state = backend.reference.decode_submission(index, bytes).map(Progress::Watched);
+            }
+        }
+        // The batch size bounds the channel.
+        let ((sender, mut slices), job_backend) = (mpsc::unbounded_channel(), backend.clone());
+        let was_stale = backend.get_staleness().is_some();
+        backend.admission_queue.push_job(
+            client,
+            transactions,
+            move |first_index, transactions, results| {
+                sender
+                    .send(job_backend.classify_submissions(
+                        first_index,
+                        transactions,
+                        results,
+                        target.as_ref(),
+                        was_stale,
+                    ))
+                    .ok();
+            },
+        )?;
+        while let Some(slice) = slices.recv().await {
+            for (index, id, error) in slice.refused {
+                states[index as usize] = Some(Progress::Refused(id, error));
+            }
+            for submission in slice.pending {
+                states[submission.get_sequence() as usize] = Some(Progress::Pending(submission));
+            }
+            for submission in slice.ended {
+                states[submission.get_sequence() as usize] = Some(Progress::Ended(submission));
+            }
+        }
+        // Only the job of a closed connection is discarded, and its call may not have been aborted yet.
+        let transactions = states.into_iter().collect::<Option<_>>();
+        let transactions =
+            transactions.ok_or_else(|| RpcError::from_full_queue("the submission queue", RETRY_AFTER_MS))?;
+        Ok(Self { transactions, commitment: Commitment::Confirmed, awaits_finality: false, _charge })
+    }
+
+    /// Waits until the tracker has reported every watched transaction, and each ending has reached the commitment.
+    async fn wait_for_endings(
+        &mut self,
+        backend: &Backend,
+        reports: &mut mpsc::UnboundedReceiver<(u64, Result<Progress, RpcError>)>,
+    ) {
+        for _ in 0..self.transactions.iter().filter(|state| matches!(state, Progress::Watched(_))).count() {
+            let (sequence, report) = reports.recv().await.expect("the waiter holds the sender");
+            let state = &mut self.transactions[sequence as usize];
+            if let Progress::Watched(submission) = *state {
+                *state =
+                    report.unwrap_or_else(|error| Progress::Refused(Some(submission.get_key().id), error));
+            }
+        }
+        // The store is ahead of the notifications, so a confirmed status needs no further wait.
+        if self.commitment == Commitment::Confirmed {
+            return;
+        }
+        for state in &self.transactions {
+            loop {
+                let (context, is_reached) = match state {
+                    Progress::Audited(submission, ending, _) => {
+                        let context = backend.get_context(self.commitment);
+                        (context, ending.is_reached(submission, context))
+                    }
+                    Progress::Ended(submission) => {
+                        let (context, nonces) = backend.read_nonces([submission.get_key()], self.commitment);
+                        (context, has_ended(submission.get_key(), context, nonces[0]))
+                    }
+                    _ => break,
+                };
+                if is_reached {
+                    break;
+                }
+                let min_height = match state {
+                    Progress::Audited(_, BlockEnding::Executed(execution), _) => execution.height,
+                    _ => context.height + 1,
+                };
+                backend.wait_for_tip(self.commitment, |tip| tip.height >= min_height).await;
+            }
+        }
+    }
+
+    /// Only what is open for the auditor is reported as pending.
+    fn handle_timeout(&mut self, backend: &Backend) -> RpcResult<()> {
+        self.awaits_finality = self.commitment == Commitment::Finalized;
+        let watched = self.transactions.iter().filter_map(|state| match state {
+            Progress::Watched(submission) => Some(*submission),
+            _ => None,
+        });
+        let (_, audits) = backend.audit_nonces(&Vec::from_iter(watched), Commitment::Confirmed)?;
+        for (submission, _) in audits.iter().filter(|audit| !is_open(audit)) {
+            self.transactions[submission.get_sequence() as usize] = Progress::Ended(*submission);
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::build_results`] reads no history and has little to check.
+    pub fn is_small(&self) -> bool {
+        let get_receipt_length = |state: &Progress| match state {
+            Progress::Ended(_) => None,
+            Progress::Audited(_, BlockEnding::Executed(execution), _) => Some(execution.receipt.len()),
+            _ => Some(0),
+        };
+        let receipt_bytes = self.transactions.iter().map(get_receipt_length).sum::<Option<usize>>();
+        self.transactions.len() <= MAX_INLINE_RESULT_COUNT
+            && receipt_bytes.is_some_and(|byte_count| byte_count <= MAX_INLINE_RECEIPT_BYTES)
+    }
+
+    /// Returns a result for each transaction. Unless [`Self::is_small`], this may read the disk.
+    ///
+    /// An ended transaction for which the response has no room is `pending`, so its client submits it again. A refusal
+    /// would tell the client that this validator does not have it.
+    pub fn build_results(self, backend: &Backend) -> RpcResult<Response<Vec<UncheckedResult>>> {
+        let (commitment, mut budget) = (self.commitment, EventBudget::new());
+        let ended = Vec::from_iter(self.transactions.iter().filter_map(|state| match state {
+            Progress::Ended(submission) => Some(*submission),
+            _ => None,
+        }));
+        let (context, mut audits) = retry_outdated(|| {
+            let (context, audits) = backend.audit_nonces(&ended, commitment)?;
+            backend.reference.check_context(context).map(|()| (context, audits))
+        })?;
+        audits.retain(|audit| !(self.awaits_finality && is_open(audit)));
+        let mut results = Vec::from_iter(self.transactions.into_iter().map(|state| {
+            let build_open = |submission: Submission, status| {
+                UncheckedResult::from_open_status(Some(submission.get_key().id), status)
+            };
+            let find_status = |submission: Submission| backend.find_open_status(&submission.get_key().id);
+            match state {
+                Progress::Refused(id, error) => UncheckedResult::from_error(id, error),
+                Progress::Pending(submission) => {
+                    build_open(submission, find_status(submission).unwrap_or(PENDING))
+                }
+                Progress::Watched(submission) => {
+                    build_open(submission, find_status(submission).unwrap_or(TransactionStatus::Unknown))
+                }
+                Progress::Ended(submission) => build_open(submission, PENDING),
+                Progress::Audited(submission, ending, audit) => {
+                    let id = Some(submission.get_key().id);
+                    if !ending.is_reached(&submission, context) {
+                        return UncheckedResult { id, status: PENDING, audit: Some(audit) };
+                    }
+                    match ending.build_status(backend, commitment, &mut budget) {
+                        Ok(Some(status)) => UncheckedResult { id, status, audit: Some(audit) },
+                        Ok(None) => build_open(submission, PENDING),
+                        Err(error) => UncheckedResult::from_error(id, error),
+                    }
+                }
+            }
+        }));
+        for ((submission, _), result) in audits.iter().zip(backend.find_final_statuses(&audits, &mut budget))
+        {
+            let build_refusal = |error| UncheckedResult::from_error(Some(submission.get_key().id), error);
+            results[submission.get_sequence() as usize] = result.unwrap_or_else(build_refusal);
+        }
+        Ok(Response { context, value: results })
+    }
 }
 
 pub(crate) async fn submit_transactions(
     backend: &Arc<Backend>,
     client: &Arc<ClientConnection>,
     params: Submit,
-) -> RpcResult<Response<Vec<UncheckedResult>>> {
-    let (results, _) =
-        admit_transactions(backend, client, unwrap_transactions(params.transactions)?, None).await?;
-    let value =
-        results.into_iter().map(|result| result.expect("nothing is watched without a target")).collect();
-    Ok(Response { context: backend.get_context(Commitment::Confirmed), value })
-}
-
-/// How a block ended one transaction of a `submitAndWait` call.
-enum BlockEnding {
-    Executed { slot: Slot, height: u64, entry_index: u32, entry: Bytes, receipt: Vec<u8> },
-    Other(TransactionStatus),
-}
-
-/// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
-struct Waiter(mpsc::UnboundedSender<(u64, BlockEnding, Option<AuditedStatus>)>);
-
-impl OutcomeSink for Waiter {
-    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
-        for (submission, ending, audit) in endings {
-            let ending = match ending {
-                Ending::Executed { entry_index, entry, receipt } => BlockEnding::Executed {
-                    slot: block.get_header().slot,
-                    height: block.get_header().height,
-                    entry_index,
-                    entry: block.get_payload().slice_ref(entry),
-                    receipt: receipt.as_bytes().into(),
-                },
-                Ending::Superseded => BlockEnding::Other(TransactionStatus::Superseded),
-                Ending::Expired => BlockEnding::Other(TransactionStatus::Expired),
-            };
-            // The call may have timed out.
-            self.0.send((submission.get_sequence(), ending, Some(audit))).ok();
-        }
-    }
-
-    fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>) {
-        for (sequence, error) in refusals {
-            self.0.send((sequence, BlockEnding::Other(TransactionStatus::Refused { error }), None)).ok();
-        }
-    }
-}
-
-impl BlockEnding {
-    fn into_status(self, backend: &Backend, budget: &mut EventBudget) -> TransactionStatus {
-        let (slot, height, entry_index, entry, receipt) = match self {
-            Self::Executed { slot, height, entry_index, entry, receipt } => {
-                (slot, height, entry_index, entry, receipt)
-            }
-            Self::Other(status) => return status,
-        };
-        let status = budget.admit_record(|| {
-            let receipt =
-                ReceiptView::decode_prefix(&mut &receipt[..]).expect("the bytes are a receipt's copy");
-            let position = backend.locate_block(slot, height, Commitment::Confirmed)?;
-            Ok(position.build_record(entry_index, &entry, receipt))
-        });
-        status.unwrap_or_else(|error| TransactionStatus::Refused { error })
-    }
+) -> RpcResult<SubmissionCall> {
+    SubmissionCall::admit_transactions(backend, client, params.transactions, None).await
 }
 
 pub(crate) async fn submit_and_wait(
     backend: &Arc<Backend>,
     client: &Arc<ClientConnection>,
     params: SubmitAndWait,
-) -> RpcResult<Response<Vec<UncheckedResult>>> {
-    let (commitment, timeout_ms) = (params.commitment, params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
+) -> RpcResult<SubmissionCall> {
+    let timeout_ms = params.timeout_ms.unwrap_or(DEFAULT_WAIT_MS);
     check_limit("timeoutMs", timeout_ms as usize, MAX_WAIT_MS as usize)?;
     let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-    let transactions = unwrap_transactions(params.transactions)?;
-    let decode_submission = |(index, bytes): (u64, &Bytes)| backend.reference.decode_submission(index, bytes);
-    let submissions = Vec::from_iter((0..).zip(&transactions).map(decode_submission));
-    let keys = Vec::from_iter(submissions.iter().map(|submission| Some(*submission.as_ref()?.get_key())));
-    let (sender, mut endings) = mpsc::unbounded_channel();
-    let waiter = Arc::new(Waiter(sender));
-
+    let (sender, mut reports) = mpsc::unbounded_channel();
+    let waiter = Arc::new(Waiter { client: client.clone(), sender });
     let target = backend.tracker.create_target(Arc::downgrade(&waiter) as _, client, false);
-    // What the confirmed chain says. A status is reported once it also holds at `commitment`.
-    let (mut results, mut budget) = admit_transactions(backend, client, transactions, Some(target)).await?;
-    let watched_count = results.iter().filter(|result| result.is_none()).count();
-    let wait = async {
-        for _ in 0..watched_count {
-            let (sequence, ending, audit) = endings.recv().await.expect("`waiter` holds the sender");
-            let (id, status) =
-                (keys[sequence as usize].map(|key| key.id), ending.into_status(backend, &mut budget));
-            results[sequence as usize] = Some(UncheckedResult { id, status, audit });
-        }
-        // The store is ahead of the notifications, so a confirmed status needs no further wait.
-        if commitment == Commitment::Finalized {
-            for (key, UncheckedResult { status, .. }) in keys.iter().zip(results.iter().flatten()) {
-                // The closure drops the view, which is a lock, before the wait.
-                let check_finalized =
-                    || check_reached(&backend.store.read_state(ReadLevel::Finalized), *key, status);
-                while let Err(height) = check_finalized() {
-                    backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
-                }
-            }
-        }
-    };
-    if timeout_at(deadline, wait).await.is_err() {
-        // Only what is open for the auditor is reported as pending.
-        let unresolved = submissions.iter().zip(&results).filter(|(_, result)| result.is_none());
-        let unresolved = Vec::from_iter(unresolved.filter_map(|(submission, _)| *submission));
-        let (_, audits) = backend.audit_nonces(&unresolved, Commitment::Confirmed)?;
-        let ended = Vec::from_iter(audits.iter().filter(|audit| !is_open(audit)).map(|audit| audit.0));
-        look_up_endings(backend, client, &ended, &mut results, budget).await?;
+    let mut call =
+        SubmissionCall::admit_transactions(backend, client, params.transactions, Some(target)).await?;
+    call.commitment = params.commitment;
+    if timeout_at(deadline, call.wait_for_endings(backend, &mut reports)).await.is_err() {
+        call.handle_timeout(backend)?;
     }
-
-    let (view, context) = retry_outdated(|| {
-        let view = backend.store.read_state(to_level(commitment));
-        let context = to_context(view.get_position(), commitment);
-        backend.reference.check_context(context).map(|()| (view, context))
-    })?;
-    for (key, result) in keys.iter().zip(&mut results) {
-        match result.as_mut().map(|result| &mut result.status) {
-            Some(status) if check_reached(&view, *key, status).is_err() => *status = PENDING,
-            Some(TransactionStatus::Executed(record)) => {
-                record.commitment = record.commitment.max(commitment)
-            }
-            _ => {}
-        }
-    }
-    drop(view);
-    let value = keys.into_iter().zip(results).map(|(key, result)| {
-        result.unwrap_or_else(|| {
-            let id = key.map(|key| key.id);
-            let status = id.and_then(|id| backend.find_open_status(&id));
-            UncheckedResult::from_open_status(id, status.unwrap_or(TransactionStatus::Unknown))
-        })
-    });
-    Ok(Response { context, value: value.collect() })
-}
-
-/// Checks that `status` holds at `view`. Otherwise returns the lowest height at which it may.
-fn check_reached(
-    view: &StateView<'_>,
-    key: Option<TransactionKey>,
-    status: &TransactionStatus,
-) -> Result<(), u64> {
-    let position = view.get_position();
-    let is_reached = match (status, key) {
-        (TransactionStatus::Executed(record), _) if record.height > position.height => {
-            return Err(record.height);
-        }
-        (TransactionStatus::Superseded, Some(key)) => {
-            view.get_wallet(key.wallet).is_some_and(|wallet| wallet.nonce > key.nonce)
-        }
-        (TransactionStatus::Expired, Some(key)) => key.expiry_slot <= position.slot,
-        _ => true,
-    };
-    if is_reached { Ok(()) } else { Err(position.height + 1) }
+    Ok(call)
 }

@@ -4,16 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{Method, Subscribe};
-use mesa_api::{Context, Notification, Response, ServerMessage, Termination, Topic, Update};
+use mesa_api::{Context, ErrorCode, Notification, Response, ServerMessage, Termination, Topic, Update};
 use tokio::time::Instant;
 
-use crate::backend::{
-    Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
-};
+use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_context, to_level};
 use crate::client::ClientConnection;
-use crate::responder::encode_notification;
+use crate::responder::encode_update;
 use crate::send_queue::SendQueue;
 use crate::state::read_book;
 use crate::topics::IndexedBlock;
@@ -30,7 +27,8 @@ pub(crate) struct Subscription {
     request: Subscribe,
     /// The block at which the subscription was accepted.
     start: Context,
-    snapshot: Option<Update>,
+    /// It is encoded when it is read, so that it is charged while it waits.
+    snapshot: Option<Bytes>,
 }
 
 impl Subscription {
@@ -38,7 +36,7 @@ impl Subscription {
     pub async fn prepare(
         backend: &Arc<Backend>,
         client: &Arc<ClientConnection>,
-        request: Subscribe,
+        mut request: Subscribe,
     ) -> RpcResult<Self> {
         backend.check_available(&format_topic_subject(&request.topic))?;
         backend.node.check_readable()?;
@@ -47,20 +45,33 @@ impl Subscription {
         }
         let commitment = request.commitment;
         let level = to_level(commitment);
+        let job_client = client.clone();
+        let start_with_snapshot = move |request: Subscribe, start: Context, update| {
+            let notification = Notification {
+                subscription: request.subscription,
+                context: start,
+                previous_height: start.height,
+                update,
+            };
+            Ok(Self { request, start, snapshot: Some(encode_update(&job_client, notification)?) })
+        };
         match request.topic {
             Topic::Book { market } if request.after_height.is_none() => {
                 let read_snapshot = move |backend: &Backend| {
                     let view = backend.store.read_state(level);
-                    let snapshot = Some(Update::BookSnapshot(read_book(backend, &view, market, usize::MAX)?));
-                    Ok(Self { request, start: to_context(view.get_position(), commitment), snapshot })
+                    let (position, book) =
+                        (view.get_position(), read_book(backend, &view, market, usize::MAX)?);
+                    drop(view);
+                    start_with_snapshot(request, to_context(position, commitment), Update::BookSnapshot(book))
                 };
                 return backend.run_read(client, read_snapshot).await;
             }
             Topic::Orders { wallet } if request.after_height.is_none() => {
-                let read_snapshot =
-                    move |backend: &Backend| retry_outdated(|| read_seats(backend, wallet, commitment));
-                let (start, snapshot) = backend.run_read(client, read_snapshot).await?;
-                return Ok(Self { request, start, snapshot: Some(snapshot) });
+                let read_snapshot = move |backend: &Backend| {
+                    let (start, snapshot) = retry_outdated(|| read_seats(backend, wallet, commitment))?;
+                    start_with_snapshot(request, start, snapshot)
+                };
+                return backend.run_read(client, read_snapshot).await;
             }
             Topic::Book { market } | Topic::Trades { market } => {
                 backend
@@ -69,8 +80,9 @@ impl Subscription {
                     .get_market(market)
                     .ok_or_else(|| build_not_found_error("market", market))?;
             }
-            Topic::Accounts { ref accounts } => {
-                check_limit("the account count", accounts.len(), MAX_PAGE_ITEMS)?
+            Topic::Accounts { ref mut accounts } => {
+                accounts.sort_unstable();
+                accounts.dedup();
             }
             Topic::Slots | Topic::Blocks | Topic::Fills { .. } | Topic::Orders { .. } => {}
         }
@@ -81,9 +93,12 @@ impl Subscription {
         Response { context: self.start, value: () }
     }
 
-    /// Sends notifications until the task is aborted or a block cannot be read.
+    /// Sends notifications until the task is aborted, a block cannot be read, or an update exceeds the connection's share.
     pub async fn send_notifications(mut self, backend: Arc<Backend>, send_queue: Arc<SendQueue>) {
         let Err(error) = self.follow_chain(&backend, &send_queue).await;
+        if error.get_name() == ErrorCode::Overloaded {
+            send_queue.handle_refused_update();
+        }
         let subscription = Some(self.request.subscription);
         send_queue.push_notification(&ServerMessage::Termination(Termination { subscription, error }));
     }
@@ -103,13 +118,7 @@ impl Subscription {
             notification_time: Instant::now(),
         };
         let subject = format_topic_subject(&self.request.topic);
-        let mut message = match self.snapshot.take() {
-            Some(snapshot) => {
-                let (cursor, context) = (cursor.clone(), self.start);
-                Some(backend.read_pool.run_job(client, move || cursor.encode_update(context, snapshot)).await)
-            }
-            None => None,
-        };
+        let mut message = self.snapshot.take();
         loop {
             backend.check_available(&subject)?;
             if let Some(message) = message {
@@ -119,27 +128,22 @@ impl Subscription {
             send_queue.wait_for_capacity().await;
             backend.wait_for_tip(cursor.request.commitment, |tip| tip.height > height).await;
             height += 1;
-            let is_cheap = |block: &IndexedBlock| {
-                cursor.request.topic == Topic::Slots
-                    || block.count_receipt_bytes() <= MAX_INLINE_RECEIPT_BYTES
+            let is_cheap = |block: &Arc<IndexedBlock>| match &cursor.request.topic {
+                Topic::Slots => true,
+                _ if block.count_receipt_bytes() > MAX_INLINE_RECEIPT_BYTES => false,
+                // Each record is compared with the auditor's, which costs far more than its encoding.
+                Topic::Accounts { accounts } => block.find_account_receipts(accounts).is_empty(),
+                _ => true,
             };
-            message = match backend.block_cache.get_recent_block(&backend.store, height) {
-                Some(block) if is_cheap(&block) => cursor.encode_block(backend, &block)?,
-                Some(block) => {
-                    let (job_backend, cursor) = (backend.clone(), cursor.clone());
-                    backend
-                        .read_pool
-                        .run_job(client, move || cursor.encode_block(&job_backend, &block))
-                        .await?
-                }
-                None => {
-                    let (job_backend, cursor) = (backend.clone(), cursor.clone());
-                    let scan_blocks = move || cursor.scan_stored_blocks(&job_backend, height);
-                    let (last_height, message) = backend.read_pool.run_job(client, scan_blocks).await?;
-                    height = last_height;
-                    message
-                }
-            };
+            // The job gets only the height, so a queued one keeps no block in memory.
+            if let Some(block) = backend.block_cache.get_recent_block(&backend.store, height).filter(is_cheap)
+            {
+                message = cursor.encode_block(backend, &block)?;
+                continue;
+            }
+            let (job_backend, cursor) = (backend.clone(), cursor.clone());
+            (height, message) =
+                backend.read_pool.run_job(client, move || cursor.scan_blocks(&job_backend, height)).await?;
         }
     }
 }
@@ -151,6 +155,9 @@ fn format_topic_subject(topic: &Topic) -> String {
 }
 
 fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
+    if let Some(block) = backend.block_cache.get_recent_block(&backend.store, height) {
+        return Ok(block);
+    }
     let stored = backend.store.read_block(height).map_err(|error| backend.convert_storage_error(error))?;
     let build_error =
         || backend.report_contradiction(format!("the confirmed block at height {height} is not stored"));
@@ -170,7 +177,7 @@ struct Cursor {
 
 impl Cursor {
     /// Reads blocks from `height` on until one has a notification, as that at `start_height` does. Returns the last height.
-    fn scan_stored_blocks(&self, backend: &Backend, mut height: u64) -> RpcResult<(u64, Option<Bytes>)> {
+    fn scan_blocks(&self, backend: &Backend, mut height: u64) -> RpcResult<(u64, Option<Bytes>)> {
         let deadline = Instant::now() + MAX_SCAN_TIME;
         loop {
             let message = self.encode_block(backend, &*read_block(backend, height)?)?;
@@ -189,12 +196,10 @@ impl Cursor {
         let heartbeat = is_due.then_some(Update::Slot);
         let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
         let context = Context { slot: header.slot, height: header.height, commitment };
-        Ok(update.map(|update| self.encode_update(context, update)))
-    }
-
-    fn encode_update(&self, context: Context, update: Update) -> Bytes {
         let (subscription, previous_height) = (self.request.subscription, self.previous_height);
-        let notification = Notification { subscription, context, previous_height, update };
-        encode_notification(&self.client, &ServerMessage::Subscription(notification.into()))
+        let encode = |update| {
+            encode_update(&self.client, Notification { subscription, context, previous_height, update })
+        };
+        update.map(encode).transpose()
     }
 }

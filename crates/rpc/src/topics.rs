@@ -27,7 +27,7 @@ enum BlockSource {
 /// A block with indexes that are built on first use and shared by all subscriptions.
 pub(crate) struct IndexedBlock {
     source: BlockSource,
-    /// Pairs of an account and a receipt that concerns it, sorted.
+    /// Pairs of an account and a receipt that concerns it, sorted and distinct.
     account_receipts: OnceLock<Vec<(AccountId, u32)>>,
     /// Pairs of a wallet and a receipt that it sent or that names its order, sorted and distinct.
     wallet_receipts: OnceLock<Vec<(WalletId, u32)>>,
@@ -141,13 +141,9 @@ impl IndexedBlock {
         (!events.is_empty()).then_some(Update::Orders { events })
     }
 
-    fn select_transactions(
-        &self,
-        backend: &Backend,
-        accounts: &[AccountId],
-        commitment: Commitment,
-    ) -> RpcResult<Option<Update>> {
-        let (block, receipts, _) = self.get_parts();
+    /// Returns the ascending indexes of the receipts that concern any of `accounts`, which are distinct.
+    pub fn find_account_receipts(&self, accounts: &[AccountId]) -> Vec<u32> {
+        let receipts = self.get_parts().1;
         let pairs = self.account_receipts.get_or_init(|| {
             let mut pairs = Vec::new();
             for (index, receipt) in (0..).zip(receipts.iter()) {
@@ -155,6 +151,7 @@ impl IndexedBlock {
                 pairs.extend(accounts.map(|account| (account, index)));
             }
             pairs.sort_unstable();
+            pairs.dedup();
             pairs
         });
         let mut indexes = Vec::new();
@@ -164,6 +161,16 @@ impl IndexedBlock {
         }
         indexes.sort_unstable();
         indexes.dedup();
+        indexes
+    }
+
+    fn select_transactions(
+        &self,
+        backend: &Backend,
+        accounts: &[AccountId],
+        commitment: Commitment,
+    ) -> RpcResult<Option<Update>> {
+        let ((block, receipts, _), indexes) = (self.get_parts(), self.find_account_receipts(accounts));
         if indexes.is_empty() {
             return Ok(None);
         }

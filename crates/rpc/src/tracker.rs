@@ -88,7 +88,10 @@ impl<'a> Deliveries<'a> {
     ) -> Self {
         let (mut deliveries, header) = (Self::default(), block.get_header());
         let (slot, height) = (header.slot.0, header.height);
-        for (watcher, entry_index, entry, receipt) in matches {
+        // A receipt can be large and any number of copies can await it, so each transaction is audited once.
+        let mut shared_audits = FxHashMap::<_, RpcResult<AuditedStatus>>::default();
+        let (mut matches, mut previous_index) = (matches.into_iter().peekable(), None);
+        while let Some((watcher, entry_index, entry, receipt)) = matches.next() {
             let is_executed = receipt.get_id() == watcher.submission.get_key().id;
             let ending = if is_executed {
                 Ending::Executed { entry_index, entry, receipt }
@@ -96,7 +99,18 @@ impl<'a> Deliveries<'a> {
                 Ending::Superseded
             };
             let execution = Execution { slot, height, entry_index, entry, receipt: receipt.as_bytes() };
-            let audit = reference.audit_execution(watcher.submission, execution, early);
+            let submission = watcher.submission;
+            let run_audit = || reference.audit_execution(submission, execution, early);
+            let has_other_watchers = previous_index.replace(entry_index) == Some(entry_index)
+                || matches.peek().is_some_and(|next| next.1 == entry_index);
+            let audit = if has_other_watchers {
+                match shared_audits.entry(submission.get_key().id).or_insert_with(run_audit) {
+                    Ok(audit) => audit.share_with(submission).map_or_else(run_audit, Ok),
+                    Err(error) => Err(error.clone()),
+                }
+            } else {
+                run_audit()
+            };
             deliveries.push_ending(watcher, ending, audit);
         }
         deliveries
@@ -254,7 +268,7 @@ impl Tracker {
 
     /// Fails unless `client` may await `count` more transactions. Its share of the submission queue bounds the overshoot.
     pub fn check_capacity(&self, client: &ClientConnection, count: usize) -> Result<(), RpcError> {
-        if !client.has_share(Resource::AwaitedTransactions, count) {
+        if !client.has_fair_share(Resource::AwaitedTransactions) {
             // While no block is confirmed, nothing else frees what closed connections left behind.
             self.table.lock().sweep_watchers(Slot(0));
         }

@@ -4,6 +4,7 @@
 //! with the finished answer.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use mesa_api::{
     BlockOutcomes, Context, IdPrefix, RpcError, TransactionKey, TransactionRecord, TransactionStatus,
@@ -83,7 +84,7 @@ enum Outcome {
     Open,
     Expired,
     Superseded,
-    Executed { entry_index: u32, code: u16, receipt: Vec<u8> },
+    Executed { entry_index: u32, code: u16, receipt: Arc<[u8]> },
 }
 
 /// What the auditor's results say about a transaction, as of one block.
@@ -104,6 +105,11 @@ impl AuditedStatus {
     /// Returns the argument of [`Submission::with_stream_id`].
     pub fn get_stream_id(&self) -> usize {
         self.submission.stream_id
+    }
+
+    /// Returns the same audit for `submission`, if that is a copy of this transaction. They share the receipt.
+    pub fn share_with(&self, submission: Submission) -> Option<Self> {
+        (submission.key == self.submission.key).then(|| Self { submission, ..self.clone() })
     }
 
     /// Whether the transaction can still apply.
@@ -313,7 +319,7 @@ impl Reference {
                 )));
             };
             let outcome = match *id == key.id.0 {
-                true => Outcome::Executed { entry_index, code, receipt: bytes.to_vec() },
+                true => Outcome::Executed { entry_index, code, receipt: bytes.into() },
                 false => Outcome::Superseded,
             };
             Ok(AuditedStatus { submission, slot, height, outcome })

@@ -29,6 +29,6 @@ pub use budget::get_thread_cpu_time;
 pub use checker::Checker;
 pub use endings::{AuditedStatus, Execution, Submission, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};
-pub use reference::{MismatchHandler, Reference};
+pub use reference::{AuditedSeat, MismatchHandler, Reference};
 pub use session::Connection;
 pub use verdict::{Mismatch, format_subject};

@@ -31,6 +31,11 @@ const ID_QUEUE_CAPACITY: usize = 1 << 16;
 const MAX_EARLIER_BLOCKS: usize = 1 << 14;
 const EARLIER_ID_TARGET: usize = 1 << 20;
 
+const SEAT_SUBJECT: &str = "a deposit";
+
+/// The auditor's seat of one wallet in one market, if it has one.
+pub struct AuditedSeat(Option<Seat>);
+
 /// Receives each answer that was refused, on the thread that checked it.
 pub type MismatchHandler = Box<dyn Fn(Mismatch) + Send + Sync>;
 
@@ -384,23 +389,23 @@ impl Reference {
         })
     }
 
-    /// Checks the deposit of `wallet` in `market` at `height`.
-    pub fn check_seat(
-        &self,
-        height: u64,
-        market: u32,
-        wallet: u32,
-        actual: Option<&SeatInfo>,
-    ) -> Result<(), RpcError> {
-        self.run_check("a deposit", || {
+    /// Returns the deposit of `wallet` in `market` at `height`. Call it before a slow read, while the height is retained.
+    pub fn find_seat(&self, height: u64, market: u32, wallet: u32) -> Result<AuditedSeat, RpcError> {
+        self.run_check(SEAT_SUBJECT, || {
             let find_in_block = |block: &AuditedBlock| {
                 iter_seats(find_changes(block, Table::Seats(market))?)
                     .find(|seat| seat.wallet == wallet)
                     .map(Some)
             };
-            let seat =
-                self.find_value(height, find_in_block, |base| base.seats.get(&(market, wallet)).copied())?;
-            compare_json("the seat", &json!(actual), &seat.as_ref().map(encode_seat).into())
+            self.find_value(height, find_in_block, |base| base.seats.get(&(market, wallet)).copied())
+                .map(AuditedSeat)
+        })
+    }
+
+    /// Checks the deposit in `actual`. Its orders are not compared, so the caller adds them afterwards.
+    pub fn check_seat(&self, expected: &AuditedSeat, actual: Option<&SeatInfo>) -> Result<(), RpcError> {
+        self.run_check(SEAT_SUBJECT, || {
+            compare_json("the seat", &json!(actual), &expected.0.as_ref().map(encode_seat).into())
         })
     }
 }

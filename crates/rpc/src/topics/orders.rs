@@ -10,7 +10,7 @@ use mesa_types::receipt::OrderChange;
 use mesa_types::{Code, Event, Instruction, MarketId, Quote, ReceiptView, Side, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
-use crate::state::StateRead;
+use crate::state::read_seat;
 
 /// Reads all seats of `wallet` from one state.
 pub(crate) fn read_seats(
@@ -21,16 +21,16 @@ pub(crate) fn read_seats(
     let view = backend.store.read_state(to_level(commitment));
     view.get_wallet(wallet).ok_or_else(|| build_not_found_error("wallet", wallet))?;
     let (context, mut seats, mut order_count) = (to_context(view.get_position(), commitment), Vec::new(), 0);
-    for market in (0..view.list_markets().len() as u32).map(MarketId) {
-        if let Some(seat) = (GetOrders { market, wallet }).read_view(backend, &view)? {
+    // The reference retains a finalized height for only a few blocks, and listing the orders can take longer.
+    let find_seat = |market| backend.reference.find_seat(context.height, market, wallet.0);
+    let expected_seats =
+        (0..view.list_markets().len() as u32).map(find_seat).collect::<RpcResult<Vec<_>>>()?;
+    for (market, expected) in (0..).map(MarketId).zip(&expected_seats) {
+        if let Some(seat) = read_seat(backend, &view, GetOrders { market, wallet }, expected)? {
             order_count += seat.orders.len();
             check_limit("the snapshot's order count", order_count, MAX_MARKET_ORDERS)?;
             seats.push(MarketSeat { market, seat });
         }
-    }
-    drop(view);
-    for MarketSeat { market, seat } in &seats {
-        backend.reference.check_seat(context.height, market.0, wallet.0, Some(seat))?;
     }
     Ok((context, Update::OrdersSnapshot { seats }))
 }

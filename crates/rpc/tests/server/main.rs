@@ -4,6 +4,7 @@ mod chain;
 mod clients;
 mod contradictions;
 mod fairness;
+mod isolation;
 mod protocol;
 mod read_budgets;
 mod reads;

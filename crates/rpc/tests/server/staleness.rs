@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures_util::SinkExt;
 use mesa_api::Commitment;
-use mesa_rpc::{RpcConfig, Unavailable};
+use mesa_client::{StreamEvent, open_stream};
+use mesa_rpc::{Refusal, RpcConfig, Unavailable};
+use mesa_types::{PublicKey, WalletId};
 use serde_json::{Value, json};
 
 use crate::chain::INITIAL_BALANCE;
@@ -102,6 +104,64 @@ async fn stall_lasts_until_a_barrier_that_began_after_it_passes() {
     fixture.chain.controls.lock().barriers = None;
     barrier.send(()).unwrap();
     fixture.run_with_blocks(wait_until(|| server.get_staleness().is_none())).await;
+}
+
+#[tokio::test]
+async fn stale_validator_blames_no_transaction_for_its_state() {
+    let fixture = Fixture::start_with(RpcConfig { stall_timeout: Duration::ZERO, ..build_config() }).await;
+    fixture.confirm_empty_blocks(1);
+    wait_until(|| fixture.get_server().get_staleness().is_some()).await;
+    let (batch, wallet, key) = ([fixture.sign_transfer(1, 0, 5)], WalletId(1), PublicKey::ZERO);
+    let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
+    for (refusal, expected) in [
+        (Refusal::UnknownSigner { wallet }, "catching_up"),
+        (Refusal::UnauthorizedKey { wallet, expected: key, actual: key }, "catching_up"),
+        (Refusal::FeeUnaffordable { fee: 1, available: 0 }, "catching_up"),
+        (Refusal::FeeTooLow { fee: 1, min_fee: 2 }, "catching_up"),
+        (Refusal::ApprovalRequired { wallet }, "catching_up"),
+        (Refusal::NonceTooFarAhead { nonce: 0, max_nonce: 0 }, "catching_up"),
+        (Refusal::Malformed { reason: "a later rules version".into() }, "catching_up"),
+        (Refusal::InvalidSignature, "invalid_signature"),
+    ] {
+        fixture.chain.controls.lock().refusal = Some(refusal);
+        for method in ["submit", "submitAndWait"] {
+            let params = json!({ "transactions": encode_all(&[batch[0].clone(), "malformed".into()]) });
+            let result = fixture.call_json(method, params).await["result"].take();
+            assert_eq!(get_error_name(&result["value"][0]), Some(expected), "{result}");
+            assert_ne!(get_error_name(&result["value"][1]), Some("catching_up"));
+            assert_eq!(result["stale"]["cause"], "stalled");
+        }
+        sender.send_transactions(0, &batch).await.unwrap();
+        let event = receiver.receive_event().await.unwrap();
+        assert!(
+            matches!(&event, StreamEvent::Refusals(refusals) if refusals.error.get_name().to_string() == expected)
+        );
+    }
+    // The network may have stalled too, so the validator still admits.
+    fixture.chain.controls.lock().refusal = None;
+    assert!(matches!(
+        fixture.submit_transactions(&batch).await[..],
+        [mesa_api::TransactionStatus::Pending { .. }]
+    ));
+    assert_eq!(fixture.call_json("getGenesis", json!({})).await["result"]["stale"]["cause"], "stalled");
+}
+
+#[tokio::test]
+async fn latest_block_of_a_stale_validator_needs_a_quorum_round() {
+    let fixture = Fixture::start().await;
+    fixture.confirm_empty_blocks(1);
+    let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    fixture.chain.controls.lock().unavailable = Some(Unavailable::Halted { reason: "test".into() });
+    let response = fixture.call_json("getBlock", json!({ "height": 1, "commitment": "confirmed" })).await;
+    assert_eq!(response["result"]["value"]["height"], 1);
+    let fail_barriers = async { while barriers.recv().await.is_some() {} };
+    tokio::select! {
+        response = fixture.call_json("getBlock", json!({ "commitment": "confirmed" })) => {
+            assert_eq!(get_error_name(&response), Some("halted"))
+        }
+        () = fail_barriers => unreachable!(),
+    }
 }
 
 #[tokio::test]

@@ -350,10 +350,17 @@ async fn large_receipts_are_spread_over_several_responses() {
         let statuses = fixture
             .run_with_blocks(fixture.submit_and_wait(&batch, Commitment::Confirmed, LONG_WAIT_MS))
             .await;
-        let refusals: Vec<_> = statuses.iter().filter(|status| !status.is_final()).map(get_refusal).collect();
-        assert!(refusals.len() <= 500 - 50_000usize.div_ceil(129));
-        assert!(refusals.iter().all(|code| *code == ErrorCode::Overloaded));
+        // A client takes a refusal for a transaction that the validator does not have.
+        let open_statuses: Vec<_> = statuses.iter().filter(|status| !status.is_final()).collect();
+        assert_eq!(open_statuses, vec![&PENDING; 500 - 50_000usize.div_ceil(129)]);
     }
+    // A lookup says `pending` only if the transaction can still apply.
+    let request = GetTransactionStatuses {
+        transactions: batch.iter().map(|bytes| fixture.compute_key(bytes)).collect(),
+    };
+    let statuses = fixture.connection.read(&request, ReadOptions::CONFIRMED).await.unwrap().value;
+    let refusals: Vec<_> = statuses.iter().filter(|status| !status.is_final()).map(get_refusal).collect();
+    assert_eq!(refusals, vec![ErrorCode::Overloaded; 500 - 50_000usize.div_ceil(129)]);
     assert_eq!(
         fixture.submit_transactions(&batch).await.iter().filter(|status| status.is_final()).count(),
         50_000usize.div_ceil(129)

@@ -1,0 +1,151 @@
+//! Slow work delays only the call that needs it, and does not fail for being slow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use mesa_api::methods::GetGenesisBalance;
+use mesa_api::{Commitment, TransactionStatus};
+use mesa_rpc::{Resource, RpcConfig};
+use mesa_types::AccountId;
+use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
+
+use crate::support::*;
+
+/// Runs `test` while the only read thread is blocked. `test` opens the gate.
+async fn run_with_blocked_reads(fixture: &Fixture, test: impl AsyncFnOnce(&Gate)) {
+    let gate = Gate::new();
+    let read_count = block_reads(fixture, &gate);
+    let run_test = async {
+        wait_until(|| *read_count.lock() == 1).await;
+        test(&gate).await;
+    };
+    let (connection, request) =
+        (fixture.open_connection().await, GetGenesisBalance { account: AccountId(7) });
+    tokio::join!(connection.call(&request), run_test).0.unwrap();
+}
+
+async fn start_with_one_read_thread() -> Fixture {
+    Fixture::start_with(RpcConfig { read_threads: 1, ..build_config() }).await
+}
+
+async fn send_call(socket: &mut Socket, id: u32, method: &str, params: Value) {
+    let call = json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params });
+    socket.send(call.to_string().into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn waiting_subscribe_delays_no_other_call_and_keeps_its_order() {
+    let fixture = start_with_one_read_thread().await;
+    run_with_blocked_reads(&fixture, async |gate| {
+        let mut socket = open_socket(&fixture).await;
+        let params = json!({ "subscription": 1, "topic": { "type": "book", "market": 0 } });
+        send_call(&mut socket, 1, "subscribe", params.clone()).await;
+        send_call(&mut socket, 2, "unsubscribe", json!({ "subscription": 1 })).await;
+        send_call(&mut socket, 3, "subscribe", params).await;
+        send_call(&mut socket, 4, "getSlot", json!({ "commitment": "confirmed" })).await;
+        assert_eq!(receive_json(&mut socket).await["id"], 4);
+        gate.open();
+        let mut results = Vec::new();
+        while results.len() < 3 {
+            let message = receive_json(&mut socket).await;
+            results.extend(message.get("result").map(|result| json!([message["id"], result["value"]])));
+        }
+        assert_eq!(json!(results), json!([[1, null], [2, true], [3, null]]));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn only_a_small_response_to_a_submission_is_built_on_the_runtime() {
+    let fixture = start_with_one_read_thread().await;
+    fixture.rest_orders(1000);
+    let large = [fixture.sign_cancel_all(1000)];
+    run_with_blocked_reads(&fixture, async |gate| {
+        let mut socket = open_socket(&fixture).await;
+        let params = json!({ "transactions": encode_all(&large), "commitment": "confirmed" });
+        send_call(&mut socket, 1, "submitAndWait", params).await;
+        wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == 1).await;
+        fixture.chain.confirm_block(&large);
+        for nonce in 0..10 {
+            let small = [fixture.sign_transfer(2, nonce, 1)];
+            let payment = fixture.submit_and_wait(&small, Commitment::Confirmed, 60_000);
+            assert!(matches!(fixture.run_with_blocks(payment).await[..], [TransactionStatus::Executed(_)]));
+        }
+        send_call(&mut socket, 2, "getSlot", json!({ "commitment": "confirmed" })).await;
+        assert_eq!(receive_json(&mut socket).await["id"], 2);
+        gate.open();
+        let response = receive_json(&mut socket).await;
+        assert_eq!(response["result"]["value"][0]["receipt"]["events"].as_array().unwrap().len(), 1001);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn records_of_a_subscription_are_not_checked_on_the_runtime() {
+    let fixture = start_with_one_read_thread().await;
+    run_with_blocked_reads(&fixture, async |gate| {
+        let mut socket = open_socket(&fixture).await;
+        let topics = [json!({ "type": "accounts", "accounts": vec![7; 1000] }), json!({ "type": "slots" })];
+        for (id, topic) in (0..).zip(topics) {
+            let params = json!({ "subscription": id, "topic": topic, "commitment": "confirmed" });
+            send_call(&mut socket, id, "subscribe", params).await;
+            assert_eq!(receive_json(&mut socket).await["id"], id);
+        }
+        for nonce in 0..10 {
+            fixture.chain.confirm_block(&[fixture.sign_transfer(1, nonce, 1)]);
+            assert_eq!(receive_json(&mut socket).await["params"]["subscription"], 1);
+        }
+        gate.open();
+        let update = receive_json(&mut socket).await["params"]["update"].take();
+        assert_eq!(update["transactions"].as_array().unwrap().len(), 1);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_snapshot_is_served_while_blocks_are_finalized() {
+    let fixture = Arc::new(Fixture::start().await);
+    fixture.rest_orders(20_000);
+    fixture.confirm_empty_blocks(crate::chain::ROOT_DEPTH);
+    let producer_fixture = fixture.clone();
+    let producer = tokio::spawn(async move {
+        loop {
+            producer_fixture.confirm_empty_blocks(1);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+    let mut socket = open_socket(&fixture).await;
+    let params = json!({ "subscription": 1, "topic": { "type": "orders", "wallet": 1 } });
+    send_call(&mut socket, 1, "subscribe", params).await;
+    assert_eq!(receive_json(&mut socket).await.get("error"), None);
+    let snapshot = receive_json(&mut socket).await["params"]["update"].take();
+    assert_eq!(snapshot["seats"][0]["orders"].as_array().unwrap().len(), 20_000);
+    producer.abort();
+    producer.await.unwrap_err();
+}
+
+/// The write timeout applies to each frame, so a reader needs a minimum rate and not a minimum time per message.
+#[tokio::test]
+async fn large_message_is_written_in_fragments() {
+    let fixture = Fixture::start().await;
+    fixture.rest_orders(5000);
+    let mut socket = open_socket(&fixture).await;
+    let params = json!({ "firstHeight": 1, "commitment": "confirmed" });
+    send_call(&mut socket, 1, "getRawBlocks", params.clone()).await;
+    let expected = socket.next().await.unwrap().unwrap().into_data();
+    send_call(&mut socket, 1, "getRawBlocks", params).await;
+    let (mut socket, mut message, mut is_final) = (socket.into_inner(), Vec::new(), false);
+    while !is_final {
+        is_final = socket.read_u8().await.unwrap() & 0x80 != 0;
+        let length = match socket.read_u8().await.unwrap() {
+            126 => socket.read_u16().await.unwrap().into(),
+            127 => socket.read_u64().await.unwrap(),
+            length => length.into(),
+        };
+        assert!(length <= 64 << 10, "a frame has {length} bytes");
+        (&mut socket).take(length).read_to_end(&mut message).await.unwrap();
+    }
+    assert!(message.len() > 1 << 20 && message == expected);
+}
