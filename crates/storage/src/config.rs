@@ -68,12 +68,15 @@ pub enum StorageEvent {
     SnapshotPublished { height: u64, duration: Duration },
     /// The verifier refused the snapshot at `height`. It was not published.
     SnapshotRejected { height: u64, reason: String },
+    /// The verifier could not run on the snapshot at `height`. It was not published.
+    SnapshotUnverified { height: u64, error: StorageError },
     /// A write failed. The store accepts no more blocks, and the validator must stop signing.
     Failed(StorageError),
 }
 
-/// Decides whether the tables of the snapshot file at a path match its header.
-pub type SnapshotVerifier = Box<dyn Fn(&Path) -> Result<(), String> + Send + Sync>;
+/// Decides whether the tables of the snapshot file at a path match its header. An error for which
+/// [`StorageError::is_damage`] is false, such as a failed allocation, says nothing about the file.
+pub type SnapshotVerifier = Box<dyn Fn(&Path) -> Result<(), StorageError> + Send + Sync>;
 
 /// The callbacks of a [`crate::ChainStore`]. They run on its background threads.
 pub struct StoreHooks {

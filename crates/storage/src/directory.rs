@@ -14,6 +14,8 @@ use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
 use crate::{FileSystemInfo, SnapshotHeader, SnapshotSidecar};
 
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Starts the names of a quarantined snapshot and of its sidecar.
+const QUARANTINE_PREFIX: &str = "damaged-";
 /// Starts the name of an empty file in the log's directory. A name, unlike content, cannot be zeroed or truncated.
 const OWNER_PREFIX: &str = "owner-";
 /// An empty file whose modification time is when damage was last found.
@@ -162,8 +164,16 @@ impl DataDirectory {
 
     /// Returns the heights of the snapshot files, highest first.
     pub fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
-        let names = files::list_names(&self.get_snapshots_path())?;
-        Ok(names.iter().rev().filter_map(|name| name.strip_suffix(".snapshot")?.parse().ok()).collect())
+        self.list_heights_with_prefix("")
+    }
+
+    fn list_heights_with_prefix(&self, prefix: &str) -> Result<Vec<u64>> {
+        let parse_height = |name: &String| name.strip_prefix(prefix)?.strip_suffix(".snapshot")?.parse().ok();
+        Ok(files::list_names(&self.get_snapshots_path())?.iter().rev().filter_map(parse_height).collect())
+    }
+
+    fn get_quarantine_path(&self, height: u64) -> PathBuf {
+        self.get_snapshots_path().join(format!("{QUARANTINE_PREFIX}{height:016}.snapshot"))
     }
 
     /// Returns the published snapshots, newest first. One with a damaged header or sidecar is omitted.
@@ -193,8 +203,8 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Publishes the verified snapshot at `source`, which must be on this file system, and removes all but the
-    /// last two.
+    /// Publishes the verified snapshot at `source`, which must be on this file system, and removes those below the
+    /// last two that have a valid sidecar.
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
         let header = SnapshotHeader::read(source)?;
         self.check_chain_id(source, header.chain_id)?;
@@ -203,32 +213,38 @@ impl DataDirectory {
         let _guard = self.snapshot_lock.lock();
         sidecar.write_file(&path.with_extension("sidecar"))?;
         NamedFile::open(source)?.publish_file(&path)?;
-        for height in self.list_snapshot_heights()?.into_iter().skip(RETAINED_SNAPSHOT_COUNT) {
-            self.remove_snapshot(height)?;
+        let mut valid_count = 0;
+        for height in self.list_snapshot_heights()? {
+            if valid_count == RETAINED_SNAPSHOT_COUNT {
+                remove_snapshot(&self.get_snapshot_path(height))?;
+            } else if height == header.height || self.read_stored_snapshot(height).is_ok() {
+                valid_count += 1;
+            }
+        }
+        // The highest quarantined snapshot stays for inspection.
+        let quarantined = self.list_heights_with_prefix(QUARANTINE_PREFIX)?.into_iter().skip(1);
+        for height in quarantined.filter(|height| *height <= header.height) {
+            remove_snapshot(&self.get_quarantine_path(height))?;
         }
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    fn remove_snapshot(&self, height: u64) -> Result<()> {
-        let path = self.get_snapshot_path(height);
-        files::remove_file(&path.with_extension("sidecar"))?;
-        remove_file_gradually(&path)
-    }
-
-    /// Withdraws a damaged snapshot, and returns whether it still existed. The last such file is kept for inspection.
+    /// Withdraws a damaged snapshot, and returns whether it still existed. A read error can be temporary, so the
+    /// snapshot and its sidecar are only renamed.
     pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {
         let _guard = self.snapshot_lock.lock();
-        match files::rename_durably(
-            &self.get_snapshot_path(height),
-            &self.get_snapshots_path().join("damaged"),
-        ) {
-            Err(error) if error.is_damage() => Ok(false),
-            result => {
-                result?;
-                self.record_damage_time()?;
-                self.remove_snapshot(height).map(|()| true)
+        let (source, target) = (self.get_snapshot_path(height), self.get_quarantine_path(height));
+        let rename_if_present = |extension| {
+            match files::rename_durably(&source.with_extension(extension), &target.with_extension(extension)) {
+                Err(error) if error.is_damage() => Ok(false),
+                result => result.map(|()| true),
             }
+        };
+        if !rename_if_present("snapshot")? {
+            return Ok(false);
         }
+        rename_if_present("sidecar")?;
+        self.record_damage_time().map(|()| true)
     }
 
     /// Deletes the history's indexes, which the next [`crate::ChainStore::open`] rebuilds from the stored blocks. No
@@ -250,6 +266,11 @@ impl DataDirectory {
     pub fn get_download_path(&self) -> PathBuf {
         self.get_snapshots_path().join(format!("download{TEMPORARY_SUFFIX}"))
     }
+}
+
+fn remove_snapshot(path: &Path) -> Result<()> {
+    files::remove_file(&path.with_extension("sidecar"))?;
+    remove_file_gradually(path)
 }
 
 #[cfg(test)]

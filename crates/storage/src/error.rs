@@ -47,6 +47,22 @@ impl StorageError {
         Self::Corrupt { path: path.to_owned(), reason: reason.to_string() }
     }
 
+    /// Classifies an error that occurred while `path` was read.
+    pub fn from_read_error(path: &Path, error: io::Error) -> Self {
+        Self::from_io_error("read", path, error)
+    }
+
+    fn from_io_error(operation: &'static str, path: &Path, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => Self::from_corruption(path, "the file is truncated"),
+            // A device reports an unreadable sector this way.
+            _ if operation == "read" && error.raw_os_error() == Some(libc::EIO) => {
+                Self::from_corruption(path, error)
+            }
+            kind => Self::Io { operation, path: path.to_owned(), kind, message: error.to_string() },
+        }
+    }
+
     /// Whether stored data is damaged or missing, as opposed to the device refusing an operation.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Io { kind: io::ErrorKind::NotFound, .. })
@@ -60,13 +76,6 @@ pub(crate) trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
-        self.map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => StorageError::from_corruption(path, "the file is truncated"),
-            // A device reports an unreadable sector this way.
-            _ if operation == "read" && error.raw_os_error() == Some(libc::EIO) => {
-                StorageError::from_corruption(path, error)
-            }
-            kind => StorageError::Io { operation, path: path.to_owned(), kind, message: error.to_string() },
-        })
+        self.map_err(|error| StorageError::from_io_error(operation, path, error))
     }
 }

@@ -203,8 +203,12 @@ impl Shared {
         file.sync_data()?;
         let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));
         let height = capture.header.height;
-        if let Err(reason) = verdict.add_context("verify", &file.path)? {
-            return Ok(StorageEvent::SnapshotRejected { height, reason });
+        match verdict.add_context("verify", &file.path).flatten() {
+            Ok(()) => {}
+            Err(StorageError::Corrupt { reason, .. }) => {
+                return Ok(StorageEvent::SnapshotRejected { height, reason });
+            }
+            Err(error) => return Ok(StorageEvent::SnapshotUnverified { height, error }),
         }
         // A restart replays only the blocks above the snapshot, so history must be durable up to it.
         wait_for_queue(history_queue);

@@ -182,9 +182,7 @@ impl<'a> Scrub<'a> {
                 let byte_count = Snapshot::check_length(&stored.path)?;
                 if self.snapshot_heights.contains(&height) {
                     let verify = || (self.shared.hooks.verify_snapshot)(&stored.path);
-                    let verdict =
-                        run_at_low_priority("storage-verify", verify).add_context("verify", &stored.path)?;
-                    verdict.map_err(|reason| StorageError::from_corruption(&stored.path, reason))?;
+                    run_at_low_priority("storage-verify", verify).add_context("verify", &stored.path)??;
                     self.count_bytes(byte_count, true)?;
                 }
                 Ok(())
@@ -197,6 +195,10 @@ impl<'a> Scrub<'a> {
                 }
                 // A newer snapshot replaced it meanwhile.
                 Err(error) if error.is_damage() => {}
+                // The pass must end, or the history would not be verified again.
+                Err(error @ StorageError::Io { .. }) => {
+                    tracing::warn!(height, %error, "the scrub cannot verify a snapshot")
+                }
                 result => result?,
             }
         }

@@ -168,7 +168,7 @@ fn a_damaged_snapshot_is_withdrawn_and_replaced() {
         let states = model.states.clone();
         let verifier = Box::new(move |path: &Path| match Snapshot::read(path) {
             Ok(snapshot) if snapshot.tables == states[snapshot.header.height as usize] => Ok(()),
-            _ => Err("the tables differ".to_owned()),
+            _ => Err(StorageError::Corrupt { path: path.into(), reason: "the tables differ".into() }),
         });
         let config = build_scrub_config(Duration::from_millis(1));
         let mut node = Node::start_with(path.path(), &model, config, None, verifier);
