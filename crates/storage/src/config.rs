@@ -21,7 +21,8 @@ pub struct StoreConfig {
     pub snapshot_bytes_per_second: u64,
     /// A sidecar lists the ancestors down to this many slots below the tower root of the snapshot's block.
     pub ancestor_slot_span: u64,
-    /// Prunes history and log segments that are at least this many blocks old. `None` keeps everything.
+    /// Prunes history and log segments that are at least this many blocks old and below the older snapshot. `None`
+    /// keeps everything.
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_height`].
     pub prunes_only_archived: bool,

@@ -234,11 +234,12 @@ impl DataDirectory {
     pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {
         let _guard = self.snapshot_lock.lock();
         let (source, target) = (self.get_snapshot_path(height), self.get_quarantine_path(height));
-        let rename_if_present = |extension| {
-            match files::rename_durably(&source.with_extension(extension), &target.with_extension(extension)) {
-                Err(error) if error.is_damage() => Ok(false),
-                result => result.map(|()| true),
-            }
+        let rename_if_present = |extension| match files::rename_durably(
+            &source.with_extension(extension),
+            &target.with_extension(extension),
+        ) {
+            Err(error) if error.is_damage() => Ok(false),
+            result => result.map(|()| true),
         };
         if !rename_if_present("snapshot")? {
             return Ok(false);

@@ -37,7 +37,6 @@ pub struct ChainStore {
     /// `None` once the store is closed. The lock also serializes the writer's calls.
     queues: Mutex<Option<Queues>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
-    backfill_lock: Mutex<()>,
 }
 
 impl ChainStore {
@@ -90,7 +89,6 @@ impl ChainStore {
             shared: Arc::new(shared),
             queues: Mutex::new(Some(Queues { state, history: history.clone() })),
             threads: Mutex::default(),
-            backfill_lock: Mutex::default(),
         };
         let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
         let write_rate = config.snapshot_bytes_per_second;
@@ -277,7 +275,7 @@ impl ChainStore {
 
     /// Stores consecutive finalized blocks that the history lacks or has damaged. The caller has verified them.
     pub fn backfill_blocks(&self, blocks: &[StoredBlock]) -> Result<()> {
-        let _guard = self.backfill_lock.lock();
+        let _guard = self.shared.history.backfill_lock.lock();
         self.shared.stop.check_signal()?;
         let heights = 1..=self.shared.get_history_height();
         let blocks = blocks.iter().filter(|stored| heights.contains(&stored.block.get_header().height));

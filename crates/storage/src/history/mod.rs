@@ -79,6 +79,8 @@ pub(crate) struct History {
     pub pruned_time_ms: Mutex<Option<u64>>,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
+    /// Held during a backfill, which pruning must not deprive of its volume.
+    pub backfill_lock: Mutex<()>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
     maintenance_sender: Sender<()>,
 }
@@ -135,6 +137,7 @@ impl History {
             archived_height,
             pruned_time_ms: Mutex::new(pruned_time::read_pruned_time(directory)?),
             scrub_record: Mutex::default(),
+            backfill_lock: Mutex::default(),
             maintenance_sender,
         };
         history.check_structure()?;
@@ -351,16 +354,30 @@ impl History {
     }
 
     fn prune_volumes(&self, first_retained_height: u64, stop: &StopSignal) -> Result<()> {
-        let end_heights = self.list_volumes().into_iter().map(|volume| volume.get_heights().end);
+        let Context { directory, log, .. } = &*self.context;
+        // A restart from the older snapshot needs the blocks above it, and so does a peer that installs it.
+        let snapshot_height = directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        let first_retained_height = first_retained_height.min(snapshot_height + 1);
+        let volumes = self.list_volumes();
+        let end_heights = volumes.iter().map(|volume| volume.get_heights().end);
         let end_height = end_heights.rev().skip(1).find(|end| *end < first_retained_height).unwrap_or(0);
+        let first_heights = volumes.into_iter().map(|volume| volume.files.first_height);
+        let first_stored_height = first_heights.filter(|height| *height >= end_height).min().unwrap_or(1);
+        let log_height = first_stored_height.min(first_retained_height) - 1;
+        // Validating the sidecars hashes thousands of headers, so it precedes only a deletion.
+        if (end_height == 0 && log.list_expired_segments(log_height)?.is_empty())
+            || directory.list_snapshots()?.is_empty()
+        {
+            return Ok(());
+        }
         if end_height > 0 {
             self.record_pruned_time(end_height, stop)?;
         }
+        let backfill_guard = self.backfill_lock.lock();
         let mut volumes = self.volumes.write();
         let expired_count = volumes.partition_point(|volume| volume.files.first_height < end_height);
         let expired: Vec<_> = volumes.drain(..expired_count).collect();
-        let first_stored_height = volumes.first().map_or(1, |volume| volume.files.first_height);
-        drop(volumes);
+        drop((volumes, backfill_guard));
         for volume in expired {
             // The checkpoint leaves a concurrent one nothing to write.
             volume.write_checkpoint(false, &StopSignal::default())?;
@@ -370,10 +387,6 @@ impl History {
             files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
             std::fs::remove_dir_all(&path).add_context("remove", &path)?;
         }
-        // A restart from the older snapshot needs the log above it.
-        let oldest_snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        self.context
-            .log
-            .prune_segments(oldest_snapshot_height.min(first_stored_height.min(first_retained_height) - 1))
+        log.prune_segments(log_height)
     }
 }

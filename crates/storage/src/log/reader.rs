@@ -232,16 +232,19 @@ impl LogReader {
         }
     }
 
+    /// Returns the segments that have no record above `height`, oldest first.
+    pub(crate) fn list_expired_segments(&self, height: u64) -> Result<Vec<SegmentName>> {
+        let names = SegmentName::list_segments(&self.directory.get_log_path())?;
+        Ok(names.windows(2).take_while(|pair| pair[1].prior_height <= height).map(|pair| pair[0]).collect())
+    }
+
     /// Removes the segments that have no record above `height`.
     pub(crate) fn prune_segments(&self, height: u64) -> Result<()> {
         self.evict_below(height + 1);
         let log_path = self.directory.get_log_path();
-        for pair in SegmentName::list_segments(&log_path)?
-            .windows(2)
-            .take_while(|pair| pair[1].prior_height <= height)
-        {
-            remove_file_gradually(&pair[0].get_path(&log_path))?;
-            remove_file_gradually(&pair[0].get_compacted_path(&log_path))?;
+        for name in self.list_expired_segments(height)? {
+            remove_file_gradually(&name.get_path(&log_path))?;
+            remove_file_gradually(&name.get_compacted_path(&log_path))?;
         }
         Ok(())
     }

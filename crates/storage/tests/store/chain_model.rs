@@ -296,6 +296,15 @@ impl Node {
         }
     }
 
+    /// Confirms the blocks that finalize `height`, and waits for the snapshot that is due there.
+    pub fn advance_to_snapshot(&mut self, model: &ChainModel, expected: u64) {
+        self.advance_to(model, expected + ROOT_DEPTH);
+        let event = self.receive_event();
+        let is_expected =
+            matches!(event, StorageEvent::SnapshotPublished { height, .. } if height == expected);
+        assert!(is_expected, "the event is {event:?}, expected a snapshot at height {expected}");
+    }
+
     pub fn receive_event(&self) -> StorageEvent {
         self.events.recv_timeout(Duration::from_secs(60)).expect("the store reports an event")
     }

@@ -287,7 +287,7 @@ fn pruning_keeps_the_retained_heights_and_does_not_backfill() {
     let mut node = Node::start(
         path.path(),
         &model,
-        StoreConfig { history_retention_blocks: Some(60), ..build_config() },
+        StoreConfig { history_retention_blocks: Some(60), snapshot_interval_blocks: 180, ..build_config() },
     );
     node.advance_to(&model, 200);
     node.store.flush().unwrap();
@@ -307,6 +307,7 @@ fn the_highest_pruned_block_time_survives_a_restart() {
             history_retention_blocks: Some(60),
             prunes_only_archived: true,
             block_time_rule,
+            snapshot_interval_blocks: 195,
             ..build_config()
         };
         let mut node = Node::start(path.path(), &model, config.clone());
@@ -333,8 +334,12 @@ fn the_highest_pruned_block_time_survives_a_restart() {
 #[test]
 fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(420, 1));
-    let config =
-        StoreConfig { history_retention_blocks: Some(8), prunes_only_archived: true, ..build_config() };
+    let config = StoreConfig {
+        history_retention_blocks: Some(8),
+        prunes_only_archived: true,
+        snapshot_interval_blocks: 414,
+        ..build_config()
+    };
     let mut node = Node::start(path.path(), &model, config);
     node.advance_to(&model, 400);
     node.store.flush().unwrap();
@@ -343,4 +348,20 @@ fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
     node.store.set_archived_height(420);
     node.advance_to(&model, 420);
     wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 395));
+}
+
+#[test]
+fn pruning_stops_at_the_older_snapshot() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 1));
+    let config =
+        StoreConfig { history_retention_blocks: Some(20), snapshot_interval_blocks: 60, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to_snapshot(&model, 60);
+    node.advance_to_snapshot(&model, 120);
+    node.advance_to(&model, 170);
+    node.store.flush().unwrap();
+    wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 50));
+    node.store.close();
+    assert!(node.store.list_history_gaps()[0].end <= 61);
+    assert_history_matches(&node.store, &model, 61..=170);
 }

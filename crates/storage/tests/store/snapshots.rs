@@ -128,14 +128,8 @@ fn genesis_records_are_read_only_from_the_verified_bytes() {
 /// Starts a node that writes a snapshot every 30 blocks, and waits for those at `heights`.
 pub fn start_with_snapshots(path: &Path, model: &ChainModel, config: StoreConfig, heights: &[u64]) -> Node {
     let mut node = Node::start(path, model, StoreConfig { snapshot_interval_blocks: 30, ..config });
-    heights.iter().for_each(|height| advance_to_snapshot(&mut node, model, *height));
+    heights.iter().for_each(|height| node.advance_to_snapshot(model, *height));
     node
-}
-
-fn advance_to_snapshot(node: &mut Node, model: &ChainModel, expected: u64) {
-    node.advance_to(model, expected + ROOT_DEPTH);
-    let event = node.receive_event();
-    assert!(matches!(event, StorageEvent::SnapshotPublished { height, .. } if height == expected), "{event:?}");
 }
 
 #[test]
@@ -148,8 +142,9 @@ fn a_verifier_without_memory_neither_withdraws_nor_rejects_a_snapshot() {
         scrub_interval: std::time::Duration::from_millis(1),
         ..build_config()
     };
-    let verifier =
-        Box::new(|path: &Path| Err(StorageError::from_read_error(path, std::io::ErrorKind::OutOfMemory.into())));
+    let verifier = Box::new(|path: &Path| {
+        Err(StorageError::from_read_error(path, std::io::ErrorKind::OutOfMemory.into()))
+    });
     let mut node = Node::start_with(path.path(), &model, config, None, verifier);
     wait_until(|| node.store.get_health().scrub_pass_count >= 3);
     node.advance_to(&model, 100);
@@ -162,9 +157,9 @@ fn a_snapshot_with_a_damaged_sidecar_does_not_displace_a_valid_one() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(130, 3));
     let mut node = start_with_snapshots(path.path(), &model, build_config(), &[30, 60]);
     std::fs::write(node.directory.get_snapshot_path(60).with_extension("sidecar"), "damaged").unwrap();
-    advance_to_snapshot(&mut node, &model, 90);
+    node.advance_to_snapshot(&model, 90);
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 60, 30]));
-    advance_to_snapshot(&mut node, &model, 120);
+    node.advance_to_snapshot(&model, 120);
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![120, 90]));
 }
 
@@ -173,8 +168,9 @@ fn quarantined_snapshots_can_be_restored_until_a_newer_one_is_published() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
     let mut node = start_with_snapshots(path.path(), &model, build_config(), &[30, 60]);
     let (expected, snapshots_path) = (node.directory.list_snapshots(), path.path().join("snapshots"));
-    let quarantine_both =
-        || assert_eq!([60, 30].map(|height| node.directory.quarantine_snapshot(height)), [Ok(true), Ok(true)]);
+    let quarantine_both = || {
+        assert_eq!([60, 30].map(|height| node.directory.quarantine_snapshot(height)), [Ok(true), Ok(true)])
+    };
     let list_names = || {
         let entries = std::fs::read_dir(&snapshots_path).unwrap();
         BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()))
@@ -187,7 +183,8 @@ fn quarantined_snapshots_can_be_restored_until_a_newer_one_is_published() {
     }
     assert_eq!(node.directory.list_snapshots(), expected);
     quarantine_both();
-    advance_to_snapshot(&mut node, &model, 90);
-    let stems = BTreeSet::from_iter(list_names().iter().map(|name| name.split_once('.').unwrap().0.to_owned()));
+    node.advance_to_snapshot(&model, 90);
+    let stems =
+        BTreeSet::from_iter(list_names().iter().map(|name| name.split_once('.').unwrap().0.to_owned()));
     assert_eq!(Vec::from_iter(stems), ["0000000000000090", "damaged-0000000000000060"]);
 }
