@@ -112,6 +112,8 @@ impl History {
         config: &StoreConfig,
         maintenance_sender: Sender<()>,
     ) -> Result<Self> {
+        // Every volume keeps its files and its runs open.
+        files::raise_descriptor_limit();
         let context = Arc::new(Context {
             directory: directory.clone(),
             log,
@@ -279,7 +281,9 @@ impl History {
         let volumes = self.list_volumes();
         (1..)
             .zip(&volumes)
-            .try_for_each(|(count, volume)| volume.write_checkpoint(count == volumes.len(), stop))
+            .try_for_each(|(count, volume)| volume.write_checkpoint(count == volumes.len(), stop))?;
+        self.request_maintenance();
+        Ok(())
     }
 
     /// Returns the start of the consecutive volumes that reach `last_height` and do not end in a backfill.

@@ -23,6 +23,8 @@ use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{ReceiptLocation, TransactionRecord};
 
 const MERGE_RUN_COUNT: usize = 8;
+/// Above this many runs, the smallest adjacent ones are merged even if their sizes differ.
+const MAX_RUN_COUNT: usize = 32;
 /// At 500,000 tx/s, the three levels of merges write 60 MB/s.
 const MERGE_BYTES_PER_SECOND: u64 = 128 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
@@ -197,7 +199,7 @@ impl Volume {
         })?)))
     }
 
-    /// Rebuilds a damaged run or merges adjacent runs of similar size. Returns whether it did either.
+    /// Rebuilds a damaged run or merges adjacent runs. Returns whether it did either.
     /// Only one thread may call it.
     pub fn maintain_runs(&self, memory_entry_limit: usize, stop: &StopSignal) -> Result<bool> {
         let runs = self.list_runs();
@@ -211,14 +213,14 @@ impl Volume {
             return Ok(true);
         }
         // No run may hold over a quarter of the result, so an entry is rewritten at most once per fourfold growth.
+        // An uneven load never yields such a window, so the rule is waived once there are too many runs.
         let candidates = runs.windows(MERGE_RUN_COUNT).enumerate().filter_map(|(index, window)| {
             let total: u64 = window.iter().map(|run| run.info.entry_count).sum();
-            window
-                .iter()
-                .all(|run| run.info.entry_count <= total / 4 && !run.is_damaged())
-                .then_some((total, index))
+            let is_uneven = window.iter().any(|run| run.info.entry_count > total / 4);
+            ((!is_uneven || runs.len() > MAX_RUN_COUNT) && !window.iter().any(|run| run.is_damaged()))
+                .then_some((is_uneven, total, index))
         });
-        let Some((_, index)) = candidates.min() else { return Ok(false) };
+        let Some((_, _, index)) = candidates.min() else { return Ok(false) };
         let range = index..index + MERGE_RUN_COUNT;
         match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => {

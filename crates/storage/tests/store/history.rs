@@ -365,3 +365,18 @@ fn pruning_stops_at_the_older_snapshot() {
     assert!(node.store.list_history_gaps()[0].end <= 61);
     assert_history_matches(&node.store, &model, 61..=170);
 }
+
+#[test]
+fn an_uneven_load_leaves_a_bounded_number_of_runs() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(800, 4));
+    let mut node =
+        Node::start(path.path(), &model, StoreConfig { index_memory_entries: 10_000, ..build_config() });
+    // Every eighth run has 40 blocks, and the others have at most 2.
+    for height in (0..16).flat_map(|cycle| [40, 41, 43, 44, 46, 47, 49, 50].map(|offset| 50 * cycle + offset))
+    {
+        node.advance_to(&model, height);
+        node.store.flush().unwrap();
+    }
+    wait_until(|| list_volume_files(path.path(), ".run").len() <= 32);
+    assert_history_matches(&node.store, &model, 1..=800);
+}
