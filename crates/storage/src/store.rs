@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Sender, bounded};
@@ -82,6 +83,7 @@ impl ChainStore {
                 finalized_height: header.height,
             })),
             history_height: header.height.into(),
+            older_snapshot_height: header.height.into(),
             is_snapshot_running: false.into(),
             is_snapshot_requested: false.into(),
         };
@@ -290,7 +292,15 @@ impl ChainStore {
         self.shared
             .history
             .store_blocks(&parts, None, &self.shared.stop)
-            .inspect_err(|error| self.shared.report_failure(error.clone()))
+            .inspect_err(|error| self.shared.report_failure(error.clone()))?;
+        // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.
+        let snapshot_height = self.shared.older_snapshot_height.load(Ordering::Relaxed);
+        let is_unreplayable =
+            |height| height > snapshot_height && !matches!(self.read_proposal(height), Ok(Some(_)));
+        if parts.iter().any(|parts| is_unreplayable(parts.block.get_header().height)) {
+            self.shared.is_snapshot_requested.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 }
 

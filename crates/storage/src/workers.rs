@@ -21,7 +21,7 @@ use crate::{DataDirectory, LogReader, SnapshotHeader, StorageEvent, StoreHooks};
 
 /// The number of finalized blocks that stay in memory for subscribers.
 const RECENT_FINALIZED_BLOCKS: u64 = 32;
-/// The number of finalized heights whose proposals the log can still find by id.
+/// The log finds the proposals of this many finalized heights by id, and of all above the older snapshot.
 const INDEXED_FINALIZED_PROPOSALS: u64 = 16_384;
 
 /// An item in the queue of a thread that consumes finalized blocks.
@@ -51,8 +51,10 @@ pub(crate) struct Shared {
     pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.
     pub history_height: AtomicU64,
+    /// The height of the older snapshot, or of the one that the store started from.
+    pub older_snapshot_height: AtomicU64,
     pub is_snapshot_running: AtomicBool,
-    /// Set when a damaged snapshot needs a replacement.
+    /// Set when a snapshot is damaged, or the log has lost a block that follows it.
     pub is_snapshot_requested: AtomicBool,
 }
 
@@ -154,9 +156,11 @@ impl Shared {
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;
+            self.log.add_finalized(height, executed.block.get_id());
             self.history_height.store(height, Ordering::Release);
-
-            self.log.evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS));
+            let first_replayed_height = self.older_snapshot_height.load(Ordering::Relaxed) + 1;
+            self.log
+                .evict_below(height.saturating_sub(INDEXED_FINALIZED_PROPOSALS).min(first_replayed_height));
             Ok(())
         });
     }
@@ -215,6 +219,8 @@ impl Shared {
         self.stop.check_signal()?;
         self.history.write_checkpoint(&self.stop)?;
         self.directory.publish_snapshot(&file.path, capture.sidecar)?;
+        let older_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        self.older_snapshot_height.store(older_height, Ordering::Relaxed);
         self.history.request_maintenance();
         Ok(StorageEvent::SnapshotPublished { height, duration: capture.start_time.elapsed() })
     }

@@ -131,11 +131,26 @@ impl BlockFiles {
         Some((location, !probe.is_empty() && read_suffix().is_some_and(|suffix| suffix == probe)))
     }
 
-    /// Appends a block's data. If `is_repair`, it depends neither on the log nor on other blocks.
+    /// Returns the proposal of a damaged `block` if the log still has it intact, so that peers can still replay it.
+    fn find_intact_proposal(&self, block: &Block) -> Result<Option<RecordLocation>> {
+        let row = self.read_row(block.get_header().height).ok();
+        let locations = [row.and_then(|row| row.get_proposal()), self.log.get_location(&block.get_id())];
+        for location in locations.into_iter().flatten() {
+            match self.log.read_at(&location) {
+                Err(error) if error.is_damage() => {}
+                result => return result.map(|_| Some(location)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Appends a block's data. If `is_repair`, reading it depends neither on the log nor on other blocks.
     pub fn write_data(&self, parts: BlockParts<'_>, first_ordinal: u32, is_repair: bool) -> Result<Row> {
         let BlockParts { block, result, receipts, confirmation } = parts;
-        let (proposal, is_payload_in_log) =
-            (!is_repair).then(|| self.find_proposal(block)).flatten().unwrap_or_default();
+        let (proposal, is_payload_in_log) = match is_repair {
+            true => (self.find_intact_proposal(block)?.unwrap_or_default(), false),
+            false => self.find_proposal(block).unwrap_or_default(),
+        };
         let metadata = BlockMetadata {
             summary: BlockSummary { header: *block.get_header(), result: *result },
             confirmation: confirmation.cloned(),

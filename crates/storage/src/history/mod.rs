@@ -26,6 +26,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use crossbeam_channel::Sender;
 use parking_lot::{Mutex, RwLock};
 
@@ -286,9 +287,10 @@ impl History {
         Ok(())
     }
 
-    /// Returns the start of the consecutive volumes that reach `last_height` and do not end in a backfill.
+    /// Returns the start of the heights up to `last_height` that the log indexes, extended by the consecutive volumes
+    /// below them that do not end in a backfill.
     pub fn find_first_proposal_height(&self, last_height: u64) -> u64 {
-        let mut first_height = last_height + 1;
+        let mut first_height = self.context.log.get_first_finalized_height().unwrap_or(last_height + 1);
         while let Some(volume) = self.find_volume(first_height - 1) {
             let heights = volume.files.first_height..first_height;
             // A block can be finalized before it is logged, so one block without a proposal proves nothing.
@@ -300,6 +302,17 @@ impl History {
             first_height = heights.start;
         }
         first_height
+    }
+
+    /// Reads the logged proposal of the finalized block at `height`.
+    pub fn read_proposal(&self, height: u64) -> Result<Option<Bytes>> {
+        let log = &self.context.log;
+        if let Some(bytes) = log.find_finalized(height).and_then(|location| log.read_at(&location).ok()) {
+            return Ok(Some(bytes));
+        }
+        self.read_with_row(height, |_, row| {
+            row.get_proposal().map(|location| log.read_at(&location)).transpose()
+        })
     }
 
     pub fn request_maintenance(&self) {

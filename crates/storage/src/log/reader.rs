@@ -1,6 +1,6 @@
 //! Concurrent reads of the proposals in the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -131,6 +131,8 @@ impl ExactSizeIterator for LogReplay {}
 struct ProposalIndex {
     locations: FxHashMap<BlockId, RecordLocation>,
     heights: BTreeSet<(u64, BlockId)>,
+    /// The blocks that were finalized since the start. Their heights are consecutive.
+    finalized_ids: BTreeMap<u64, BlockId>,
 }
 
 /// Reads durable proposals. It knows the recent ones, forks included; [`crate::ChainStore::read_proposal`] reads
@@ -151,6 +153,22 @@ impl LogReader {
     /// Reads the proposal of `block_id`.
     pub fn read_proposal(&self, block_id: &BlockId) -> Result<Option<Bytes>> {
         self.get_location(block_id).map(|location| self.read_at(&location)).transpose()
+    }
+
+    /// Notes the next finalized block, whose proposal may be logged later.
+    pub(crate) fn add_finalized(&self, height: u64, block_id: BlockId) {
+        self.index.lock().finalized_ids.insert(height, block_id);
+    }
+
+    /// Returns the lowest height that [`Self::find_finalized`] covers.
+    pub(crate) fn get_first_finalized_height(&self) -> Option<u64> {
+        self.index.lock().finalized_ids.keys().next().copied()
+    }
+
+    /// Locates the proposal of a finalized block without the history, whose row may be damaged or lack the location.
+    pub(crate) fn find_finalized(&self, height: u64) -> Option<RecordLocation> {
+        let index = self.index.lock();
+        index.locations.get(index.finalized_ids.get(&height)?).copied()
     }
 
     pub(super) fn add_record(&self, record: &LogRecord, location: RecordLocation) {
@@ -229,6 +247,9 @@ impl LogReader {
         while let Some(&(_, block_id)) = index.heights.first().filter(|first| first.0 < height) {
             index.heights.pop_first();
             index.locations.remove(&block_id);
+        }
+        while let Some(first) = index.finalized_ids.first_entry().filter(|first| *first.key() < height) {
+            first.remove();
         }
     }
 
