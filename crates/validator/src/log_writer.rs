@@ -60,7 +60,7 @@ pub(crate) fn run_log_writer(
             sequence = batch.sequence.or(sequence);
             records.extend(batch.entries.into_iter().map(encode_entry));
         }
-        if let Err(error) = log.append_records(&records) {
+        if let Err(error) = log.isolate_damage().and_then(|()| log.append_records(&records)) {
             // Closing the queue would let the consensus thread report that first, and hide the cause.
             std::mem::forget(batches.clone());
             return Err(error).context("cannot write the block log, so the validator signs nothing more");

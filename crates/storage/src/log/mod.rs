@@ -12,6 +12,7 @@ mod tests;
 mod thinning;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use mesa_types::{BlockId, Confirmation};
@@ -244,8 +245,26 @@ impl BlockLog {
 
     /// Ends the current segment, as an append does once that is full. Any error is permanent.
     pub fn start_segment(&mut self) -> Result<()> {
+        self.start_next_segment(self.segment.header.first_intact_sequence)
+    }
+
+    /// If a read has found new damage in the log, continues in a segment that declares it as known. That segment
+    /// starts with the safety state from memory, which the next open therefore trusts. Any error is permanent.
+    pub fn isolate_damage(&mut self) -> Result<()> {
+        let header = self.segment.header;
+        if self.reader.first_intact_sequence.load(Ordering::Relaxed) <= header.first_intact_sequence {
+            return Ok(());
+        }
+        self.start_next_segment(header.sequence + 1)?;
+        tracing::warn!(sequence = header.sequence + 1, "the log is damaged and continues in a new segment");
+        Ok(())
+    }
+
+    fn start_next_segment(&mut self, first_intact_sequence: u64) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
+        self.segment.file.check_linked().inspect_err(|error| self.failure = Some(error.clone()))?;
         let header = SegmentHeader {
+            first_intact_sequence,
             sequence: self.segment.header.sequence + 1,
             salt: rand::random(),
             previous_length: self.segment.length,
@@ -260,7 +279,6 @@ impl BlockLog {
     /// Appends as many of `records` as fit in one batch, and returns their number.
     fn append_batch(&mut self, records: &[LogRecord]) -> Result<usize> {
         if self.segment.length >= self.segment_bytes {
-            self.segment.file.check_linked()?;
             self.start_segment()?;
         }
         let segment = &mut self.segment;

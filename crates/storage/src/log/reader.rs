@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -59,8 +60,13 @@ impl SequentialLogReader {
 
     /// Returns the bytes of the record at `location`, with its frame, if they are valid.
     pub fn verify_record(&mut self, location: &RecordLocation) -> Result<&[u8]> {
-        let (reader, bytes) = self.read_ahead(location)?;
-        decode_record(bytes, |_| Bytes::new()).map(|_| bytes).ok_or_else(|| reader.describe_damage(location))
+        let reader = self.reader.clone();
+        let result = self.read_ahead(location).and_then(|(_, bytes)| {
+            decode_record(bytes, |_| Bytes::new())
+                .map(|_| bytes)
+                .ok_or_else(|| reader.describe_damage(location))
+        });
+        reader.note_damage(location, result)
     }
 
     pub fn take_read_byte_count(&mut self) -> u64 {
@@ -143,11 +149,18 @@ pub struct LogReader {
     index: Arc<Mutex<ProposalIndex>>,
     /// The group that [`Self::read_range`] last decompressed.
     cached_group: Arc<Mutex<Option<Arc<RecordGroup>>>>,
+    /// No read has found damage in the segments from this sequence on.
+    pub(super) first_intact_sequence: Arc<AtomicU64>,
 }
 
 impl LogReader {
     pub(super) fn new(directory: &DataDirectory) -> Self {
-        Self { directory: directory.clone(), index: Arc::default(), cached_group: Arc::default() }
+        Self {
+            directory: directory.clone(),
+            index: Arc::default(),
+            cached_group: Arc::default(),
+            first_intact_sequence: Arc::default(),
+        }
     }
 
     /// Reads the proposal of `block_id`.
@@ -217,11 +230,20 @@ impl LogReader {
 
     /// Reads the proposal at `location`.
     pub(crate) fn read_at(&self, location: &RecordLocation) -> Result<Bytes> {
-        let bytes = self.read_range(location, location.offset, location.length as usize)?;
-        match self.decode_at(location, bytes.into())? {
+        let bytes = self.read_range(location, location.offset, location.length as usize);
+        let result = bytes.and_then(|bytes| match self.decode_at(location, bytes.into())? {
             LogRecord::Proposal { bytes, .. } => Ok(bytes),
             _ => Err(self.describe_damage(location)),
+        });
+        self.note_damage(location, result)
+    }
+
+    /// Notes the segment of `location` for [`super::BlockLog::isolate_damage`] if `result` is damage.
+    fn note_damage<T>(&self, location: &RecordLocation, result: Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(StorageError::is_damage) {
+            self.first_intact_sequence.fetch_max(location.segment.sequence + 1, Ordering::Relaxed);
         }
+        result
     }
 
     fn get_segment_path(&self, location: &RecordLocation) -> PathBuf {

@@ -419,3 +419,32 @@ fn compaction_keeps_the_signed_header_of_an_empty_block_in_under_90_bytes() {
     let served = log.get_reader().read_proposal(&ids[1500]).unwrap().unwrap();
     assert_eq!(Proposal::decode(&CHAIN_ID, served).unwrap().block.get_id(), ids[1500]);
 }
+
+#[test]
+fn damage_that_a_running_log_has_isolated_does_not_cost_the_safety_state() {
+    for (segment_bytes, is_found_by_scrub) in [(SEGMENT_BYTES, false), (SEGMENT_BYTES, true), (4000, false)] {
+        let fixture = Fixture::new();
+        fixture.write_batches(4, segment_bytes);
+        let (mut log, _) = fixture.open(0);
+        let (reader, segment_count) = (log.get_reader(), list_extensions(&fixture.read_files()).len());
+        let location = reader.get_location(&BlockId([2; 32])).unwrap();
+        let file = NamedFile::open_writable(&location.segment.get_path(&log.path)).unwrap();
+        file.write_at(&[0], location.get_suffix_offset(1).unwrap()).unwrap();
+        // Damage that is found again starts no further segment.
+        for _ in 0..2 {
+            let error = match is_found_by_scrub {
+                true => SequentialLogReader::new(reader.clone()).verify_record(&location).unwrap_err(),
+                false => reader.read_at(&location).unwrap_err(),
+            };
+            assert!(error.is_damage());
+            log.isolate_damage().unwrap();
+            assert_eq!(list_extensions(&fixture.read_files()).len(), segment_count + 1);
+        }
+        let mut files = fixture.read_files();
+        let recovered = fixture.open(0).1;
+        assert_eq!(recovered.safety_state, StoredSafetyState::Intact(build_state(4)));
+        assert_eq!(recovered.records, [1, 3, 4].map(|height| build_proposal(height, 1200)));
+        get_last_segment(&mut files)[SECTOR_BYTES + 10] ^= 1;
+        assert!(is_lost(&fixture.recover_from(&files)), "damage in the new segment is reported");
+    }
+}
