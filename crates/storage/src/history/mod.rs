@@ -49,6 +49,9 @@ const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
 /// With pruning, the retained heights span this many volumes.
 const RETAINED_VOLUME_COUNT: u64 = 4;
 const PROPOSAL_PROBE_BLOCKS: usize = 8;
+/// Builds without this rules version read neither derived rows nor compacted segments, and a validator may return to
+/// such a build until the version is active.
+pub(crate) const FIRST_COMPACT_RULES_VERSION: u8 = 3;
 
 /// Returns the first of `heights` for which the monotonic `predicate` holds, or the end of the range.
 fn find_first_height(mut heights: Range<u64>, mut predicate: impl FnMut(u64) -> Result<bool>) -> Result<u64> {

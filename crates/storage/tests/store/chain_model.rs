@@ -54,6 +54,10 @@ pub struct ChainModel {
 
 impl ChainModel {
     pub fn new(block_count: u64, max_entry_count: u32) -> Self {
+        Self::with_rules_version(1, block_count, max_entry_count)
+    }
+
+    pub fn with_rules_version(rules_version: u8, block_count: u64, max_entry_count: u32) -> Self {
         let mut model = Self { blocks: Vec::new(), states: vec![StateTables::default()] };
         let (mut random, mut nonce) = (Random(1), 0);
         for height in 1..=block_count {
@@ -75,7 +79,7 @@ impl ChainModel {
             }
             let (parent, payload) = (model.get_result(height - 1), payload.finish());
             let header = BlockHeader {
-                rules_version: 1,
+                rules_version,
                 slot: Slot(3 + 2 * height),
                 height,
                 parent_id: parent.block_id,

@@ -274,7 +274,7 @@ fn a_directory_belongs_to_its_first_owner() {
 #[test]
 fn compacted_segments_serve_every_read_and_their_damage_is_repaired() {
     // The second segment has several groups.
-    let model = ChainModel::new(100, 300);
+    let model = ChainModel::with_rules_version(3, 100, 300);
     for damage in ["deleted", "truncated", "flipped"] {
         let path = write_directory(&model, SNAPSHOT_HEIGHT);
         let segment_path = find_file(path.path(), "1");
@@ -314,7 +314,8 @@ fn compacted_segments_serve_every_read_and_their_damage_is_repaired() {
 
 #[test]
 fn idle_blocks_are_derived_from_their_rows_and_the_damage_of_an_anchor_is_repaired() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(4, 1).with_idle_blocks(606));
+    let (path, model) =
+        (tempfile::tempdir().unwrap(), ChainModel::with_rules_version(3, 4, 1).with_idle_blocks(606));
     let config =
         StoreConfig { empty_confirmation_interval: 128, ..build_scrub_config(Duration::from_millis(1)) };
     let mut node = Node::start(path.path(), &model, config);
@@ -340,4 +341,40 @@ fn idle_blocks_are_derived_from_their_rows_and_the_damage_of_an_anchor_is_repair
             assert_eq!(actual, StoredBlock { confirmation: actual.confirmation.clone(), ..expected });
         }
     }
+}
+
+#[test]
+fn no_row_is_derived_and_no_segment_is_compacted_before_rules_version_3() {
+    for rules_version in 1..=3 {
+        let model = ChainModel::with_rules_version(rules_version, 4, 1).with_idle_blocks(96);
+        let path = tempfile::tempdir().unwrap();
+        let config = StoreConfig {
+            empty_confirmation_interval: 128,
+            min_compaction_bytes: 0,
+            snapshot_interval_blocks: 60,
+            ..build_config()
+        };
+        let mut node = Node::start(path.path(), &model, config.clone());
+        node.advance_to(&model, 20);
+        node.log.start_segment().unwrap();
+        node.advance_to_snapshot(&model, 60);
+        drop(node);
+        // The maintenance thread compacts at the end of a round, and the second rebuild of the index follows one.
+        let node = Node::start(path.path(), &model, config);
+        for _ in 0..2 {
+            wait_for_index_rebuild(&node, path.path());
+        }
+        let rows = std::fs::read(find_file(path.path(), "rows")).unwrap();
+        let has_derived_row = rows.chunks(109).any(|row| row[76] == 2);
+        let is_compacted = find_file(path.path(), "0").extension().unwrap() == "compacted";
+        assert_eq!([has_derived_row, is_compacted], [rules_version == 3; 2], "version {rules_version}");
+    }
+}
+
+/// Damages the first run, and waits until the maintenance thread has rebuilt it.
+fn wait_for_index_rebuild(node: &Node, path: &Path) {
+    invert_bytes(&find_file(path, ".run"), [8]);
+    let find_absent = || node.store.find_transaction(&mesa_types::TransactionId::ZERO);
+    assert!(find_absent().is_err());
+    wait_until(|| find_absent().is_ok());
 }
