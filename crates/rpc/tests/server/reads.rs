@@ -179,7 +179,12 @@ async fn past_balances_of_many_wallets_equal_those_read_at_each_height() {
 
 #[tokio::test]
 async fn past_balances_are_right_above_the_pruned_history_and_unavailable_in_it() {
-    let store_config = mesa_storage::StoreConfig { history_retention_blocks: Some(16), ..Default::default() };
+    let store_config = mesa_storage::StoreConfig {
+        history_retention_blocks: Some(16),
+        snapshot_interval_blocks: 100,
+        snapshot_period_slots: 1,
+        ..Default::default()
+    };
     let chain = TestChain::with_store_config("test", 4, 0, |_| {}, store_config);
     let fixture = Fixture::start_on(chain, build_config()).await;
     fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);

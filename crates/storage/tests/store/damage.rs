@@ -359,11 +359,10 @@ fn no_row_is_derived_and_no_segment_is_compacted_before_rules_version_3() {
         node.log.start_segment().unwrap();
         node.advance_to_snapshot(&model, 60);
         drop(node);
-        // The maintenance thread compacts at the end of a round, and the second rebuild of the index follows one.
+        // The maintenance thread compacts whenever it has no index to rebuild.
         let node = Node::start(path.path(), &model, config);
-        for _ in 0..2 {
-            wait_for_index_rebuild(&node, path.path());
-        }
+        (0..3).for_each(|_| wait_for_index_rebuild(&node, path.path()));
+        wait_until(|| rules_version < 3 || find_file(path.path(), "0").extension().unwrap() == "compacted");
         let rows = std::fs::read(find_file(path.path(), "rows")).unwrap();
         let has_derived_row = rows.chunks(109).any(|row| row[76] == 2);
         let is_compacted = find_file(path.path(), "0").extension().unwrap() == "compacted";

@@ -4,5 +4,6 @@ mod chain_model;
 mod damage;
 mod fixture;
 mod history;
+mod serving;
 mod snapshots;
 mod state;
