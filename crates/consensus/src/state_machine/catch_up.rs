@@ -19,8 +19,8 @@ const MAX_CHUNKS: usize = 4;
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 /// A chunk is requested again once it has taken this many times as long as the last one that completed.
 const STRAGGLER_FACTOR: u32 = 4;
-/// We ask for a snapshot after this many replies that our next block is pruned, with no new block in between.
-const PRUNED_REPLY_LIMIT: usize = 3;
+/// We ask for a snapshot after this many requests for our next block that expired or were refused as pruned.
+const FAILED_REQUEST_LIMIT: usize = 3;
 const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One range request.
@@ -66,7 +66,10 @@ pub(super) struct CatchUp {
     /// Expired requests, and restarts from the confirmed chain, since a block last joined the tree.
     expiry_count: u32,
     restart_count: u32,
-    pruned_reply_count: usize,
+    /// The highest fetched block that has joined the tree, and the requests that have expired or were refused as pruned
+    /// since. A restart links the same blocks again, which is no progress.
+    linked_height: u64,
+    failed_request_count: usize,
     retry_at: Duration,
     next_snapshot_request_at: Duration,
 }
@@ -121,7 +124,10 @@ impl Core {
             if chunk.find_missing_height().is_some() && self.compute_chunk_deadline(chunk) <= self.now {
                 let (failed_peer, heights) = (chunk.peer, chunk.heights.clone());
                 self.avoid_repair_peer(failed_peer);
-                self.catch_up.expiry_count += u32::from(index == 0);
+                if index == 0 {
+                    self.catch_up.expiry_count += 1;
+                    self.count_failed_request();
+                }
                 // Its unvalidated blocks are dropped, so that the next peer is not blamed for them.
                 let peer = self.request_range(heights.clone())?;
                 self.catch_up.chunks[index] = Chunk::new(peer, heights, self.now);
@@ -185,7 +191,7 @@ impl Core {
             let Some(proposal) = chunk.received.remove(&chunk.heights.start) else { return };
             chunk.heights.start += 1;
             chunk.linked_byte_count += proposal.block.get_payload().len() as u32;
-            let (peer, is_new) = (chunk.peer, self.tree.get(proposal.block.get_id()).is_none());
+            let (peer, height) = (chunk.peer, proposal.block.get_header().height);
             let certificate_count = self.certificates.obtained_count;
             if !self.link_fetched_proposal(peer, proposal) {
                 return self.restart_catch_up(peer);
@@ -194,8 +200,8 @@ impl Core {
                 self.reward_repair_peer(peer);
             }
             (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);
-            if is_new {
-                self.catch_up.pruned_reply_count = 0;
+            if height > self.catch_up.linked_height {
+                (self.catch_up.linked_height, self.catch_up.failed_request_count) = (height, 0);
             }
         }
     }
@@ -228,18 +234,28 @@ impl Core {
     }
 
     fn request_snapshot_if_behind(&mut self, reply: RangeReply) {
-        let is_pruned = reply.first_stored_height > reply.first_height;
-        self.catch_up.pruned_reply_count += usize::from(is_pruned);
-        // The peer's height is unverified, but the verified slot of a confirmation bounds it.
+        if reply.first_stored_height > reply.first_height {
+            self.count_failed_request();
+        }
+        // The peer's height is unverified, but the slot of a certificate bounds it. A stalled network may send no
+        // confirmation.
         let tip = self.tree.get_confirmed_tip();
-        let slot_lag = self.certificates.highest_confirmed_slot.0.saturating_sub(tip.slot.0);
-        let is_far_behind =
-            reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks;
-        let is_unavailable = is_pruned && self.catch_up.pruned_reply_count >= PRUNED_REPLY_LIMIT;
-        if (is_far_behind || is_unavailable)
-            && self.state.halt.is_none()
-            && self.catch_up.next_snapshot_request_at <= self.now
-        {
+        let slot_lag = self.state.highest_certificate.get_slot().0.saturating_sub(tip.slot.0);
+        if reply.tip_height.saturating_sub(tip.height).min(slot_lag) > self.config.snapshot_lag_blocks {
+            self.request_snapshot();
+        }
+    }
+
+    /// A peer can announce blocks that it cannot send, so a request that expires counts like a refusal.
+    fn count_failed_request(&mut self) {
+        self.catch_up.failed_request_count += 1;
+        if self.catch_up.failed_request_count >= FAILED_REQUEST_LIMIT {
+            self.request_snapshot();
+        }
+    }
+
+    fn request_snapshot(&mut self) {
+        if self.state.halt.is_none() && self.catch_up.next_snapshot_request_at <= self.now {
             self.catch_up.next_snapshot_request_at = self.now + SNAPSHOT_REQUEST_INTERVAL;
             self.outputs.push(Output::NeedSnapshot);
         }

@@ -1,0 +1,118 @@
+//! A stalled ledger resumes from the data that one validator holds, and a start deletes none of it.
+
+use std::process::Command;
+
+use mesa_client::Connection;
+use mesa_client::api::ReadOptions;
+use mesa_client::api::methods::GetRawBlocks;
+use mesa_storage::Snapshot;
+use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::Hash;
+use mesa_validator::Tuning;
+
+use crate::support::*;
+
+/// Validator 0 prunes, and repairs its history. Validator 3 then has only that peer, which is no quorum.
+fn catch_up_with_one_peer(seed: u64) {
+    let mut state = Hash::digest(&[&seed.to_le_bytes()]);
+    let mut draw_below = |bound: u64| {
+        state = Hash::digest(&[&state.0]);
+        u64::from_le_bytes(*state.0.first_chunk().unwrap()) % bound
+    };
+    let tuning = Tuning {
+        snapshot_interval_blocks: [150, 400, 100_000][seed as usize % 3],
+        history_retention_blocks: [None, Some(40)][seed as usize % 2],
+        ..build_tuning()
+    };
+    let mut network = PaymentCluster::start(tuning);
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1 + draw_below(100));
+    match draw_below(3) == 0 {
+        true => network.cluster.wipe_validator(3).unwrap(),
+        false => network.cluster.kill_validator(3).unwrap(),
+    }
+    network.wait_for_blocks(0, 50 + draw_below(600));
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+
+    network.cluster.kill_validator(0).unwrap();
+    let entries = std::fs::read_dir(network.get_data_path(0).join("history")).unwrap();
+    for path in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()) {
+        std::fs::write(path.join(["rows", "data"][draw_below(2) as usize]), []).unwrap();
+    }
+    network.cluster.restart_validator(0).unwrap();
+    network.wait_for_blocks(0, 1);
+    network.wait_for_blocks(0, 40 + draw_below(60));
+
+    network.cluster.kill_together([1, 2].into_iter()).unwrap();
+    let height = network.cluster.fetch_status(0).unwrap().finalized_height;
+    network.cluster.restart_validator(3).unwrap();
+    let result = network.cluster.wait_until_status(3, |status| status.confirmed_height >= height);
+    result.unwrap_or_else(|error| panic!("seed {seed}: validator 3 is below height {height}: {error:#}"));
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(3);
+}
+
+#[test]
+fn a_validator_at_any_height_reaches_the_tip_of_a_stalled_ledger_from_one_peer() {
+    (2..6).for_each(catch_up_with_one_peer);
+}
+
+/// Damages a new payment in the log of validator 0, and returns whether a read of its block fails.
+fn damage_logged_payment(network: &mut PaymentCluster) -> bool {
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 100);
+    let (segment_path, payment) = (
+        list_files(&network.get_data_path(0).join("log"), "segment").remove(0),
+        network.get_last_transaction(),
+    );
+    let bytes = std::fs::read(&segment_path).unwrap();
+    let Some(offset) = bytes.windows(payment.len()).rposition(|window| window == payment) else {
+        return false;
+    };
+    let file = std::fs::File::options().write(true).open(segment_path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[!bytes[offset]], offset as u64).unwrap();
+    let method = GetRawBlocks {
+        first_height: network.get_last_payment_height(),
+        limit: Some(1),
+        omit_receipts: false,
+    };
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await.unwrap();
+        connection.read(&method, ReadOptions::CONFIRMED).await.is_err()
+    })
+}
+
+#[test]
+fn repaired_log_damage_and_one_lost_disk_do_not_halt_the_ledger() {
+    let mut network = PaymentCluster::start(build_tuning());
+    // The history has its own copy of a block that was finalized before it was logged.
+    assert!((0..20).any(|_| damage_logged_payment(&mut network)));
+    network.wait_for_log_line(0, "continues in a new segment");
+    network.cluster.kill_all().unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.assert_has_payments(0);
+}
+
+#[test]
+fn a_start_without_address_space_keeps_the_snapshots() {
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let snapshots_path = cluster.get_config(0).data_directory.join("snapshots");
+    cluster.wait_until_status(0, |_| list_files(&snapshots_path, "snapshot").len() >= 2).unwrap();
+    cluster.kill_all().unwrap();
+    // The verifier reserves address space for this many seats, so it fails before it can judge the file.
+    let expected = list_files(&snapshots_path, "snapshot");
+    for path in &expected {
+        let mut snapshot = Snapshot::read(path).unwrap();
+        snapshot.tables.markets[0].seats.resize(6000, Default::default());
+        snapshot.write(path).unwrap();
+    }
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -v 8000000 && exec "$0" validator --config "$1""#, PROGRAM]);
+    let output = command.arg(cluster.get_directory().get_config_path(0)).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_eq!(list_files(&snapshots_path, "snapshot"), expected, "{output:?}");
+}

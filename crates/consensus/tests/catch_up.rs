@@ -1,0 +1,79 @@
+//! A validator that lags behind a stalled network, whose peers send only a certificate of ACKs.
+
+mod common;
+
+use mesa_consensus::*;
+use mesa_types::*;
+
+use self::common::*;
+
+/// Returns a core that knows only the certificate of the last of `block_count` blocks, and those blocks.
+fn start_behind(block_count: u64) -> (Harness, Vec<Proposal>) {
+    let mut harness =
+        Harness::with_epoch_length(4, 1000, |config| config.snapshot_lag_blocks = 50).finish_start();
+    let mut chain: Vec<Proposal> = Vec::new();
+    for slot in (Slot::PER_WINDOW..).take(block_count as usize) {
+        chain.push(harness.sign_block(&harness.build_template(slot, chain.last()), 0));
+    }
+    harness.receive_message(1, Message::Certificate(harness.build_certificate(chain.last().unwrap())));
+    (harness, chain)
+}
+
+/// Runs the core for a simulated minute. `answer` returns a peer's reply and blocks. Returns whether the core asked
+/// for a snapshot.
+fn run_catch_up(
+    harness: &mut Harness,
+    answer: impl Fn(ValidatorId, RangeRequest) -> (RangeReply, Vec<Proposal>),
+) -> bool {
+    for _ in 0..6000 {
+        let mut outputs = harness.advance_time(10);
+        while let Some(output) = outputs.pop() {
+            match output {
+                Output::NeedSnapshot => return true,
+                Output::Send { to, message: Message::RangeRequest(request) } => {
+                    let (reply, proposals) = answer(to, request);
+                    outputs.extend(harness.receive_message(to.0, Message::RangeReply(reply)));
+                    for proposal in proposals {
+                        outputs.extend(harness.handle_input(Input::Proposal { from: to, proposal }));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    false
+}
+
+/// Announces the requested blocks of `chain`, and sends those that are not at `missing_height`.
+fn serve_chain(
+    chain: &[Proposal],
+    request: RangeRequest,
+    missing_height: u64,
+) -> (RangeReply, Vec<Proposal>) {
+    let RangeRequest { first_height, block_count, .. } = request;
+    let mut proposals =
+        Vec::from_iter(chain.iter().skip(first_height as usize - 1).take(block_count as usize).cloned());
+    let (block_count, tip_height) = (proposals.len() as u64, chain.len() as u64);
+    proposals.retain(|proposal| proposal.block.get_header().height != missing_height);
+    (RangeReply { first_height, block_count, first_stored_height: 1, tip_height }, proposals)
+}
+
+#[test]
+fn a_certificate_of_acks_shows_a_lag_that_needs_a_snapshot() {
+    for (block_count, expected) in [(40, false), (60, true)] {
+        let (mut harness, chain) = start_behind(block_count);
+        assert_eq!(run_catch_up(&mut harness, |_, request| serve_chain(&chain, request, 0)), expected);
+    }
+}
+
+#[test]
+fn a_block_that_peers_announce_and_never_send_leads_to_a_snapshot() {
+    // A peer with an empty disk makes the catch-up start again.
+    for empty_peer_count in 0..=2 {
+        let (mut harness, chain) = start_behind(40);
+        let answer = |peer: ValidatorId, request| {
+            serve_chain(if peer.0 <= empty_peer_count { &[] } else { &chain }, request, 20)
+        };
+        assert!(run_catch_up(&mut harness, answer), "{empty_peer_count} peers are empty");
+    }
+}
