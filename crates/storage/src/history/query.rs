@@ -171,15 +171,14 @@ impl ChainStore {
         Ok(record?.flatten())
     }
 
-    /// Reads the logged proposal of a block. A block that was backfilled or repaired has none.
+    /// Reads the logged proposal of a block. A block that was backfilled has none.
     pub fn read_proposal(&self, height: u64) -> Result<Option<Bytes>> {
-        let log = &self.shared.log;
-        let proposal = self.read_height(
-            height,
-            |entry| log.read_proposal(&entry.executed.block.get_id()),
-            |_, row| row.get_proposal().map(|location| log.read_at(&location)).transpose(),
-        );
-        Ok(proposal?.flatten())
+        let chain = self.shared.load_chain();
+        if (1..=chain.anchor.height).contains(&height) {
+            return self.shared.history.read_proposal(height);
+        }
+        let entry = chain.get_entry(height);
+        entry.map_or(Ok(None), |entry| self.shared.log.read_proposal(&entry.executed.block.get_id()))
     }
 
     /// Reads the nearest confirmation at or above `height`, with the results that link it to that block.

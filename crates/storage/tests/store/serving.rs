@@ -8,7 +8,8 @@ use rand::prelude::*;
 use crate::chain_model::*;
 use crate::history::run_backfill;
 
-const SNAPSHOT_INTERVAL: u64 = 30;
+/// Well above the 32 finalized blocks that stay in memory.
+const SNAPSHOT_INTERVAL: u64 = 90;
 
 fn assert_serves_peers(node: &Node, model: &ChainModel, context: &str) {
     let snapshot_height =
@@ -44,7 +45,7 @@ fn damage_history(path: &Path, random: &mut StdRng) {
 
 #[test]
 fn every_block_above_the_snapshot_is_served_after_random_pruning_compaction_and_repair() {
-    let model = ChainModel::with_rules_version(3, 40, 4).with_idle_blocks(200);
+    let model = ChainModel::with_rules_version(3, 40, 4).with_idle_blocks(340);
     for seed in 0..12 {
         let (path, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
         let config = StoreConfig {
@@ -55,8 +56,8 @@ fn every_block_above_the_snapshot_is_served_after_random_pruning_compaction_and_
             ..build_config()
         };
         let (mut node, mut height) = (Node::start(path.path(), &model, config.clone()), 0);
-        while height < 200 {
-            height += random.random_range(6..30);
+        while height < 320 {
+            height += random.random_range(6..50);
             node.advance_to(&model, height);
             node.store.flush().unwrap();
             log_late_proposals(&mut node, &model, height);
@@ -82,7 +83,7 @@ fn every_block_above_the_snapshot_is_served_after_random_pruning_compaction_and_
 
 #[test]
 fn a_repair_keeps_the_proposal_of_a_block_below_the_snapshot() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(40, 3));
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
     let config = StoreConfig { snapshot_interval_blocks: SNAPSHOT_INTERVAL, ..build_config() };
     Node::start(path.path(), &model, config.clone()).advance_to_snapshot(&model, SNAPSHOT_INTERVAL);
     std::fs::remove_file(path.path().join("history/0000000000000001/data")).unwrap();
@@ -94,15 +95,15 @@ fn a_repair_keeps_the_proposal_of_a_block_below_the_snapshot() {
 
 #[test]
 fn a_snapshot_follows_the_repair_of_a_block_that_the_log_has_lost() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(40, 3));
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
     let mut node = Node::start(path.path(), &model, build_config());
     node.advance_to(&model, 10);
     node.log.start_segment().unwrap();
-    node.advance_to(&model, 25);
+    node.advance_to(&model, 80);
     node.store.flush().unwrap();
     std::fs::write(path.path().join("log/000000000000-0000000000000000.segment"), []).unwrap();
     assert!(node.store.read_proposal(2).is_err());
     run_backfill(&node.store, &model);
-    node.advance_to(&model, 40);
+    node.advance_to(&model, 100);
     assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { .. }));
 }
