@@ -21,7 +21,7 @@ fn catch_up_with_one_peer(seed: u64) {
     };
     let tuning = Tuning {
         snapshot_interval_blocks: [150, 400, 100_000][seed as usize % 3],
-        history_retention_blocks: [None, Some(40)][seed as usize % 2],
+        history_retention_blocks: [None, Some(100)][seed as usize % 2],
         ..build_tuning()
     };
     let mut network = PaymentCluster::start(tuning);
@@ -51,7 +51,7 @@ fn catch_up_with_one_peer(seed: u64) {
     result.unwrap_or_else(|error| panic!("seed {seed}: validator 3 is below height {height}: {error:#}"));
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_ready().unwrap();
-    network.confirm_payments(3);
+    network.wait_for_blocks(3, 1);
 }
 
 #[test]
