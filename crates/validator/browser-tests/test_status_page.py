@@ -212,7 +212,7 @@ def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, p
 
     result = submit_lookup(page, "transaction", failure["id"])
     expect(result).to_contain_text(f"Payeewallet 3 ({cluster.addresses[3]}), account 9: 2,000,000.00 USD (not moved)")
-    expect(submit_lookup(page, "transaction", trade["id"])).to_contain_text("sold 3 ACME for 301.50 USD (100.50 USD")
+    expect(submit_lookup(page, "transaction", trade["id"])).to_contain_text("wallet 2 sold 3 ACME for 301.50 USD")
     key = json.loads((cluster.directory / "wallets/alice.json").read_bytes())["public_key"]
     submit_lookup(page, "key", key).get_by_role("link").click()
     for text in ["In orders3 ACME0 ACME98.00 USD100.50 USD", "buy 1 ACME for", "bought 3 ACME for 301.50 USD"]:
@@ -220,30 +220,79 @@ def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, p
     expect(result).to_contain_text(f"2 ({cluster.addresses[2]})80.00 USD")
 
     result = submit_lookup(page, "account", "3")
-    hold_row = result.locator("tr", has_text="50.00 USD (held)")
+    hold_row = result.locator("tr", has_text="50.00 USD (h")
     if expiry := re.search(r"open until slot ([\d,]+)", hold_row.inner_text()):
         script = "(slot) => document.getElementById('confirmed-slot').textContent.replaceAll(',', '') > slot"
         page.wait_for_function(script, arg=int(expiry[1].replace(",", "")), timeout=90_000)
         page.reload()
     for amount, text in [
         ("80.00 USD (held)", "open until slot"),
-        ("70.00 USD (held)", "captured 65.00 USD at"),
-        ("60.00 USD (held)", "voided at"),
-        ("50.00 USD (held)", "expired at"),
+        ("70.00 USD (hold ended)", "captured 65.00 USD at"),
+        ("60.00 USD (hold ended)", "voided at"),
+        ("50.00 USD (hold ended)", "expired at"),
         ("\N{MINUS SIGN}65.00 USD", f"2 ({cluster.addresses[2]})\N{MINUS SIGN}65.00 USD999,934.96 USD"),
         ("40.00 EUR (other account)", "\N{MINUS SIGN}0.01 USD999,934.95 USD"),
         ("2,000,000.00 USD (not moved)", "failed: insufficient_funds"),
         ("\N{MINUS SIGN}500.00 USD", "market depositmarket ACME/USD"),
     ]:
         expect(result.locator("tr", has_text=amount)).to_contain_text(text)
-    page.set_viewport_size({"width": 360, "height": 740})
-    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
+    for width in [360, 768, 1024, 1161]:
+        page.set_viewport_size({"width": width, "height": 740})
+        assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0], width
+
+
+def read_cell_lines(row: Locator, heading: str) -> list[str]:
+    return row.locator(f"td[data-heading={heading}] > div > div").all_inner_texts()
+
+
+def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> None:
+    draft_path, rpc = cluster.directory / "draft.json", cluster.validators[0]["rpc"]
+
+    def run_program(*arguments: object) -> str:
+        options = ["--rpc", rpc, "--state-dir", cluster.directory / "state"]
+        return subprocess.check_output([*map(str, [PROGRAM, *arguments, *options])], text=True)
+
+    legs = ["1,2,100,USD", "1,3,200,USD", "2,1,50,USD", "3,1,30,EUR"]
+    key_options = [f"--key={cluster.directory}/wallets/{name}.json" for name in ["alice", "bob", "carol"]]
+    run_program("settle", "create", draft_path, "--reference=DEAL", *[f"--leg={leg}" for leg in legs])
+    for option in key_options:
+        run_program("settle", "sign", draft_path, option, "--yes")
+    run_program("settle", "submit", draft_path)
+    run_program("transfer", key_options[0], "--to=1", "--amount=7", "--reference=SELF", "--commitment=finalized")
+
+    names = [f"{wallet} ({address})" for wallet, address in enumerate(cluster.addresses)]
+    row = submit_lookup(page, "reference", "DEAL").locator("tbody tr")
+    expect(row).to_have_count(1)
+    assert read_cell_lines(row, "Payer") == [names[wallet] for wallet in [1, 1, 2, 3]]
+    assert read_cell_lines(row, "Payee") == [names[wallet] for wallet in [2, 3, 1, 1]]
+    for account, asset in [("3", "USD"), ("4", "EUR")]:
+        history = json.loads(run_program("history", 1, "--asset", asset, "--output=json"))
+        result = submit_lookup(page, "account", account)
+        expect(result.locator("td[data-heading=Balance]").first).to_contain_text(asset)
+        actual = [
+            (owner, amount.replace("\N{MINUS SIGN}", "-").removeprefix("+"))
+            for row in result.locator("tbody tr:has(bdi)").all()
+            for owner, amount in zip(read_cell_lines(row, "Counterparty"), read_cell_lines(row, "Amount"), strict=True)
+        ]
+        postings = [posting for posting in history if posting["type"] != "fee"]
+        assert len(postings) == {"USD": 5, "EUR": 1}[asset]
+        assert sorted(actual) == sorted((names[row["counterparty"]], f"{row['amount']} {asset}") for row in postings)
+
+
+def test_page_reports_wrong_answers(cluster: Cluster, page: Page) -> None:
+    cluster.inject_fault(0, "store:delta-wrong-record")
+    with subprocess.Popen(cluster.build_transfer_command("wrong")) as transfer:
+        try:
+            expect(page.get_by_role("alert")).to_contain_text("The auditor has caught wrong answers")
+        finally:
+            transfer.kill()
+    expect(page.locator("#state")).to_have_class("badge bad")
 
 
 def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page: Page) -> None:
     cluster.inject_fault(3, "auditor-bug")
     subprocess.run(cluster.build_transfer_command("after the halt"), check=True)
-    expect(page.locator("#peers .halted")).to_have_text("3halted")
+    expect(page.locator("#peers .vetoing")).to_have_text("3vetoing")
     expect(page.locator("#peers .connected")).to_have_text(["1", "2"])
 
     page.goto(cluster.validators[3]["monitoring"])

@@ -20,6 +20,7 @@ use serde_json::{Map, Value, json};
 
 use super::Monitor;
 use super::condition::State::Halted;
+use crate::incident_log::count_incidents;
 
 /// The RPC methods that the page calls. None of them writes.
 const LOOKUP_METHODS: [&str; 13] = [
@@ -84,7 +85,8 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "chainId": node.chain_id,
         "incidentFile": (condition.state == Halted).then(|| find_latest_incident(&monitor)),
         "condition": condition,
-        "haltedPeers": monitor.list_vetoing_validators(),
+        "vetoingPeers": monitor.list_vetoing_validators(),
+        "wrongAnswerCount": count_incidents(&monitor.sources.directory.get_path().join("incidents")),
         "diskWarning": node.health.get_disk_status().filter(|disk| disk.is_low()).map(|disk| disk.to_string()),
         "certifiedSlot": consensus.certified_slot,
         "confirmedSlot": node.get_confirmed_slot(),

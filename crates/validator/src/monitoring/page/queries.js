@@ -155,6 +155,6 @@ export const QUERIES = {
       return createTable(["Wallet"], wallets.map((wallet) => [catalog.createWalletLink(wallet, "")]));
     };
     const lists = await createPagedList("Wallets with this key", (cursor) => catalog.callMethod("findWallets", { key, cursor }), createWalletTable);
-    return lists.length ? lists : [createElement("p", {}, `No wallet has this key at slot ${catalog.slot}.`)];
+    return lists.length ? lists : [createElement("p", {}, `No wallet has this as its main key at slot ${catalog.slot}. Trade keys are not searched.`)];
   },
 };

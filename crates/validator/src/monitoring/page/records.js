@@ -102,7 +102,7 @@ export function createRecordDetails(record, catalog) {
     ...(record.holdState ? [["Hold", [createHoldState(record, catalog)]]] : []),
     ...listLegs(record).flatMap(({ from, to, amount }) => [...createParty("Payer", from, amount), ...createParty("Payee", to, amount)]),
     ...(record.market === undefined ? [] : [["Market", [catalog.formatMarket(record.market)]]]),
-    ...describeFills(record, catalog, record.wallet).map((text) => ["Fill", [text]]),
+    ...describeFills(record, catalog, record.wallet).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
     ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
     ...listEvents(record, "fee").map((fee) => ["Fee", createFee(fee)]),
     ...(record.reference ? [["Reference", [createElement("bdi", {}, record.reference)]]] : []),
@@ -118,32 +118,44 @@ export function createRecordDetails(record, catalog) {
   return [createElement("dl", {}, ...items), createElement("details", {}, summary, createTable(["Event", "Fields"], rows))];
 }
 
-// Returns the change of `account` without the fee. If there is none, returns the instruction's amounts and the cause.
-function createAmount(record, catalog, account) {
-  const changes = listEvents(record, "debit", "credit").filter((event) => event.account === account);
-  const net = changes.reduce((sum, { type, amount }) => sum + (type === "credit" ? 1n : -1n) * BigInt(amount), 0n);
-  if (changes.length) return `${net < 0n ? "−" : "+"}${catalog.formatFunds(net < 0n ? -net : net, account)}`;
+// Returns the amounts of `legs`, with the cause if they did not change the balance of `account`.
+function createLegAmounts(record, catalog, legs, account) {
+  const holdNote = record.holdState?.hold ? " (held)" : record.holdState?.error ? " (hold)" : " (hold ended)";
   const otherNote = account === undefined ? "" : " (other account)";
-  const note = record.receipt.code === "applied" ? ({ hold: " (held)", "hold void": " (released)" }[record.kind] ?? otherNote) : " (not moved)";
-  const amounts = listLegs(record).map(({ from, to, amount }) => catalog.formatFunds(amount, from ?? to) + note);
+  const note = record.receipt.code === "applied" ? ({ hold: holdNote, "hold void": " (released)" }[record.kind] ?? otherNote) : " (not moved)";
+  const amounts = legs.map(({ from, to, amount }) => catalog.formatFunds(amount, from ?? to) + note);
   return Object.assign(createLines(amounts), { className: note && "muted" });
 }
 
+// Returns one line per account, so that the lines of a row's cells belong together.
 function createOwners(catalog, accounts) {
-  const wallets = new Set(accounts.flatMap((account) => catalog.accounts.get(account)?.wallet ?? []));
-  return createLines([...wallets].map((wallet) => catalog.createWalletLink(wallet, "")));
+  return createLines(accounts.flatMap((account) => (account === undefined ? [] : catalog.createOwnerLink(account, ""))));
+}
+
+// Returns the other accounts and the amounts of `account`, with one line for each change of its balance except the fee.
+// Without a change, the lines are the instruction's legs that involve its wallet.
+function listAccountLines(record, catalog, account) {
+  const changes = listEvents(record, "debit", "credit");
+  // A payment emits each debit directly before its credit.
+  const lines = changes.flatMap(({ type, account: id, amount }, index) => {
+    const [sign, other] = type === "debit" ? ["−", changes[index + 1]] : ["+", changes[index - 1]];
+    return id === account ? { other: other?.account, text: sign + catalog.formatFunds(amount, account) } : [];
+  });
+  if (lines.length) return [lines.map(({ other }) => other), createLines(lines.map(({ text }) => text))];
+  const isOwn = (id) => catalog.accounts.get(id)?.wallet === catalog.accounts.get(account).wallet;
+  const legs = listLegs(record).filter(({ from, to }) => isOwn(from) || isOwn(to));
+  return [legs.map(({ from, to }) => (isOwn(from) ? to : from)), createLegAmounts(record, catalog, legs, account)];
 }
 
 function listAccountCells(record, catalog, account) {
-  const isOwn = (id) => catalog.accounts.get(id)?.wallet === catalog.accounts.get(account).wallet;
-  const others = listLegs(record).flatMap(({ from, to }) => (isOwn(from) ? to : isOwn(to) ? from : []));
+  const [others, amounts] = listAccountLines(record, catalog, account);
   const postings = listEvents(record, "fee", "debit", "credit").filter((event) => event.account === account);
   const fee = postings.find(({ type }) => type === "fee");
   const isSponsor = fee && record.wallet !== catalog.accounts.get(account).wallet;
   const counterparty = record.market === undefined ? createOwners(catalog, others) : `market ${catalog.formatMarket(record.market)}`;
   return [
     isSponsor && !others.length ? catalog.createWalletLink(record.wallet, "sponsored ") : counterparty,
-    createAmount(record, catalog, account),
+    amounts,
     fee ? `−${catalog.formatFunds(fee.amount, account)}` : "",
     catalog.formatFunds(postings.at(-1).balance, account),
   ];
@@ -153,7 +165,7 @@ function listAccountCells(record, catalog, account) {
 export function createRecordTable(records, catalog, account) {
   const listPartyCells = (record) => [
     ...["from", "to"].map((side) => createOwners(catalog, listLegs(record).map((leg) => leg[side]))),
-    createAmount(record, catalog),
+    createLegAmounts(record, catalog, listLegs(record)),
   ];
   const rows = records.map((record) => [
     createLines([formatTime(record), createIdLink(record)]),

@@ -37,7 +37,12 @@ function listNextSteps({ condition, confirmedSlot, incidentFile }) {
 
 function showCondition(status) {
   const { state, reason } = status.condition;
-  const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
+  const incidentText =
+    `The auditor has caught wrong answers of this validator, and ${status.wrongAnswerCount} of its incident files remain. ` +
+    "Restart it, and then move incidents/served-answer-*.json out of its data directory.";
+  const incidentNotice = Object.assign(getElement("incident-notice"), { hidden: !status.wrongAnswerCount });
+  if (status.wrongAnswerCount && incidentNotice.textContent !== incidentText) incidentNotice.textContent = incidentText;
+  const [label, className] = [state.replace("_", " "), status.wrongAnswerCount ? "bad" : (STATE_CLASSES[state] ?? "warning")];
   document.title = `Mesa ${getElement("validator").textContent || "validator"}: ${label}`;
   Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
@@ -104,7 +109,7 @@ function showTower(tower) {
   setText("tower-top", tower.length > 1 ? describeVote(tower.at(-1)) : "");
 }
 
-function showValidators({ leaders, connections, haltedPeers, node }) {
+function showValidators({ leaders, connections, vetoingPeers, node }) {
   const windows = leaders.slice(0, MAX_LISTED_LEADERS).map(([windowIndex, leader]) => {
     const firstSlot = createElement("small", {}, `slot ${formatInteger(windowIndex * SLOTS_PER_WINDOW)}`);
     return createElement("li", { className: leader === node.validator ? "own" : "" }, `validator ${leader}`, firstSlot);
@@ -117,7 +122,7 @@ function showValidators({ leaders, connections, haltedPeers, node }) {
     const isExpected = connections.length <= MAX_MESH_VALIDATORS;
     const proven = node.findings.find(({ validator, condition }) => validator === index && PROVEN_CONDITIONS.includes(condition));
     const connection = isConnected ? "connected" : isExpected ? "unreachable" : "remote";
-    const state = haltedPeers.includes(index) ? "halted" : (proven?.condition ?? connection);
+    const state = vetoingPeers.includes(index) ? "vetoing" : (proven?.condition ?? connection);
     const label = ["connected", "remote"].includes(state) ? [] : [createElement("small", {}, state)];
     return createElement("li", { className: state, title: state }, `${index}`, ...label);
   });
