@@ -274,7 +274,7 @@ def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> No
             for row in result.locator("tbody tr:has(bdi)").all()
             for owner, amount in zip(read_cell_lines(row, "Counterparty"), read_cell_lines(row, "Amount"), strict=True)
         ]
-        postings = [posting for posting in history if posting["type"] != "fee"]
+        postings = [posting for posting in history["rows"] if posting["type"] != "fee"]
         assert len(postings) == {"USD": 5, "EUR": 1}[asset]
         assert sorted(actual) == sorted((names[row["counterparty"]], f"{row['amount']} {asset}") for row in postings)
 

@@ -3,6 +3,9 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use mesa_client::Connection;
+use mesa_client::api::ReadOptions;
+use mesa_client::api::methods::GetRawBlocks;
 use mesa_storage::{BlockLog, DataDirectory};
 use mesa_testnet::{LocalCluster, TestNetwork};
 
@@ -116,6 +119,37 @@ fn a_validator_is_not_ready_while_no_peer_can_repair_it() {
     network.cluster.restart_validator(1).unwrap();
     (0..VALIDATOR_COUNT).for_each(|index| wait_for_ready_state(&mut network, index));
     (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+}
+
+#[test]
+fn a_block_that_is_damaged_on_every_peer_hides_no_later_block_from_a_backfill() {
+    const ROW_BYTES: usize = 109;
+    let mut network = PaymentCluster::start(build_tuning());
+    // The empty blocks below the damage then have no confirmation of their own.
+    network.confirm_payments(0);
+    let damaged_height = network.get_last_payment_height() + 3;
+    network.wait_for_blocks(0, 3);
+    network.confirm_payments(0);
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, if index == 0 { 2_200 } else { 1 }));
+    network.cluster.kill_all().unwrap();
+    for index in 0..3 {
+        let path = network.get_data_path(index).join("history/0000000000000001/rows");
+        corrupt_file(&path, |_| (damaged_height as usize - 1) * ROW_BYTES + 20);
+    }
+    std::fs::remove_dir_all(network.get_data_path(3).join("history")).unwrap();
+    network.cluster.start_stopped().unwrap();
+    let (address, height) = (network.cluster.get_rpc_address(3), network.get_last_payment_height());
+    let has_block = |_: &_| {
+        network.runtime.block_on(async {
+            let connection = Connection::connect(&address).await.unwrap();
+            let request = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: false };
+            connection
+                .read(&request, ReadOptions::FINALIZED)
+                .await
+                .is_ok_and(|blocks| blocks.value.len() == 1)
+        })
+    };
+    network.cluster.wait_until_status(3, has_block).unwrap();
 }
 
 /// Waits until validator `index` fails with `expected` in its log.

@@ -2,7 +2,7 @@
 
 pub(super) mod verification;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,8 @@ const MAX_TRANSFER_COUNT: usize = 4;
 const MAX_BUFFERED_BATCHES: usize = 12;
 /// After this fraction of the timeout a transfer is overdue, and another peer is asked as well.
 const OVERDUE_TIMEOUT_DIVISOR: u32 = 8;
+/// Nor is it overdue before this multiple of the fastest recent transfer, since duplicates only slow a saturated link.
+const OVERDUE_DURATION_FACTOR: u32 = 3;
 
 /// The store that a backfill completes.
 pub(super) trait BackfillTarget {
@@ -72,6 +74,8 @@ pub(super) struct Backfill {
     /// No peer supplied the heights below this one in the current pass.
     min_height: u64,
     retry_delay: Duration,
+    /// The durations of the last successful transfers.
+    recent_durations: VecDeque<Duration>,
     progress: Progress,
 }
 
@@ -90,6 +94,7 @@ impl Backfill {
             batch_block_count: MAX_BATCH_BLOCKS as u64,
             min_height: 0,
             retry_delay: IDLE_DELAY,
+            recent_durations: VecDeque::new(),
             progress: Progress::default(),
         }
     }
@@ -109,7 +114,7 @@ impl Backfill {
         let (start_time, start_byte_count, timeout) =
             (Instant::now(), self.progress.byte_count, fetcher.get_timeout());
         self.progress.start_time.get_or_insert(start_time);
-        let overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
+        let min_overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
         let (mut transfers, mut has_timed_out) = (Transfers::new(fetcher), false);
         while let Some(first) =
             tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * timeout)
@@ -129,8 +134,10 @@ impl Backfill {
                 (self.min_height, has_timed_out) = (next_height, task.resume_heights.is_empty());
                 break;
             }
+            let overdue_delay = min_overdue_delay.max(self.estimate_max_duration());
             self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
-            if let Some(completion) = transfers.wait_for_completion(Some(Instant::now() + overdue_delay / 2))
+            if let Some(completion) =
+                transfers.wait_for_completion(Some(Instant::now() + min_overdue_delay / 2))
             {
                 self.record_completion(&mut tasks, sets, completion, timeout);
             }
@@ -147,9 +154,19 @@ impl Backfill {
         match (byte_count, has_timed_out) {
             (0, true) => fetcher.raise_timeouts(),
             (0, false) => {}
+            _ if self.estimate_max_duration() > timeout => fetcher.raise_timeouts(),
+            _ if self.estimate_max_duration() > timeout / 2 => {}
             _ => fetcher.lower_timeouts(),
         }
         Ok(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND).saturating_sub(start_time.elapsed()))
+    }
+
+    /// Returns the time within which a transfer from an honest peer should end, by the link's recent speed.
+    fn estimate_max_duration(&self) -> Duration {
+        self.recent_durations
+            .iter()
+            .min()
+            .map_or(Duration::ZERO, |duration| *duration * OVERDUE_DURATION_FACTOR)
     }
 
     fn plan_tasks(&self, ranges: Vec<Range<u64>>) -> Tasks {
@@ -233,6 +250,8 @@ impl Backfill {
         });
         match blocks {
             Ok(blocks) => {
+                self.recent_durations.push_front(duration);
+                self.recent_durations.truncate(MAX_TRANSFER_COUNT);
                 self.block_durations.insert(peer, duration / blocks.len() as u32);
                 let block_count = blocks.len() * TARGET_BATCH_BYTES / count_bytes(&blocks).max(1);
                 self.batch_block_count = block_count.clamp(1, MAX_BATCH_BLOCKS) as u64;

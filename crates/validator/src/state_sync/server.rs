@@ -136,14 +136,18 @@ impl SyncServer {
     }
 
     fn read_batch(&self, heights: Range<u64>) -> anyhow::Result<BlockBatch> {
-        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        let (mut blocks, mut byte_count, mut resume_height) = (Vec::new(), 0, None);
         for height in heights.clone().take(MAX_BATCH_BLOCKS) {
             let StoredBlock { block, result, receipts, confirmation } = match self.store.read_block(height) {
                 Ok(Some(stored)) => stored,
-                Err(StorageError::HistoryUnavailable { last_height, .. }) if blocks.is_empty() => {
-                    return Ok(BlockBatch::Gap { next_height: last_height + 1 });
+                Ok(None) => break,
+                Err(error) => {
+                    resume_height = Some(match error {
+                        StorageError::HistoryUnavailable { last_height, .. } => last_height + 1,
+                        _ => height + 1,
+                    });
+                    break;
                 }
-                _ => break,
             };
             let (payload, receipts) = (block.get_payload().to_vec(), receipts.as_bytes().to_vec());
             byte_count += payload.len() + receipts.len();
@@ -166,6 +170,9 @@ impl SyncServer {
             }
             blocks.pop();
         }
-        anyhow::bail!("block {} is not readable with a confirmation", heights.start)
+        // Without this height, the client would skip the intact blocks above the damage too.
+        let next_height = resume_height
+            .with_context(|| format!("block {} is not readable with a confirmation", heights.start))?;
+        Ok(BlockBatch::Gap { next_height })
     }
 }
