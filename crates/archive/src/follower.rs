@@ -82,6 +82,7 @@ pub(crate) fn repair_history(
             .is_err()
     };
     loop {
+        sources.sets.discard_abandoned_proofs(store)?;
         if let Some(height) = freshness.take_disputed_height()
             && let Some(blocks) = runtime.block_on(sources.fetch_blocks(height))
             && has_conflict(&blocks[..1])

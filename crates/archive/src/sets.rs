@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use mesa_crypto::{Backend, Committee, SetHistory};
-use mesa_storage::{read_set_proofs, write_set_proofs};
+use mesa_storage::{ChainStore, read_set_proofs, write_set_proofs};
 use mesa_types::Genesis;
+use mesa_validator::node_parts::discard_abandoned_sets;
 use parking_lot::Mutex;
 
 pub(crate) struct StoredSets {
@@ -25,6 +26,12 @@ impl StoredSets {
         }
         let stored_number = history.get_latest().get_set().number.into();
         Ok(Self { history, data_directory: data_directory.into(), stored_number })
+    }
+
+    /// See [`discard_abandoned_sets`].
+    pub fn discard_abandoned_proofs(&self, store: &ChainStore) -> anyhow::Result<()> {
+        let _guard = self.stored_number.lock();
+        discard_abandoned_sets(&self.history, store, &self.data_directory)
     }
 
     pub fn store_new_proofs(&self) -> anyhow::Result<()> {

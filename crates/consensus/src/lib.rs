@@ -51,7 +51,7 @@ pub use message::{
     SignedHistory,
 };
 pub use protocol::{Protocol, TOWER_DEPTH};
-pub use restart_point::{RestartError, RestartPlan, RestartPoint};
+pub use restart_point::{RestartError, RestartPlan, RestartPoint, StoredChain};
 #[cfg(feature = "fault-injection")]
 pub use rules::SafetyRule;
 pub use safety_state::{HaltReason, SafetyState};

@@ -8,7 +8,7 @@ use mesa_types::{BlockId, ChainId, Hash, Slot};
 use crate::lockout::Tower;
 use crate::message::{DecodeError, FORMAT_VERSION, strip_version};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
-use crate::window::{Window, get_last_slot};
+use crate::window::{Window, get_last_slot, get_window};
 
 /// Why a validator stopped signing (H1).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -103,9 +103,14 @@ impl SafetyState {
         self.highest_certificate.get_slot()
     }
 
-    /// Returns the height of the tower's root, or 0 before the first vote. Every later ACK is above it.
-    pub fn get_root_height(&self) -> u64 {
-        self.tower.get_root_height().unwrap_or(0)
+    /// Whether the state only marks a recovery (R3), and may omit signed messages.
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    /// Whether a restart plan has set the fence, and no ACK or certificate has passed it (R4).
+    pub fn is_restart_pending(&self) -> bool {
+        self.last_acked.block_id == BlockId::ZERO && get_window(self.get_certified_slot()) <= self.fence
     }
 
     /// Ends a halt on an operator's decision (H1).

@@ -16,12 +16,50 @@ fn build_survivor() -> (Harness, [Proposal; 2], RestartPoint) {
     harness.receive_proposal(&certified);
     harness.receive_message(1, Message::Certificate(harness.build_certificate(&certified)));
     let outputs = harness.receive_proposal(&acked);
-    let find_state = |output| if let Output::Persist { state, .. } = output { Some(state) } else { None };
-    let state = outputs.into_iter().rev().find_map(find_state).unwrap();
     let chain = [certified, acked];
-    let point = RestartPoint::new(&state, &chain).unwrap();
+    let point = read_point(&harness, Some(&find_state(outputs)), &chain);
     assert_eq!(point.acked_chain, chain[1..]);
     (harness, chain, point)
+}
+
+fn find_state(outputs: Vec<Output>) -> SafetyState {
+    let get_state = |output| if let Output::Persist { state, .. } = output { Some(*state) } else { None };
+    outputs.into_iter().rev().find_map(get_state).unwrap()
+}
+
+/// Builds the point of a disk that has `state` and the log `proposals`.
+fn read_point(harness: &Harness, state: Option<&SafetyState>, proposals: &[Proposal]) -> RestartPoint {
+    let mut chain = StoredChain::new(harness.protocol.get_chain_id(), &[]);
+    proposals.iter().for_each(|proposal| chain.add_proposal(proposal));
+    let read_proposal = |id| proposals.iter().find(|proposal| proposal.block.get_id() == id).cloned();
+    chain.build_point(&harness.protocol, &harness.build_authenticator(0), state, read_proposal).unwrap()
+}
+
+/// Builds the point of a survivor that holds `certified` and has acked nothing above it.
+fn build_certified_point(harness: &Harness, certified: &Proposal) -> RestartPoint {
+    RestartPoint {
+        certificate: harness.build_certificate(certified),
+        headers: vec![*certified.block.get_header()],
+        ..read_point(harness, None, &[])
+    }
+}
+
+/// Builds blocks in `slots`. Each carries its parent's certificate.
+fn build_chain(harness: &Harness, slots: impl IntoIterator<Item = u64>) -> Vec<Proposal> {
+    let mut chain: Vec<Proposal> = Vec::new();
+    for slot in slots {
+        let certificate = chain.last().map(|parent| harness.build_certificate(parent));
+        let proposal = harness.sign_block(&harness.build_template(slot, chain.last()), 0);
+        chain.push(Proposal { proofs: Arc::new(Proofs { certificate, ..Proofs::default() }), ..proposal });
+    }
+    chain
+}
+
+/// Starts the core from `state` and the log `proposals`.
+fn replay_log(harness: &mut Harness, state: SafetyState, proposals: &[Proposal]) -> Vec<Output> {
+    harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, Some(state))).unwrap();
+    let inputs = proposals.iter().cloned().map(Input::StoredProposal).chain([Input::ReplayFinished]);
+    inputs.flat_map(|input| harness.handle_input(input)).collect()
 }
 
 fn build_plan(harness: &Harness, points: &[RestartPoint]) -> Result<RestartPlan, (usize, RestartError)> {
@@ -31,13 +69,9 @@ fn build_plan(harness: &Harness, points: &[RestartPoint]) -> Result<RestartPlan,
 /// Restarts a validator without a disk from `points`, serves it `certified`, and returns the blocks that it acks.
 fn list_restart_acks(harness: &mut Harness, points: &[RestartPoint], certified: &Proposal) -> Vec<Ack> {
     let plan = build_plan(harness, points).unwrap();
-    let state = plan.build_state(&harness.protocol.get_chain_id(), None);
+    let state = plan.build_state(None);
     assert_eq!(SafetyState::decode(&state.encode()).unwrap(), state);
-    harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, Some(state))).unwrap();
-    for proposal in plan.get_proposals() {
-        harness.handle_input(Input::StoredProposal(proposal.clone()));
-    }
-    harness.handle_input(Input::ReplayFinished);
+    replay_log(harness, state, plan.get_proposals());
     (1..4).for_each(|peer| harness.reply_to_restart(peer));
     let outputs = harness.receive_proposal(certified);
     let find_ack =
@@ -147,15 +181,11 @@ fn a_restart_candidate_of_an_unsupported_version_is_not_acked() {
     let certified = harness.sign_block(&harness.build_template(4, None), 0);
     let template = BlockTemplate { rules_version: 255, ..harness.build_template(5, Some(&certified)) };
     let candidate = harness.sign_block(&template, 0);
-    let point = RestartPoint {
-        certificate: harness.build_certificate(&certified),
-        timeout_certificate: None,
-        acked_chain: vec![candidate.clone()],
-        certified_header: Some(*certified.block.get_header()),
-    };
+    let point =
+        RestartPoint { acked_chain: vec![candidate.clone()], ..build_certified_point(&harness, &certified) };
     let point = RestartPoint::decode(&harness.protocol.get_chain_id(), &point.encode()).unwrap();
     let plan = build_plan(&harness, &[point]).unwrap();
-    let state = plan.build_state(&harness.protocol.get_chain_id(), None);
+    let state = plan.build_state(None);
     harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, Some(state))).unwrap();
     harness.handle_input(Input::StoredProposal(candidate.clone()));
     harness.handle_input(Input::ReplayFinished);
@@ -171,10 +201,9 @@ fn a_restart_point_raises_the_rules_version_only_with_the_operators_approval() {
     let template = BlockTemplate { rules_version: 3, ..harness.build_template(8, Some(&certified)) };
     let raise = harness.sign_block(&template, 0);
     let build_point = |acked_chain, claimed: &Proposal| RestartPoint {
-        certificate: harness.build_certificate(&certified),
-        timeout_certificate: None,
         acked_chain,
-        certified_header: Some(*claimed.block.get_header()),
+        headers: vec![*claimed.block.get_header()],
+        ..build_certified_point(&harness, &certified)
     };
     let points = [build_point(Vec::new(), &certified), build_point(vec![raise.clone()], &raise)];
     let expected = RestartError::UnprovenRulesVersion { actual: 3, expected: 2 };
@@ -207,4 +236,146 @@ fn a_process_that_all_overlay_neighbors_refuse_does_not_start() {
         harness.advance_time(1_000);
         assert_ne!(harness.core.get_status().recovery, initial_phase);
     }
+}
+
+#[test]
+fn a_plan_abandons_a_certificate_whose_block_no_survivor_holds() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let chain = build_chain(&harness, [4, 5, 6, 4_000]);
+    chain[..3].iter().for_each(|proposal| drop(harness.receive_proposal(proposal)));
+    let certificate = harness.build_certificate(&chain[3]);
+    let timeout = Timeout { window: 1_000, high_slot: Slot(4_000) };
+    let groups = vec![(timeout.high_slot, harness.aggregate_shares(1..4, timeout))];
+    let proof = TimeoutCertificate { window: 1_000, groups, certificate: (*certificate).clone() };
+    let mut outputs = harness.receive_message(1, Message::TimeoutCertificate(Arc::new(proof)));
+    outputs.extend(harness.advance_time(10_000));
+    let state = find_state(outputs);
+    assert_eq!((state.get_certified_slot(), state.get_window()), (Slot(4_000), 1_001));
+
+    let point = read_point(&harness, Some(&state), &chain[..3]);
+    let plan = build_plan(&harness, std::slice::from_ref(&point)).unwrap();
+    assert_eq!((plan.get_certified_slot(), plan.get_abandoned_slot()), (Slot(5), Some(Slot(4_000))));
+    assert_eq!(plan.check_disk(ValidatorId(0), &point, Some(&state)), Ok(()));
+    assert_eq!(list_restart_acks(&mut harness, std::slice::from_ref(&point), &chain[0]), []);
+    assert!(has_ack(&harness.receive_proposal(&chain[1])), "the acked block at slot 6 is kept");
+    replay_log(&mut harness, plan.build_state(Some(state.clone())), &chain[..3]);
+    let status = harness.core.get_status();
+    assert_eq!((status.certified_slot, status.window, status.last_acked_slot), (Slot(5), 1, Slot(11)));
+
+    let unaware_plan = build_plan(&harness, &[build_certified_point(&harness, &chain[1])]).unwrap();
+    let expected = RestartError::AheadOfPlan { actual: Slot(4_000), expected: Slot(5) };
+    assert_eq!(unaware_plan.check_disk(ValidatorId(0), &point, Some(&state)), Err(expected));
+    let holder = build_certified_point(&harness, &chain[3]);
+    assert_eq!(build_plan(&harness, &[point, holder]).unwrap().get_abandoned_slot(), None);
+}
+
+#[test]
+fn a_certificate_is_kept_if_another_survivor_acked_its_block() {
+    let (harness, [_, acked], holder) = build_survivor();
+    let higher_certificates = vec![harness.build_certificate(&acked)];
+    let observer = RestartPoint { higher_certificates, ..read_point(&harness, None, &[]) };
+    let plan = build_plan(&harness, &[observer, holder]).unwrap();
+    assert_eq!((plan.get_certified_slot(), plan.get_abandoned_slot()), (Slot(5), None));
+}
+
+#[test]
+fn a_log_above_the_plan_is_refused_without_a_signer_state() {
+    let harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let mut chain = build_chain(&harness, 4..12);
+    let plan = build_plan(&harness, &[build_certified_point(&harness, &chain[1])]).unwrap();
+    let point = read_point(&harness, None, &chain);
+    let build_error = |expected| RestartError::AheadOfPlan { actual: Slot(10), expected };
+    assert_eq!(plan.check_disk(ValidatorId(0), &point, None), Err(build_error(Slot(5))));
+    assert_eq!(build_plan(&harness, &[point]).unwrap().get_certified_slot(), Slot(10));
+
+    chain.remove(3);
+    let damaged = read_point(&harness, None, &chain);
+    assert_eq!(build_plan(&harness, &[damaged]).err(), Some((0, build_error(Slot(5)))));
+}
+
+#[test]
+fn a_disk_on_another_confirmed_chain_is_refused() {
+    let harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let build_confirmed_point = |slots: [u64; 3]| {
+        let chain = build_chain(&harness, slots);
+        let confirmed_id = chain[1].block.get_id();
+        let template = BlockTemplate { confirmed_id, ..harness.build_template(slots[2], Some(&chain[1])) };
+        let tip = harness.sign_block(&template, 0);
+        let headers = [&tip, &chain[1], &chain[0]].map(|proposal| *proposal.block.get_header()).to_vec();
+        RestartPoint { headers, ..build_certified_point(&harness, &tip) }
+    };
+    let points = [[4, 5, 6], [4, 8, 9]].map(build_confirmed_point);
+    let expected = RestartError::ConflictingChain { height: 2, slot: Slot(9) };
+    assert_eq!(build_plan(&harness, &points).err(), Some((0, expected)));
+    assert!(build_plan(&harness, &[[4, 5, 6], [4, 5, 8]].map(build_confirmed_point)).is_ok());
+}
+
+#[test]
+fn a_resumed_validator_refuses_a_certificate_that_it_signed_before_the_restart() {
+    let (mut harness, [certified, _], _) = build_survivor();
+    let first_plan = build_plan(&harness, &[build_certified_point(&harness, &certified)]).unwrap();
+    replay_log(&mut harness, first_plan.build_state(None), std::slice::from_ref(&certified));
+    (1..4).for_each(|peer| harness.reply_to_restart(peer));
+    let resumed = harness.sign_block(&harness.build_template(12, Some(&certified)), 0);
+    let mut outputs = harness.receive_message(1, Message::Certificate(harness.build_certificate(&resumed)));
+    outputs.extend(harness.advance_time(10_000));
+    let state = find_state(outputs);
+
+    let abandoned = harness.sign_block(&harness.build_template(400, Some(&certified)), 0);
+    let plan = build_plan(&harness, &[build_certified_point(&harness, &abandoned)]).unwrap();
+    let point = read_point(&harness, Some(&state), &[certified, resumed]);
+    let expected = RestartError::UnrecordedSignature { slot: Slot(400) };
+    assert_eq!(plan.check_disk(ValidatorId(1), &point, Some(&state)), Err(expected));
+    assert_eq!(plan.check_disk(ValidatorId(0), &point, Some(&state)), Ok(()), "validator 0 is no signer");
+}
+
+#[test]
+fn a_restart_block_is_stored_again_behind_its_parent() {
+    let (mut harness, [certified, acked], point) = build_survivor();
+    let plan = build_plan(&harness, &[point]).unwrap();
+    replay_log(&mut harness, plan.build_state(None), plan.get_proposals());
+    let outputs = harness.receive_proposal(&certified).into_iter();
+    let stored = outputs
+        .filter_map(|output| if let Output::StoreProposal(stored) = output { Some(stored) } else { None });
+    assert_eq!(Vec::from_iter(stored), [certified, acked]);
+}
+
+#[test]
+fn a_replay_links_blocks_that_precede_their_parent() {
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let chain = build_chain(&harness, 4..8);
+    let log = [1, 2, 0, 3].map(|index| chain[index].clone());
+    let state = SafetyState::for_genesis(&harness.protocol.get_chain_id());
+    replay_log(&mut harness, state, &log);
+    assert_eq!(harness.core.get_status().usage.block_count, 4);
+    assert_eq!(read_point(&harness, None, &log), read_point(&harness, None, &chain));
+}
+
+#[test]
+fn a_rebuilt_validator_recovers_if_the_chain_has_passed_its_fence() {
+    for (slot, is_outdated) in [(11, false), (12, true)] {
+        let (mut harness, [certified, _], point) = build_survivor();
+        let plan = build_plan(&harness, &[point]).unwrap();
+        replay_log(&mut harness, plan.build_state(None), &[]);
+        let certificate = harness
+            .build_certificate(&harness.sign_block(&harness.build_template(slot, Some(&certified)), 0));
+        let reply = RestartReply {
+            nonce: NONCE,
+            certificate,
+            timeout_certificate: None,
+            history: Default::default(),
+        };
+        harness.receive_message(1, Message::RestartReply(Arc::new(reply)));
+        assert_eq!(harness.core.get_status().recovery == RecoveryPhase::CollectingReplies, is_outdated);
+    }
+}
+
+#[test]
+fn a_survivor_that_signs_nothing_contributes_its_logged_blocks() {
+    let harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let (chain, state) =
+        (build_chain(&harness, 4..9), SafetyState::for_genesis(&harness.protocol.get_chain_id()));
+    let plan = build_plan(&harness, &[read_point(&harness, Some(&state), &chain)]).unwrap();
+    assert_eq!(plan.get_certified_slot(), Slot(7));
+    assert_eq!(Vec::from_iter(plan.get_proposals().iter().map(build_ack)), [build_ack(&chain[4])]);
 }

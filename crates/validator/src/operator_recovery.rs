@@ -1,189 +1,189 @@
 //! The operator procedures that change the signer state of a stopped validator. `docs/storage.md` has the steps.
 //!
-//! After 1/3 or more of stake lost its disk (rule R4), each survivor exports its highest certificates and its last
-//! acked blocks, and every validator applies all exports.
+//! After 1/3 or more of stake lost its disk (rule R4), each validator that still has blocks exports what it holds,
+//! and every validator applies all exports.
 
-use std::collections::BTreeSet;
+mod applied_exports;
+mod export;
+mod merge;
 
-use anyhow::{Context, bail, ensure};
-use mesa_consensus::{CommitteeAuthenticator, Proposal, RestartError, RestartPlan, RestartPoint};
-use mesa_crypto::Committee;
-use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, RecoveredLog};
-use mesa_types::{ChainId, SetProof, Slot, ValidatorId};
-use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
 
+use anyhow::{Context, anyhow, ensure};
+use mesa_consensus::{
+    CommitteeAuthenticator, Proposal, RestartError, RestartPoint, SafetyState, StoredChain,
+};
+use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord};
+use mesa_types::{Slot, ValidatorId};
+use serde::Serialize;
+
+use self::applied_exports::AppliedExports;
+pub use self::export::RestartExport;
+use self::merge::{MergedExports, merge_exports};
 use crate::Config;
 use crate::identity::Identity;
-use crate::membership::list_members;
-use crate::restore::decode_safety_state;
+use crate::restore::{decode_safety_state, verify_snapshot_file};
 
-/// What one surviving validator contributes to a restart.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RestartExport {
-    /// The network.
-    pub chain_id: ChainId,
-    /// The survivor.
-    pub validator: ValidatorId,
-    /// The slot of its highest block certificate, for the operators' information.
-    pub certified_slot: Slot,
-    /// Its encoded restart point, which carries the format version.
-    #[serde(with = "hex")]
-    point: Vec<u8>,
-    /// The encoded proofs of the validator sets, in hex. A validator that lost its disk has none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    set_proofs: Vec<String>,
+/// The number of hexadecimal digits of a plan's digest that operators compare.
+const PLAN_ID_LENGTH: usize = 16;
+
+/// The choices that every operator must make alike.
+#[derive(Clone, Debug, Default)]
+pub struct RestartOptions {
+    /// The validators without an export.
+    pub lost_validators: Vec<ValidatorId>,
+    /// See [`mesa_consensus::RestartPlan::new`].
+    pub approved_version: Option<u8>,
+    /// The slot to resume from, if a higher one is certified but no export holds its block.
+    pub accepted_slot: Option<Slot>,
 }
 
-/// Opens the log of a stopped validator. It reads only the blocks above `above_height`.
-fn open_log(
-    config: &Config,
-    identity: &Identity,
-    above_height: u64,
-) -> anyhow::Result<(BlockLog, RecoveredLog)> {
-    let directory =
-        DataDirectory::open(&config.data_directory, identity.chain_id).context("stop the validator first")?;
-    let opened = BlockLog::open(&directory, above_height)?;
-    decode_safety_state(opened.1.safety_state.clone(), &identity.chain_id)?;
-    directory.bind_owner(DirectoryOwner::Validator(identity.validator))?;
-    Ok(opened)
+/// The plan that a validator has stored.
+#[derive(Clone, Debug, Serialize)]
+pub struct AppliedRestart {
+    /// The slot of the certified block from which the chain resumes.
+    pub certified_slot: Slot,
+    /// Equal for validators that resume alike.
+    pub plan_id: String,
+}
+
+fn lock_directory(config: &Config, identity: &Identity) -> anyhow::Result<DataDirectory> {
+    DataDirectory::open(&config.data_directory, identity.chain_id).context("stop the validator first")
+}
+
+/// What the directory of a stopped validator holds.
+struct Disk {
+    log: BlockLog,
+    state: Option<SafetyState>,
+    point: RestartPoint,
+    has_blocks: bool,
+}
+
+impl Disk {
+    /// Reads the snapshot and the log that a start would.
+    fn read(directory: &DataDirectory, identity: &Identity) -> anyhow::Result<Self> {
+        let (chain_id, snapshots) = (identity.chain_id, directory.list_snapshots()?);
+        let base = snapshots.iter().find(|stored| verify_snapshot_file(&stored.path).is_ok());
+        let ancestors = base.iter().flat_map(|stored| stored.sidecar.ancestors.iter().rev());
+        let mut chain = StoredChain::new(chain_id, &Vec::from_iter(ancestors.map(|block| block.header)));
+        if let Some(stored) = snapshots.first() {
+            chain.set_highest_snapshot(stored.header.slot, stored.sidecar.finality.clone());
+        }
+        let (log, stored) = BlockLog::open(directory, base.map_or(0, |stored| stored.header.height))?;
+        let state = decode_safety_state(stored.safety_state, &chain_id)?;
+        for record in stored.records {
+            match record? {
+                LogRecord::Proposal { bytes, .. } => chain.add_proposal(&Proposal::decode(&chain_id, bytes)?),
+                LogRecord::Confirmation { confirmation, .. } => chain.add_confirmation(confirmation),
+                LogRecord::SafetyState(_) | LogRecord::ProposalParts { .. } => {}
+            }
+        }
+        let (reader, has_blocks) = (log.get_reader(), chain.has_blocks());
+        let read_proposal =
+            |block_id| Proposal::decode(&chain_id, reader.read_proposal(&block_id).ok()??).ok();
+        let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
+        let point =
+            chain.build_point(&identity.build_protocol(), &authenticator, state.as_ref(), read_proposal)?;
+        Ok(Self { log, state, point, has_blocks })
+    }
+
+    /// Returns the signer state, unless it is lost or only marks a recovery (rule R3).
+    fn get_intact_state(&self) -> Option<&SafetyState> {
+        self.state.as_ref().filter(|state| !state.is_recovering())
+    }
 }
 
 /// Ends the recorded halt of a stopped validator (rule H1), and returns its reason.
 pub fn clear_halt(config: &Config) -> anyhow::Result<String> {
     let identity = Identity::load(config)?;
-    let (mut log, stored) = open_log(config, &identity, u64::MAX)?;
-    let mut state =
-        decode_safety_state(stored.safety_state, &identity.chain_id)?.context("the signer state is lost")?;
+    let directory = lock_directory(config, &identity)?;
+    let (mut log, stored) = BlockLog::open(&directory, u64::MAX)?;
+    let state = decode_safety_state(stored.safety_state, &identity.chain_id)?;
+    directory.bind_owner(DirectoryOwner::Validator(identity.validator))?;
+    let mut state = state.context("the signer state is lost")?;
     let reason = state.get_halt().context("the validator is not halted")?.to_string();
     state.clear_halt();
     log.append_records(&[LogRecord::SafetyState(state.encode().into())])?;
     Ok(reason)
 }
 
-/// Reads the restart point of a stopped validator whose disk survived.
+/// Reads the restart point of a stopped validator that has its signer state or blocks.
 pub fn export_restart_point(config: &Config) -> anyhow::Result<RestartExport> {
     let identity = Identity::load(config)?;
-    let (chain_id, validator) = (identity.chain_id, identity.validator);
-    let stored_state = open_log(config, &identity, u64::MAX)?.1.safety_state;
-    let state = decode_safety_state(stored_state, &chain_id)?
-        .with_context(|| format!("validator {validator} lost its signer state; list it as lost"))?;
-    let (_log, stored) = open_log(config, &identity, state.get_root_height())?;
-    let mut proposals = Vec::new();
-    for record in stored.records {
-        if let LogRecord::Proposal { bytes, .. } = record? {
-            proposals.push(Proposal::decode(&chain_id, bytes)?);
-        }
-    }
-    let point = RestartPoint::new(&state, &proposals)?;
-    Ok(RestartExport {
-        chain_id,
-        validator,
-        certified_slot: point.certificate.get_slot(),
-        point: point.encode(),
-        set_proofs: identity.sets.list_proofs(1).iter().map(|proof| hex::encode(proof.encode())).collect(),
-    })
+    let (validator, directory) = (identity.validator, lock_directory(config, &identity)?);
+    let disk = Disk::read(&directory, &identity)?;
+    directory.bind_owner(DirectoryOwner::Validator(validator))?;
+    let state = disk.get_intact_state();
+    ensure!(
+        state.is_some() || disk.has_blocks,
+        "validator {validator} lost its signer state and has no blocks; list it as lost"
+    );
+    // Validators that applied different plans must be able to repeat the procedure.
+    let is_intact = state.is_some_and(|state| !state.is_restart_pending());
+    Ok(RestartExport::new(&identity, &disk.point, is_intact))
 }
 
-/// Sets a stopped validator to resume from the highest certificate of `exports`, and returns that slot.
-/// Every validator must be in exactly one of `exports` and `lost_validators`. [`RestartPlan::new`] describes `approved_version`.
+/// Sets a stopped validator to resume from the highest certified block that the exports in `files` hold. If it fails,
+/// the validator's blocks, sets and signer state are unchanged.
 pub fn apply_restart_points(
     config: &Config,
-    exports: &[RestartExport],
-    lost_validators: &[ValidatorId],
-    approved_version: Option<u8>,
-) -> anyhow::Result<Slot> {
-    import_set_proofs(config, exports)?;
-    let identity = Identity::load(config)?;
-    let plan = merge_exports(&identity, exports, lost_validators, approved_version)?;
-    let slot = plan.get_certified_slot();
-    let (mut log, stored) = open_log(config, &identity, u64::MAX)?;
-    let existing = decode_safety_state(stored.safety_state, &identity.chain_id)?;
-    if let Some(own_slot) = existing.as_ref().map(|state| state.get_certified_slot()) {
+    files: &[PathBuf],
+    options: &RestartOptions,
+) -> anyhow::Result<AppliedRestart> {
+    let exports = files.iter().map(|path| RestartExport::read(path)).collect::<anyhow::Result<Vec<_>>>()?;
+    let identity = Identity::read_files(config)?;
+    let directory = lock_directory(config, &identity)?;
+    let MergedExports { plan, sets } = merge_exports(&identity, &exports, options)?;
+    let (key, latest) = (identity.keys.get_public_key(), sets.get_latest());
+    let validator = latest.find_validator(&key).with_context(|| {
+        format!(
+            "key {key} is not in validator set {}, with which the chain resumes; empty {}, and apply nothing here",
+            latest.get_set().number,
+            config.data_directory.display()
+        )
+    })?;
+    let identity = Identity { sets, validator, ..identity };
+
+    let mut disk = Disk::read(&directory, &identity)?;
+    plan.check_disk(validator, &disk.point, disk.state.as_ref())
+        .map_err(|error| describe_disk_error(config, &error))?;
+    if let Some(export) = exports.iter().find(|export| export.key == key) {
         ensure!(
-            own_slot <= slot,
-            "this disk has a certificate for slot {own_slot}, expected at most {slot}; the exports are out of date"
+            export.certified_slot <= disk.point.certificate.get_slot()
+                && (!export.is_intact || disk.get_intact_state().is_some()),
+            "this disk has lost data since its export; export every validator again, and list this one as lost if its export fails"
         );
     }
+    let applied_exports = AppliedExports::open(&config.key_file, files, key, &exports)?;
+    if disk.get_intact_state().is_none() {
+        applied_exports.check_unused()?;
+    }
+
+    directory.bind_owner(DirectoryOwner::Validator(validator))?;
+    mesa_storage::write_set_proofs(directory.get_path(), &identity.sets.list_proofs(1))?;
     let proposals = plan.get_proposals().iter().map(|proposal| LogRecord::Proposal {
         block_id: proposal.block.get_id(),
         height: proposal.block.get_header().height,
         bytes: proposal.encode(),
     });
-    let state = LogRecord::SafetyState(plan.build_state(&identity.chain_id, existing).encode().into());
-    log.append_records(&proposals.chain([state]).collect::<Vec<_>>())?;
-    Ok(slot)
+    let state = LogRecord::SafetyState(plan.build_state(disk.state).encode().into());
+    disk.log.append_records(&proposals.chain([state]).collect::<Vec<_>>())?;
+    applied_exports.record_use()?;
+    let plan_id = plan.compute_digest().to_string()[..PLAN_ID_LENGTH].to_owned();
+    Ok(AppliedRestart { certified_slot: plan.get_certified_slot(), plan_id })
 }
 
-/// Stores the verified set proofs of `exports` that the data directory lacks.
-fn import_set_proofs(config: &Config, exports: &[RestartExport]) -> anyhow::Result<()> {
-    let Identity { sets, chain_id, .. } = Identity::read_files(config)?;
-    let mut has_new_set = false;
-    for export in exports {
-        for text in &export.set_proofs {
-            let append_proof =
-                || anyhow::Ok(sets.append_proof(SetProof::decode(&hex::decode(text)?)?.into())?);
-            has_new_set |= append_proof().with_context(|| describe_export(export))?;
-        }
-    }
-    if has_new_set {
-        let directory =
-            DataDirectory::open(&config.data_directory, chain_id).context("stop the validator first")?;
-        mesa_storage::write_set_proofs(directory.get_path(), &sets.list_proofs(1))?;
-    }
-    Ok(())
-}
-
-fn describe_export(export: &RestartExport) -> String {
-    format!("the export of validator {} is invalid; export it again, or list it as lost", export.validator)
-}
-
-fn merge_exports(
-    identity: &Identity,
-    exports: &[RestartExport],
-    lost_validators: &[ValidatorId],
-    approved_version: Option<u8>,
-) -> anyhow::Result<RestartPlan> {
-    // While a change is pending, the members of both sets may hold the highest certificate.
-    let certified_slot = exports.iter().map(|export| export.certified_slot).max().unwrap_or_default();
-    let (committee, latest) = (identity.sets.get_committee(certified_slot), identity.sets.get_latest());
-    let mut unlisted = BTreeSet::from_iter([list_members(&committee), list_members(&latest)].concat());
-    for validator in exports.iter().map(|export| &export.validator).chain(lost_validators) {
-        ensure!(
-            unlisted.remove(validator),
-            "validator {validator} is listed twice or is not in the validator set"
-        );
-    }
-    if let Some(validator) = unlisted.first() {
-        bail!(
-            "validator {validator} has no export and is not listed as lost; its disk may hold the highest certificate"
-        );
-    }
-    let has_quorum = |committee: &Committee| {
-        exports.iter().map(|export| committee.get_stake(export.validator)).sum::<u64>()
-            >= committee.get_quorum_stake()
-    };
-    ensure!(
-        !(has_quorum(&committee) && has_quorum(&latest)),
-        "the survivors are a quorum; start every validator normally"
-    );
-    ensure!(!exports.is_empty(), "there are 0 restart exports, expected at least 1");
-    let decode_point = |export: &RestartExport| {
-        let expected = identity.chain_id;
-        ensure!(export.chain_id == expected, "its chain is {}, expected {expected}", export.chain_id);
-        Ok(RestartPoint::decode(&expected, &export.point)?)
-    };
-    let points = exports.iter().map(|export| decode_point(export).with_context(|| describe_export(export)));
-    let points = points.collect::<anyhow::Result<Vec<_>>>()?;
-    let authenticator = CommitteeAuthenticator::new(latest, identity.keys.clone());
-    match RestartPlan::new(&identity.build_protocol(), &authenticator, &points, approved_version) {
-        Err((_, error @ RestartError::UnprovenRulesVersion { .. })) => {
-            bail!(
-                "{error}; every operator must pass --rules-version with the highest version that a quorum approved"
-            )
-        }
-        plan => {
-            plan.map_err(|(index, error)| anyhow::Error::new(error).context(describe_export(&exports[index])))
-        }
+/// Adds the remedy to an error of [`mesa_consensus::RestartPlan::check_disk`].
+fn describe_disk_error(config: &Config, error: &RestartError) -> anyhow::Error {
+    let path = config.data_directory.display();
+    match error {
+        RestartError::AheadOfPlan { .. } => anyhow!(
+            "{error}; the exports are out of date, or lack this disk. Export every validator again, this one too, and \
+             apply the new files everywhere. If the ledger has resumed without this validator, empty {path} and start it instead"
+        ),
+        _ => anyhow!(
+            "{error}; this disk or the export of that slot missed an earlier restart. Empty the data directory of the \
+             validator that missed it, list that validator as lost, and apply the other exports everywhere"
+        ),
     }
 }

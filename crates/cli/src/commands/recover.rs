@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use mesa_archive::{ArchiveConfig, write_successor_genesis};
-use mesa_types::ValidatorId;
+use mesa_types::{Slot, ValidatorId};
 use mesa_validator::Config;
 use mesa_validator::operator_recovery::{
-    RestartExport, apply_restart_points, clear_halt, export_restart_point,
+    RestartOptions, apply_restart_points, clear_halt, export_restart_point,
 };
 
 use crate::output::OutputFormat;
@@ -20,7 +20,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// On each stopped validator whose disk survived: write its highest certificates and last acked blocks to a file.
+    /// On each stopped validator that still has data, even damaged: write what it holds to a file.
     Export {
         /// The validator's TOML configuration.
         #[arg(long)]
@@ -28,17 +28,20 @@ enum Step {
         /// The file to write.
         file: PathBuf,
     },
-    /// On every stopped validator: resume from the highest certificate of all survivors.
+    /// On every stopped validator: resume from the highest certified block that the exports hold.
     Apply {
         /// The validator's TOML configuration.
         #[arg(long)]
         config: PathBuf,
-        /// The genesis indexes of the validators that lost their disks.
-        #[arg(long, required = true, value_name = "INDEX", value_delimiter = ',')]
+        /// The ids of the validators without an export.
+        #[arg(long, value_name = "ID", value_delimiter = ',')]
         lost: Vec<ValidatorId>,
         /// The highest rules version that a quorum approved, if the exports do not prove it. Every operator must pass the same one.
         #[arg(long, value_name = "VERSION")]
         rules_version: Option<u8>,
+        /// Resumes from this slot, which the refusal names, and gives up the later certified blocks that no export holds.
+        #[arg(long, value_name = "SLOT")]
+        accept_slot: Option<u64>,
         /// The export of every survivor.
         #[arg(required = true)]
         files: Vec<PathBuf>,
@@ -63,11 +66,6 @@ enum Step {
         #[arg(long)]
         config: PathBuf,
     },
-}
-
-fn read_export(path: &PathBuf) -> anyhow::Result<RestartExport> {
-    let context = || format!("cannot read {}", path.display());
-    serde_json::from_slice(&std::fs::read(path).with_context(context)?).with_context(context)
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -99,14 +97,24 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             std::fs::write(&file, serde_json::to_vec_pretty(&export)?)
                 .with_context(|| format!("cannot write {}", file.display()))?;
             output.print_result(&export, || {
-                format!("validator {} has a certificate for slot {}", export.validator, export.certified_slot)
+                format!(
+                    "validator {} holds the certified blocks up to slot {}",
+                    export.validator, export.certified_slot
+                )
             })
         }
-        Step::Apply { config, lost, rules_version, files } => {
-            let exports = files.iter().map(read_export).collect::<anyhow::Result<Vec<_>>>()?;
-            let slot = apply_restart_points(&Config::load(&config)?, &exports, &lost, rules_version)?;
-            output.print_result(&serde_json::json!({ "certified_slot": slot }), || {
-                format!("the validator will resume from slot {slot}")
+        Step::Apply { config, lost, rules_version, accept_slot, files } => {
+            let options = RestartOptions {
+                lost_validators: lost,
+                approved_version: rules_version,
+                accepted_slot: accept_slot.map(Slot),
+            };
+            let applied = apply_restart_points(&Config::load(&config)?, &files, &options)?;
+            output.print_result(&applied, || {
+                format!(
+                    "the validator will resume from slot {} with plan {}",
+                    applied.certified_slot, applied.plan_id
+                )
             })
         }
     }

@@ -1,5 +1,6 @@
 //! Archive processes that follow clusters of real validators.
 
+mod abandoned_blocks;
 mod changes;
 mod history_loss;
 

@@ -2,6 +2,9 @@
 
 mod liveness;
 
+#[path = "restart/mod.rs"]
+mod restart;
+
 use std::process::Command;
 use std::time::Duration;
 
@@ -27,7 +30,7 @@ fn run_admin(cluster: &LocalCluster, arguments: &str) {
 }
 
 /// Schedules the change that `options` describe, with the approvals of the validators at `indexes`.
-fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &[usize]) {
+pub fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &[usize]) {
     run_admin(cluster, &format!("propose-change {name} --delay 1s {options}"));
     for index in indexes {
         run_admin(
@@ -114,7 +117,7 @@ fn a_pending_change_admits_a_trade_key_at_the_current_fee_and_no_approval() {
 }
 
 /// Waits until validator 0 has stored the proof of set `number`, and returns that set's first slot.
-fn wait_for_set(cluster: &mut LocalCluster, number: usize) -> Slot {
+pub fn wait_for_set(cluster: &mut LocalCluster, number: usize) -> Slot {
     let path = cluster.get_config(0).data_directory.clone();
     let read_proofs = || mesa_storage::read_set_proofs(&path).unwrap();
     cluster.wait_until_status(0, |_| read_proofs().len() >= number).unwrap();

@@ -32,7 +32,7 @@ pub fn build_tuning() -> Tuning {
 pub struct PaymentCluster {
     pub cluster: LocalCluster,
     pub runtime: Runtime,
-    payments: Vec<(TransactionId, TransactionRecord)>,
+    pub payments: Vec<(TransactionId, TransactionRecord)>,
 }
 
 impl PaymentCluster {
@@ -42,10 +42,19 @@ impl PaymentCluster {
     }
 
     /// Starts the validators of `cluster`, whose chain already has `payments`.
-    pub fn resume(mut cluster: LocalCluster, payments: Vec<(TransactionId, TransactionRecord)>) -> Self {
+    pub fn resume(cluster: LocalCluster, payments: Vec<(TransactionId, TransactionRecord)>) -> Self {
+        let mut network = Self::from_stopped(cluster, payments);
+        network.cluster.start_stopped().unwrap();
+        network.cluster.wait_until_ready().unwrap();
+        network
+    }
+
+    /// Like [`Self::resume`], but starts nothing.
+    pub fn from_stopped(
+        mut cluster: LocalCluster,
+        payments: Vec<(TransactionId, TransactionRecord)>,
+    ) -> Self {
         cluster.set_wait_timeout(std::time::Duration::from_secs(90));
-        cluster.start_stopped().unwrap();
-        cluster.wait_until_ready().unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         Self { cluster, runtime, payments }
     }

@@ -111,13 +111,21 @@ impl Core {
             }
             return;
         }
+        self.link_stored_proposal(proposal);
+    }
+
+    pub(super) fn link_stored_proposal(&mut self, proposal: Proposal) {
+        let (block_id, slot) = (proposal.block.get_id(), proposal.block.get_header().slot);
+        if self.tree.get(block_id).is_some() {
+            return;
+        }
         // A halted validator reads its whole log without executing it, so it must not keep all of it.
         if !self.is_backlogged() {
             match self.tree.insert(proposal.clone(), Duration::ZERO) {
                 Ok(node) => {
                     // The log does not say which blocks we promised to serve.
                     node.is_acked = true;
-                    return;
+                    return self.link_stored_descendants(block_id);
                 }
                 Err(error @ LinkError::MissingParent) => {
                     tracing::info!(%block_id, %slot, "a stored block is not replayed: {error}")
@@ -142,7 +150,8 @@ impl Core {
             self.counters.invalid_signature_count += 1;
             return false;
         }
-        if is_new {
+        // A stored block above the fence of a restart is abandoned, and would send its leader into R3.
+        if is_new && !(from == self.config.validator && self.state.is_restart_pending()) {
             self.peers.record_proposal(proposal);
         }
         self.apply_proofs(from, proposal);

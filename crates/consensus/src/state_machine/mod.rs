@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use mesa_types::{Slot, ValidatorId, Vote};
 
+pub(crate) use self::restart_block::MAX_UNLINKED_STORED_BLOCKS;
 use crate::activation::Announcement;
 use crate::aggregator::SignatureAggregator;
 use crate::authenticator::{Authenticator, SetAuthenticators};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{BlockId, Slot, ValidatorId};
 
 use super::Core;
 
@@ -38,6 +38,8 @@ pub(super) struct Recovery {
     grace_deadline: Option<Duration>,
     /// The highest certificate on disk at the start. No vote of ours is above it, unless the disk is stale.
     stored_certificate_slot: Slot,
+    /// A restart plan replaced a lost state (R4), and the validator has not run since.
+    is_rebuilt: bool,
 }
 
 impl Recovery {
@@ -54,6 +56,7 @@ impl Recovery {
             next_request_at: now,
             grace_deadline: None,
             stored_certificate_slot: state.highest_certificate.get_slot(),
+            is_rebuilt: state.is_restart_pending() && state.tower.get_root_height().is_none(),
         }
     }
 
@@ -107,14 +110,23 @@ impl Core {
         }
         self.recovery.replied.insert(from);
         // A reply that arrives after we have started to sign proves a stale disk all the same.
-        if !self.state.is_recovering && self.is_ahead_of_disk(&reply.history) {
+        if !self.state.is_recovering && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated()) {
             self.recovery.phase = RecoveryPhase::CollectingReplies;
+            self.recovery.is_rebuilt = false;
             self.state.is_recovering = true;
             self.state.tower = Tower::default();
             self.voting.voted_root_height = None;
             self.outputs.discard_held();
             self.outputs.request_persist();
         }
+    }
+
+    /// Whether the chain has passed the fence of our rebuilt state without us. We may then have applied the plan
+    /// before, and lost the state that followed it.
+    fn is_plan_outdated(&self) -> bool {
+        self.recovery.is_rebuilt
+            && self.state.last_acked.block_id == BlockId::ZERO
+            && !self.state.is_restart_pending()
     }
 
     /// Whether `history` holds a genuine message of ours that the disk does not account for (R2).

@@ -13,13 +13,18 @@ use mesa_types::BlockId;
 
 use super::Core;
 use super::output_queue::Held;
+use crate::interface::Output;
 use crate::message::{Message, Proposal};
 use crate::statement::Ack;
 use crate::window::get_window;
 
+/// A replay keeps this many blocks that precede their parent in the log, besides those of a pending restart.
+pub(crate) const MAX_UNLINKED_STORED_BLOCKS: usize = 64;
+
 #[derive(Clone, Default)]
 pub(super) struct RestartCandidates {
-    /// The log's proposals above the highest certificate that are not in the tree, oldest first.
+    /// The log's proposals that are not in the tree, oldest first. A plan's blocks precede their ancestors in the log of
+    /// a validator that lacked those.
     unlinked: Vec<Proposal>,
     resend_at: Duration,
 }
@@ -41,16 +46,31 @@ impl Core {
         highest.filter(|ack| ack.slot > self.state.highest_certificate.get_slot())
     }
 
-    /// Keeps a proposal from the log that cannot join the tree yet, if it may belong to a candidate.
+    /// Keeps a proposal from the log that cannot join the tree yet, if it may belong to a candidate or get a parent.
     pub(super) fn retain_restart_proposal(&mut self, proposal: Proposal) {
-        let slots = self.state.highest_certificate.get_slot().0 + 1..;
-        if self.get_restart_block().is_some() && slots.contains(&proposal.block.get_header().slot.0) {
+        let header = proposal.block.get_header();
+        let may_be_candidate =
+            self.get_restart_block().is_some() && header.slot > self.state.get_certified_slot();
+        let lacks_parent = self.tree.get(header.parent_id).is_none() && !self.is_backlogged();
+        if may_be_candidate || (lacks_parent && self.restart.unlinked.len() < MAX_UNLINKED_STORED_BLOCKS) {
             self.restart.unlinked.push(proposal);
+        }
+    }
+
+    /// Links the retained descendants of the replayed block `parent_id`. The same order links them on every replay.
+    pub(super) fn link_stored_descendants(&mut self, parent_id: BlockId) {
+        let is_child = |proposal: &mut Proposal| proposal.block.get_header().parent_id == parent_id;
+        for proposal in Vec::from_iter(self.restart.unlinked.extract_if(.., is_child)) {
+            self.link_stored_proposal(proposal);
         }
     }
 
     /// Links the retained proposals whose parents have arrived, and drops the candidates that prove to be invalid.
     pub(super) fn link_restart_proposals(&mut self) {
+        let (tree, base_slot) = (&self.tree, self.tree.get_base().slot);
+        self.restart.unlinked.retain(|Proposal { block, .. }| {
+            block.get_header().slot > base_slot && tree.get(block.get_id()).is_none()
+        });
         if !self.recovery.is_replayed {
             return;
         }
@@ -61,8 +81,12 @@ impl Core {
         }) {
             let proposal = self.restart.unlinked.remove(index);
             let block_id = proposal.block.get_id();
-            match self.tree.insert(proposal, self.now) {
-                Ok(node) => node.is_acked = true,
+            match self.tree.insert(proposal.clone(), self.now) {
+                Ok(node) => {
+                    node.is_acked = true;
+                    // The log then has it behind its parent, however many blocks without a parent precede it.
+                    self.outputs.push(Output::StoreProposal(proposal));
+                }
                 Err(error) => tracing::warn!(%block_id, "a block of an export is ignored: {error}"),
             }
             // Another export may hold the same block with the signature of the right leader.
@@ -70,9 +94,6 @@ impl Core {
             invalid_ids.extend((self.tree.get(block_id).is_none() && !has_copy).then_some(block_id));
         }
         self.state.restart_blocks.0.retain(|ack| !invalid_ids.contains(&ack.block_id));
-        if self.get_restart_block().is_none() {
-            self.restart.unlinked.clear();
-        }
     }
 
     /// Signs and resends the ACK, once the block's ancestors and the highest certified block are in the tree.

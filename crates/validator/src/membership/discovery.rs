@@ -116,7 +116,7 @@ impl Discovery {
     ) -> anyhow::Result<Round> {
         loop {
             let (mut round, mut has_new_set) = (Round::default(), false);
-            for (address, member, reply) in self.query_peers(sets) {
+            for (address, member, reply) in self.query_peers(sets, sets.get_latest().get_set().number + 1) {
                 let Ok(reply) = reply.map_err(|error| round.errors.push(format!("{address}: {error}")))
                 else {
                     continue;
@@ -136,8 +136,21 @@ impl Discovery {
         }
     }
 
+    /// Whether a peer proves another set with `number` than the known one, if that is known.
+    pub(super) fn has_conflicting_proof(&self, sets: &SetHistory, number: u32) -> bool {
+        let Some(known) = sets.list_proofs(number).into_iter().next() else { return false };
+        let previous = sets.get_committee(known.confirmation.vote.slot);
+        let replies = self.query_peers(sets, number).into_iter().flat_map(|(.., reply)| reply);
+        let mut proofs = replies.filter_map(|reply| reply.proofs.into_iter().next());
+        proofs.any(|proof| proof.set != known.set && previous.verify_successor(&proof).is_ok())
+    }
+
     /// Returns each queried address with the member that has it, if any, and its reply.
-    fn query_peers(&self, sets: &SetHistory) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
+    fn query_peers(
+        &self,
+        sets: &SetHistory,
+        first_number: u32,
+    ) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
         let (latest, random) = (sets.get_latest(), &mut rand::rng());
         let bootstrap_peers =
             self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
@@ -147,9 +160,8 @@ impl Discovery {
             let addresses = super::peers::list_addresses(sets, id, &self.configured_addresses);
             targets.extend(addresses.into_iter().map(|address| (address, Some(id))));
         }
-        let first_number = u64::from(latest.get_set().number) + 1;
         self.runtime.block_on(join_all(targets.into_iter().map(async |(address, member)| {
-            let reply = mesa_network::query_peer(&address, first_number, QUERY_TIMEOUT).await;
+            let reply = mesa_network::query_peer(&address, first_number.into(), QUERY_TIMEOUT).await;
             (address, member, reply.and_then(|bytes| borsh::from_slice(&bytes)))
         })))
     }

@@ -1,5 +1,6 @@
 //! Follows the validator set: stores its proofs, switches the peers, and ends the process of a removed validator.
 
+mod abandoned_sets;
 mod discovery;
 mod peers;
 
@@ -15,6 +16,8 @@ use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
+pub use self::abandoned_sets::discard_abandoned_sets;
+use self::abandoned_sets::{discard_sets, get_finalized_set_number, is_abandoned};
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
 use crate::evidence::EvidenceStore;
@@ -139,6 +142,7 @@ impl Membership {
                 }
             }
             std::thread::sleep(window_timeout);
+            discard_abandoned_sets(&self.identity.sets, store, &self.data_directory)?;
             self.check_key_is_exclusive(store, health)?;
             self.update_handover(server, store);
             let slot = store.get_position(ReadLevel::Confirmed).slot;
@@ -149,8 +153,13 @@ impl Membership {
             if !has_left && progress_time.elapsed() < window_timeout * QUERY_WINDOW_TIMEOUTS {
                 continue;
             }
+            // With a wrong set, no later certificate verifies, so the finalized chain may never reach the proof.
+            let unfinalized_number = get_finalized_set_number(store) + 1;
+            if discovery.has_conflicting_proof(&self.identity.sets, unfinalized_number) {
+                discard_sets(&self.identity.sets, unfinalized_number, &self.data_directory)?;
+            }
             let round = discovery.fetch_sets(&self.identity.sets, |proof| {
-                let is_new = self.adopt_set(proof.clone())?;
+                let is_new = !is_abandoned(store, &proof) && self.adopt_set(proof.clone())?;
                 if is_new {
                     inbox.post_local(Input::SetProof(proof));
                 }

@@ -51,6 +51,11 @@ pub enum RestartRequired {
         /// The height of the snapshot that the next start loads.
         height: u64,
     },
+    /// The proof of a set that an abandoned block scheduled is deleted.
+    AbandonedSet {
+        /// The set's number.
+        number: u32,
+    },
 }
 
 impl std::fmt::Display for RestartRequired {
@@ -58,6 +63,12 @@ impl std::fmt::Display for RestartRequired {
         match self {
             Self::Snapshot { height } => {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
+            }
+            Self::AbandonedSet { number } => {
+                write!(
+                    formatter,
+                    "a restart is required to drop validator set {number}, which an abandoned block scheduled"
+                )
             }
         }
     }

@@ -1,0 +1,192 @@
+//! The restart procedure (rule R4), and the chains that it abandons.
+
+mod procedure;
+mod random;
+mod validator_sets;
+
+use std::path::Path;
+
+use mesa_client::Connection;
+use mesa_client::api::methods::{GetBalance, GetBlock, GetStatus};
+use mesa_client::api::{ReadMethod, ReadOptions, Readiness, Status};
+use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::{BlockId, Slot};
+use mesa_validator::Tuning;
+
+use crate::replacement::schedule_change;
+use crate::support::*;
+
+/// Settings with which every start replays the whole log.
+fn build_replay_tuning() -> Tuning {
+    Tuning { core_count: Some(1), ..Tuning::default() }
+}
+
+fn get_status(network: &mut PaymentCluster, index: usize) -> Status {
+    network.cluster.wait_until_status(index, |_| true).unwrap()
+}
+
+/// Reads what validator `index` has confirmed, even if it is alone.
+fn read_value<M: ReadMethod>(network: &PaymentCluster, index: usize, method: &M) -> M::Output {
+    let (address, options) =
+        (network.cluster.get_rpc_address(index), ReadOptions::CONFIRMED.with_min_slot(Slot(0)));
+    let read = async { Connection::connect(&address).await?.read(method, options).await };
+    network.runtime.block_on(read).unwrap().value
+}
+
+fn read_balance(network: &PaymentCluster, index: usize) -> u64 {
+    read_value(network, index, &GetBalance { account: BOB_USD }).balance
+}
+
+fn read_block_id(network: &PaymentCluster, index: usize, height: u64) -> BlockId {
+    read_value(network, index, &GetBlock { height: Some(height) }).id
+}
+
+/// Invalidates the batch at `fraction` of the last log segment of validator `index`. Its first batch has no block.
+fn damage_log(network: &PaymentCluster, index: usize, fraction: f64) {
+    let segments = list_files(&network.get_data_path(index).join("log"), "segment");
+    corrupt_file(segments.last().unwrap(), |bytes| {
+        let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+        ((length as f64 * fraction) as usize / 512).max(1) * 512
+    });
+}
+
+/// Stops validator 0, lets the others finalize payments and `block_count` further blocks, and stops them too.
+fn stop_with_lagging_validator(network: &mut PaymentCluster, block_count: u64) {
+    network.cluster.kill_validator(0).unwrap();
+    network.confirm_payments(1);
+    network.wait_for_blocks(1, block_count);
+    network.cluster.kill_all().unwrap();
+}
+
+fn assert_refused(result: Result<String, String>, expected: &str) {
+    assert!(
+        result.as_ref().is_err_and(|message| message.contains(expected)),
+        "{result:?}, expected {expected:?}"
+    );
+}
+
+#[test]
+fn a_damaged_log_contributes_its_blocks_and_cannot_be_left_out() {
+    let mut network = PaymentCluster::start(build_tuning());
+    stop_with_lagging_validator(&mut network, 100);
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    damage_log(&network, 1, 0.0);
+    assert_refused(network.try_recover(1, "apply", &network.export_validators([0])), "lack this disk");
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    network.wait_for_blocks(2, 1);
+    network.assert_votes(1);
+}
+
+#[test]
+fn a_recovering_validator_does_not_count_toward_the_quorum() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.cluster.kill_all().unwrap();
+    network.cluster.wipe_validator(3).unwrap();
+    assert_refused(network.try_recover(0, "apply", &network.export_validators(0..3)), "are a quorum");
+    damage_log(&network, 2, 0.0);
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_status(2, |status| status.confirmed_height > 0).unwrap();
+    network.cluster.kill_all().unwrap();
+    // Nor does a validator that has only applied a plan, so operators can repeat the procedure.
+    assert_eq!(network.restart_from_exports(), network.restart_from_exports());
+    network.cluster.start_stopped().unwrap();
+    network.assert_votes(2);
+}
+
+#[test]
+fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let arguments = network.export_validators([0, 1]);
+    for _ in 0..2 {
+        network.try_recover(2, "apply", &arguments).unwrap();
+    }
+    network.cluster.wipe_validator(2).unwrap();
+    let directory = network.cluster.get_directory().get_path().to_owned();
+    for record in ["applied-exports.txt", "validator-2/applied-exports.txt"].map(|name| directory.join(name))
+    {
+        std::fs::rename(&record, directory.join("moved")).unwrap();
+        assert_refused(network.try_recover(2, "apply", &arguments), "would sign twice");
+        std::fs::rename(directory.join("moved"), &record).unwrap();
+    }
+    let mut export: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.join("0.json")).unwrap()).unwrap();
+    export["timestamp_ms"] = (export["timestamp_ms"].as_u64().unwrap() - 25 * 3_600_000).into();
+    std::fs::write(directory.join("0.json"), export.to_string()).unwrap();
+    assert_refused(network.try_recover(3, "apply", &arguments), "hours old");
+
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    network.assert_votes(2);
+}
+
+#[test]
+fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.wait_for_blocks(0, 1);
+    stop_with_lagging_validator(&mut network, 1_500);
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let arguments = network.export_validators([0]);
+    for index in [0, 2, 3] {
+        network.try_recover(index, "apply", &arguments).unwrap();
+    }
+    [0, 2, 3].into_iter().for_each(|index| network.cluster.restart_validator(index).unwrap());
+    network.cluster.wait_until_ready().unwrap();
+    network.payments.clear();
+    network.confirm_payments(0);
+    [0, 2, 3].into_iter().for_each(|index| network.assert_has_payments(index));
+
+    // Whichever chain is lower halts. Unless the test has stalled for long, that is the new one.
+    network.cluster.restart_validator(1).unwrap();
+    let is_halted = |status: &Status| status.node.readiness == Readiness::Halted;
+    let addresses = network.cluster.list_rpc_addresses();
+    let is_node_halted = |index: usize| {
+        let fetch_status = async { Connection::connect(&addresses[index]).await?.call(&GetStatus {}).await };
+        network.runtime.block_on(fetch_status).is_ok_and(|response| is_halted(&response.value))
+    };
+    let status = network
+        .cluster
+        .wait_until_status(1, |status| is_halted(status) || [0, 2, 3].into_iter().all(is_node_halted));
+    let is_abandoned_higher = !is_halted(&status.unwrap());
+    network.cluster.kill_all().unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    if is_abandoned_higher {
+        for index in [0, 2, 3] {
+            assert!(
+                network.try_recover(index, "clear-halt", "").unwrap().contains("but the stored chain has")
+            );
+        }
+        network.restart_from_exports();
+    }
+    network.cluster.start_stopped().unwrap();
+    network.assert_votes(1);
+}
+
+/// The fixture is the disk of validator 1 of 2, which release 0.3.0 rebuilt from an export. Its log has the export's
+/// acked block before that block's ancestors, and then a batch of payments.
+#[test]
+fn a_log_that_an_earlier_restart_left_misordered_opens_whole() {
+    let network =
+        TestNetwork { seed: "fixture".into(), tuning: build_replay_tuning(), ..TestNetwork::new_local(2) };
+    let mut cluster = LocalCluster::create(PROGRAM, network).unwrap();
+    (0..2).for_each(|index| cluster.wipe_validator(index).unwrap());
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/misordered-4bffb0f");
+    copy_directory(&fixture.join("genesis"), cluster.get_directory().get_path());
+    copy_directory(&fixture.join("data"), &cluster.get_config(1).data_directory);
+    let payments = serde_json::from_slice(&std::fs::read(fixture.join("payments.json")).unwrap()).unwrap();
+    let mut network = PaymentCluster::from_stopped(cluster, payments);
+    let height = network.get_last_payment_height();
+    network.cluster.restart_validator(1).unwrap();
+    network.cluster.wait_until_status(1, |status| status.finalized_height >= height).unwrap();
+    assert_eq!(read_balance(&network, 1), INITIAL_BALANCE + PAYMENTS_PER_BATCH as u64);
+
+    network.cluster.kill_all().unwrap();
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(0);
+    (0..2).for_each(|index| network.assert_has_payments(index));
+}

@@ -1,0 +1,134 @@
+//! Seeded losses of disks. Either `apply` fails without writing and names a remedy that works, or the network resumes,
+//! every log replays alone, and no block that is finalized afterwards changes.
+
+use mesa_types::Hash;
+
+use super::*;
+
+const RESTARTS_PER_SEED: usize = 2;
+
+/// A seeded sequence of choices.
+struct Random(Hash);
+
+impl Random {
+    fn choose_below(&mut self, limit: usize) -> usize {
+        self.0 = Hash::digest(&[&self.0.0]);
+        usize::from(u16::from_le_bytes([self.0.0[0], self.0.0[1]])) % limit
+    }
+
+    fn shuffle_items<T>(&mut self, items: &mut [T]) {
+        items.sort_by_cached_key(|_| self.choose_below(1_000));
+    }
+}
+
+/// What happens to a validator's disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DiskFault {
+    None,
+    /// It is intact, but its validator stopped earlier.
+    Lagging,
+    /// The same, and the validator has then learned the highest certificate without the blocks.
+    CatchingUp,
+    Wiped,
+    Damaged,
+    /// It is damaged, and its validator has started since.
+    Recovering,
+}
+
+/// Stops the network with `faults`. Returns the highest slot that an intact disk has finalized.
+fn lose_disks(network: &mut PaymentCluster, faults: &[DiskFault], random: &mut Random) -> Slot {
+    let list_indexes = |kinds: &[DiskFault]| {
+        Vec::from_iter((0..faults.len()).filter(|index| kinds.contains(&faults[*index])))
+    };
+    let mut kept_slot = Slot(0);
+    for index in list_indexes(&[DiskFault::Lagging, DiskFault::CatchingUp]) {
+        kept_slot = get_status(network, index).finalized_slot;
+        network.cluster.kill_validator(index).unwrap();
+    }
+    let source = list_indexes(&[DiskFault::Wiped, DiskFault::Damaged, DiskFault::Recovering])[0];
+    network.confirm_payments(source);
+    network.wait_for_blocks(source, random.choose_below(300) as u64);
+    for index in list_indexes(&[DiskFault::None]) {
+        kept_slot = kept_slot.max(get_status(network, index).finalized_slot);
+    }
+    for index in list_indexes(&[DiskFault::CatchingUp]) {
+        let slot = get_status(network, source).confirmed_slot;
+        network.cluster.restart_validator(index).unwrap();
+        network.cluster.wait_until_status(index, |status| status.node.current_slot >= slot).unwrap();
+    }
+    network.cluster.kill_all().unwrap();
+    for index in list_indexes(&[DiskFault::Wiped]) {
+        network.cluster.wipe_validator(index).unwrap();
+    }
+    for index in list_indexes(&[DiskFault::Damaged, DiskFault::Recovering]) {
+        damage_log(network, index, random.choose_below(90) as f64 / 100.0);
+    }
+    for index in list_indexes(&[DiskFault::Recovering]) {
+        network.cluster.restart_validator(index).unwrap();
+        get_status(network, index);
+        network.cluster.kill_validator(index).unwrap();
+    }
+    kept_slot
+}
+
+fn run_seed(seed: u64) {
+    use DiskFault::*;
+    let random = &mut Random(Hash::digest(&[&seed.to_le_bytes()]));
+    let tuning = if seed.is_multiple_of(2) { build_tuning() } else { build_replay_tuning() };
+    let mut network = PaymentCluster::start(tuning);
+    let (mut finalized_blocks, change_index) = (Vec::new(), random.choose_below(RESTARTS_PER_SEED + 1));
+    for restart_index in 0..RESTARTS_PER_SEED {
+        if restart_index == change_index {
+            schedule_change(&network.cluster, "change", "--min-fee 1", &[0, 1, 2]);
+        }
+        let survivors = [[None, Lagging, CatchingUp].as_slice(), &[None, Wiped, Damaged]];
+        let kinds = survivors.into_iter().chain([[Wiped, Damaged, Recovering].as_slice(); 2]);
+        let mut faults = Vec::from_iter(kinds.map(|kinds| kinds[random.choose_below(kinds.len())]));
+        random.shuffle_items(&mut faults);
+        println!("seed {seed}: {faults:?}");
+        let kept_slot = lose_disks(&mut network, &faults, random);
+        let slot = network.restart_from_exports();
+        assert!(slot >= kept_slot, "the chain resumes from slot {slot}, expected at least {kept_slot}");
+
+        let mut indexes = Vec::from_iter(0..VALIDATOR_COUNT);
+        random.shuffle_items(&mut indexes);
+        indexes.iter().for_each(|index| network.cluster.restart_validator(*index).unwrap());
+        network.cluster.wait_until_ready().unwrap();
+        let balance = read_balance(&network, indexes[0]);
+        network.confirm_payments(indexes[0]);
+        let height = network.get_last_payment_height();
+        for index in 0..VALIDATOR_COUNT {
+            // A block may be published before it is in the log, but not a whole tower of them.
+            network
+                .cluster
+                .wait_until_status(index, |status| status.finalized_height >= height + 64)
+                .unwrap();
+        }
+        finalized_blocks.push((height, read_block_id(&network, indexes[0], height)));
+
+        network.cluster.kill_all().unwrap();
+        for index in 0..VALIDATOR_COUNT {
+            network.cluster.restart_validator(index).unwrap();
+            network.cluster.wait_until_status(index, |status| status.finalized_height >= height).unwrap();
+            assert_eq!(read_balance(&network, index), balance + PAYMENTS_PER_BATCH as u64);
+            network.cluster.kill_validator(index).unwrap();
+        }
+        network.cluster.start_stopped().unwrap();
+        network.cluster.wait_until_ready().unwrap();
+        for index in 0..VALIDATOR_COUNT {
+            network.cluster.wait_until_status(index, |status| !status.is_repairing).unwrap();
+            for (height, expected) in &finalized_blocks {
+                assert_eq!(read_block_id(&network, index, *height), *expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_ledger_resumes_after_random_losses() {
+    let seeds = match std::env::var("MESA_RESTART_SEED") {
+        Ok(seed) => vec![seed.parse().unwrap()],
+        Err(_) => Vec::from_iter(0..4),
+    };
+    std::thread::scope(|scope| seeds.into_iter().for_each(|seed| drop(scope.spawn(move || run_seed(seed)))));
+}
