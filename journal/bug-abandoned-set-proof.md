@@ -1,0 +1,14 @@
+# The proof of an abandoned validator set survived a restart
+
+**Found by** a model tester of the known bugs.
+
+**Symptom.** A joining validator kept the proof of a set that only abandoned blocks had scheduled, and could never join. A peer that fetched the proof from it halted the ledger.
+
+**Cause.** A valid proof was final. Nothing compared it with the executed chain or with another proof of its number, and `apply` stored the exports' proofs before it had a plan.
+
+**Fix.** `apply` stores only the sets of the plan's chain. A running node deletes a proof that its finalized state contradicts, and restarts itself.
+With a wrong set the chain may never get that far, so a stalled validator also deletes an unfinalized set for which a peer proves another. Halting, as the report suggested, would need an operator on every validator that had fetched the proof.
+
+**Cost.** One more query per round of a stalled validator that has an unfinalized set. A client that fetched such a proof refuses the real set's confirmations until it is created again.
+
+**Test.** `the_proof_of_an_abandoned_set_is_dropped`.
