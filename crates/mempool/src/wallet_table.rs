@@ -48,6 +48,8 @@ pub struct WalletTable {
     key_change_slots: HashMap<WalletId, Slot>,
     /// The height of each recently confirmed recovery.
     recovery_heights: HashMap<WalletId, u64>,
+    /// The wallets whose key or trade key the last confirmed block changed.
+    rekeyed_wallets: Vec<WalletId>,
 }
 
 fn saturate_count(count: u64) -> u32 {
@@ -70,6 +72,9 @@ impl WalletTable {
         let key_fingerprints = [&record.key, trade_key].map(|key| self.compute_fingerprint(key));
         self.rows.grow_zeroed(self.rows.len().max(wallet.to_index() + 1));
         let row = &mut self.rows[wallet.to_index()];
+        if ![[0; 2], key_fingerprints].contains(&row.key_fingerprints) {
+            self.rekeyed_wallets.push(wallet);
+        }
         let consumed_count = saturate_count(record.nonce.saturating_sub(row.nonce));
         let fee_count = consumed_count.saturating_add((row.key_fingerprints == [0; 2]).into());
         *row = Row {
@@ -83,6 +88,7 @@ impl WalletTable {
     /// Applies the next confirmed block.
     pub(crate) fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         let records = &executed.delta.wallets.0;
+        self.rekeyed_wallets.clear();
         self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
         records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
@@ -126,6 +132,25 @@ impl WalletTable {
             row.is_some_and(|row| {
                 row.nonce == body.envelope.nonce && row.key_fingerprints.contains(&fingerprint)
             }) && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
+        })
+    }
+
+    /// Returns the wallets whose key or trade key the last confirmed block changed.
+    pub(crate) fn list_rekeyed_wallets(&self) -> &[WalletId] {
+        &self.rekeyed_wallets
+    }
+
+    /// Whether a signer of `entry` used a key that its wallet does not have in the confirmed state.
+    pub(crate) fn has_revoked_key(&self, entry: &[u8]) -> bool {
+        Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
+            body.iter_signers().zip(authorizations).enumerate().any(|(index, (wallet, authorization))| {
+                // Only the sender may use its trade key.
+                let (key_count, fingerprint) =
+                    (if index == 0 { 2 } else { 1 }, self.compute_fingerprint(&authorization.public_key));
+                self.rows
+                    .get(wallet.to_index())
+                    .is_some_and(|row| !row.key_fingerprints[..key_count].contains(&fingerprint))
+            })
         })
     }
 

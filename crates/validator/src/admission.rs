@@ -15,6 +15,8 @@ pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after
 /// The number of insertions after which the outbox is released, so that a large batch does not delay the lane.
 const INSERTIONS_PER_LOCK: usize = 128;
 
+type ValidTransaction = (PendingTransaction, SenderState);
+
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
 pub(crate) fn admit_transactions(
     committee: &Committee,
@@ -23,14 +25,14 @@ pub(crate) fn admit_transactions(
     transactions: &[Bytes],
 ) -> Vec<Result<Admission, Refusal>> {
     let rules_version = outbox.lock().get_rules_version();
-    let mut verdicts =
-        validate_transactions(committee, store, rules_version, transactions.iter().map(AsRef::as_ref))
-            .into_iter();
+    let (state_slot, verdicts) =
+        validate_transactions(committee, store, rules_version, transactions.iter().map(AsRef::as_ref));
+    let mut verdicts = verdicts.into_iter();
     let mut results = Vec::with_capacity(transactions.len());
     while verdicts.len() > 0 {
         let mut outbox = outbox.lock();
         let chunk = verdicts.by_ref().take(INSERTIONS_PER_LOCK);
-        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, verdict?)));
+        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, verdict?, state_slot)));
         MutexGuard::unlock_fair(outbox);
     }
     results
@@ -38,11 +40,12 @@ pub(crate) fn admit_transactions(
 
 fn insert_transaction(
     outbox: &mut Outbox,
-    (transaction, sender): (PendingTransaction, SenderState),
+    (transaction, sender): ValidTransaction,
+    state_slot: Slot,
 ) -> Result<Admission, Refusal> {
     let (admission, nonce) =
         (Admission { id: transaction.id, envelope: transaction.envelope }, transaction.envelope.nonce);
-    outbox.insert(transaction, sender).map_err(|error| match error {
+    outbox.insert_at_slot(transaction, sender, state_slot).map_err(|error| match error {
         OutboxError::NonceConsumed { expected, .. } => Refusal::NonceConsumed { nonce, next_nonce: expected },
         OutboxError::NonceTooFarAhead { limit, .. } => Refusal::NonceTooFarAhead { nonce, max_nonce: limit },
         OutboxError::NonceInUse { pending_id } => Refusal::NonceConflict { nonce, pending_id },
@@ -135,13 +138,14 @@ fn append_checks(
     id
 }
 
-/// Returns each valid entry with its sender. The outbox checks nonces that are not yet consumed, and fees.
+/// Returns the state's slot, and each valid entry with its sender.
+/// The outbox checks nonces that are not yet consumed, and fees.
 fn validate_transactions<'a>(
     committee: &Committee,
     store: &ChainStore,
     rules_version: u8,
     entries: impl Iterator<Item = &'a [u8]>,
-) -> Vec<Result<(PendingTransaction, SenderState), Refusal>> {
+) -> (Slot, Vec<Result<ValidTransaction, Refusal>>) {
     let (chain_id, mut checks) = (&committee.get_chain_id(), Vec::new());
     let decoded: Vec<_> = entries
         .map(|entry| {
@@ -154,7 +158,7 @@ fn validate_transactions<'a>(
         .collect();
     let verdicts = verify_signatures(&checks);
     let state = store.read_state(ReadLevel::Confirmed);
-    decoded
+    let results = decoded
         .into_iter()
         .map(|decoded| {
             let (entry, transaction, id, check_range) = decoded?;
@@ -168,7 +172,8 @@ fn validate_transactions<'a>(
             let (envelope, bytes) = (transaction.body.envelope, Bytes::copy_from_slice(entry));
             Ok((PendingTransaction { id, envelope, bytes }, SenderState { nonce, fee_funds }))
         })
-        .collect()
+        .collect();
+    (state.get_position().slot, results)
 }
 
 /// Returns the sender's nonce.

@@ -1,5 +1,6 @@
 //! One wallet's pending transactions, separated into those that can run and those behind a nonce gap.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
@@ -17,8 +18,36 @@ pub(super) struct Totals {
     pub blocked_unit_count: usize,
     /// The dropped transactions whose clients have not been told.
     pub dropped: Vec<PendingTransaction>,
-    /// The pending fees of each sponsor. It has no entry of 0.
-    pub sponsored_fees: HashMap<WalletId, u128>,
+    pub sponsored_fees: SponsoredFees,
+    /// The part of `sponsored_fees` that is behind a nonce gap.
+    pub blocked_sponsored_fees: SponsoredFees,
+}
+
+/// The pending fees of each sponsor. It has no entry of 0.
+#[derive(Default)]
+pub(super) struct SponsoredFees(HashMap<WalletId, u128>);
+
+impl SponsoredFees {
+    pub fn get_total(&self, sponsor: WalletId) -> u128 {
+        self.0.get(&sponsor).copied().unwrap_or(0)
+    }
+
+    fn add_fee(&mut self, transaction: &PendingTransaction) {
+        if let Some(sponsor) = transaction.get_sponsor().filter(|_| transaction.envelope.fee > 0) {
+            *self.0.entry(sponsor).or_default() += u128::from(transaction.envelope.fee);
+        }
+    }
+
+    fn subtract_fee(&mut self, transaction: &PendingTransaction) {
+        if let Some(Entry::Occupied(mut total)) =
+            transaction.get_sponsor().map(|sponsor| self.0.entry(sponsor))
+        {
+            *total.get_mut() -= u128::from(transaction.envelope.fee);
+            if *total.get() == 0 {
+                total.remove();
+            }
+        }
+    }
 }
 
 pub(super) struct WalletQueue {
@@ -86,7 +115,7 @@ impl WalletQueue {
         totals.unit_count += unit_count;
         self.unit_count += unit_count;
         match transaction.get_sponsor() {
-            Some(sponsor) => *totals.sponsored_fees.entry(sponsor).or_default() += u128::from(envelope.fee),
+            Some(_) => totals.sponsored_fees.add_fee(&transaction),
             None => self.fee_total += u128::from(envelope.fee),
         }
         self.unsent_nonce = self.unsent_nonce.min(envelope.nonce);
@@ -102,6 +131,7 @@ impl WalletQueue {
     fn push_blocked(&mut self, transaction: PendingTransaction, totals: &mut Totals) {
         self.blocked_unit_count += transaction.count_units();
         totals.blocked_unit_count += transaction.count_units();
+        totals.blocked_sponsored_fees.add_fee(&transaction);
         self.blocked.insert(transaction.envelope.nonce, transaction);
     }
 
@@ -109,6 +139,7 @@ impl WalletQueue {
         let transaction = self.blocked.remove(&nonce)?;
         self.blocked_unit_count -= transaction.count_units();
         totals.blocked_unit_count -= transaction.count_units();
+        totals.blocked_sponsored_fees.subtract_fee(&transaction);
         Some(transaction)
     }
 
@@ -123,12 +154,9 @@ impl WalletQueue {
         totals.ids.remove(&transaction.id);
         totals.unit_count -= transaction.count_units();
         self.unit_count -= transaction.count_units();
-        let fee = u128::from(transaction.envelope.fee);
-        let Some(sponsor) = transaction.get_sponsor() else { return self.fee_total -= fee };
-        let total = totals.sponsored_fees.entry(sponsor).or_default();
-        *total -= fee;
-        if *total == 0 {
-            totals.sponsored_fees.remove(&sponsor);
+        match transaction.get_sponsor() {
+            Some(_) => totals.sponsored_fees.subtract_fee(transaction),
+            None => self.fee_total -= u128::from(transaction.envelope.fee),
         }
     }
 

@@ -120,3 +120,42 @@ fn leader_cannot_revoke_an_allowance_by_replacing_a_cosigners_authorization() {
     assert_eq!(network.ledger.count_entries(Code::UnauthorizedKey), 1);
     assert_eq!((network.get_nonce(1), network.take_dropped_keys(0).len()), (1_000, 0));
 }
+
+#[test]
+fn key_change_drops_what_the_revoked_key_signed_or_sponsored() {
+    let mut network = Network::new(4, LANE_VERSION);
+    for transaction in [build_sponsored(1, 100), build_transaction(SPONSOR, 100), build_transaction(1, 101)] {
+        network.submit_transaction(1, transaction).unwrap();
+    }
+    let recovery = Instruction::RecoverWallet { wallet: WalletId(SPONSOR), key: PublicKey([1; 32]) };
+    network.submit_transaction(0, build_edited(2, 0, |body| body.instruction = recovery)).unwrap();
+    network.run_slots(8);
+    assert_eq!(network.take_dropped_keys(1), [(1, 100), (SPONSOR, 100)]);
+    assert_eq!(network.get_occupancy(1), 1);
+}
+
+#[test]
+fn blocked_sponsorships_reserve_no_funds_against_runnable_transactions() {
+    for runnable in [build_transaction(SPONSOR, 0), build_sponsored(1, 0)] {
+        let (mut outbox, sender) = (Outbox::new(CAPACITY), SenderState { nonce: 0, fee_funds: 1 });
+        let unaffordable = Err(OutboxError::FeeUnaffordable { fee: 1, available: 0 });
+        outbox.insert(build_sponsored(1, 5), sender).unwrap();
+        assert_eq!(outbox.insert(build_sponsored(1, 6), sender), unaffordable);
+        outbox.insert(runnable, sender).unwrap();
+        assert_eq!(outbox.insert(build_sponsored(2, 0), sender), unaffordable);
+    }
+}
+
+#[test]
+fn fees_that_a_later_state_may_have_paid_cause_no_final_refusal() {
+    let (mut outbox, sender) = (Outbox::new(CAPACITY), SenderState { nonce: 0, fee_funds: 1 });
+    outbox.insert(build_sponsored(1, 0), SenderState { fee_funds: 2, ..sender }).unwrap();
+    // A block that the outbox has not handled executed that transaction, so the sponsor has one fee left.
+    for transaction in [build_sponsored(2, 0), build_transaction(SPONSOR, 0)] {
+        assert_eq!(outbox.insert_at_slot(transaction, sender, Slot(100)), Err(OutboxError::Overloaded));
+    }
+    assert_eq!(
+        outbox.insert_at_slot(build_sponsored(2, 0), SenderState { fee_funds: 0, ..sender }, Slot(100)),
+        Err(OutboxError::FeeUnaffordable { fee: 1, available: 0 })
+    );
+}
