@@ -38,7 +38,7 @@ define_objects! {
         pub original: Option<Box<serde_json::Value>>,
     }
 
-    /// A hold's state. Both fields are null if it was never placed, or ended before rules version 3.
+    /// A hold's state. Both fields are null if it was never placed.
     pub struct HoldState {
         /// The hold while it is live.
         pub hold: Option<HoldInfo>,

@@ -78,6 +78,11 @@ pub(crate) trait ReadSemantics: ReadMethod {
     fn get_max_height(&self) -> Option<u64> {
         None
     }
+
+    /// Returns the cursor, if the page continues from it toward earlier blocks.
+    fn get_history_cursor(&self) -> Option<&str> {
+        None
+    }
 }
 
 impl ReadSemantics for GetHistory {
@@ -87,6 +92,30 @@ impl ReadSemantics for GetHistory {
 
     fn get_max_height(&self) -> Option<u64> {
         self.max_height
+    }
+
+    fn get_history_cursor(&self) -> Option<&str> {
+        self.cursor.as_deref().filter(|_| !self.oldest_first)
+    }
+}
+
+impl ReadSemantics for FindTransactions {
+    fn is_absent(page: &Self::Output) -> bool {
+        page.items.is_empty()
+    }
+
+    fn get_history_cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
+    }
+}
+
+impl ReadSemantics for GetFills {
+    fn is_absent(page: &Self::Output) -> bool {
+        page.items.is_empty()
+    }
+
+    fn get_history_cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
     }
 }
 
@@ -122,7 +151,7 @@ define_semantics! {
     GetValidators: immutable false;
     GetOrders: immutable false, absent Option::is_none;
     GetHold: immutable false, absent |state| state.hold.is_none() && state.ending.is_none();
-    FindTransactions, FindWallets, GetFills: immutable false, absent |page| page.items.is_empty();
+    FindWallets: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
     // An open status says only that the transaction has not ended at the context.
     GetTransactionStatuses, LookUpTransaction: immutable true;
@@ -210,6 +239,19 @@ impl Backend {
         tokio::time::timeout(self.config.read_timeout, wait).await.map(drop).map_err(|_| {
             let (subject, slot) = (format!("the {commitment} slot"), self.get_context(commitment).slot);
             RpcError::from_values(ErrorCode::Timeout, &subject, slot, "at least", min_slot)
+        })
+    }
+
+    /// Waits until the latest block at `commitment` has reached the `height` of a cursor. A page at an earlier block
+    /// would skip the records in between.
+    pub async fn wait_for_cursor(&self, commitment: Commitment, height: u64) -> RpcResult<()> {
+        if self.get_context(commitment).height >= height {
+            return Ok(());
+        }
+        let wait = self.wait_for_tip(commitment, |tip| tip.height >= height);
+        tokio::time::timeout(self.config.read_timeout, wait).await.map(drop).map_err(|_| {
+            let (subject, actual) = (format!("the {commitment} height"), self.get_context(commitment).height);
+            RpcError::from_values(ErrorCode::Timeout, &subject, actual, "at least the cursor's", height)
         })
     }
 

@@ -1,12 +1,12 @@
 //! The lookups that trace a wallet's funds outside its accounts, and the search for a wallet by its key.
 
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{FindWallets, GetFills, GetHold};
-use mesa_api::{Commitment, Context, HoldInfo, HoldState, Page, Response};
-use mesa_storage::StateView;
+use mesa_api::methods::{FindWallets, GetFills, GetHold, GetTransactionByNonce};
+use mesa_api::{Commitment, Context, ErrorCode, EventInfo, HoldInfo, HoldState, Page, Response, RpcError};
+use mesa_storage::{EXTENDED_INDEX_RULES_VERSION, StateView};
 use mesa_types::{AccountId, WalletId};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error};
+use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::history::{HistoryRead, build_page_request, convert_page};
 use crate::state::{StateRead, format_cursor, parse_cursor, read_state};
 
@@ -19,8 +19,36 @@ impl HistoryRead for GetFills {
         // The index key of a wallet that does not exist may be that of a busy account.
         let wallet = backend.store.read_state(request.level).get_wallet(self.wallet);
         wallet.ok_or_else(|| build_not_found_error("wallet", self.wallet))?;
-        convert_page(backend, backend.store.list_by_trader(self.wallet, &request))
+        let mut page = convert_page(backend, backend.store.list_by_trader(self.wallet, &request))?;
+        if page.next_cursor.is_none() && may_have_unindexed_fills(backend, self.wallet, context)? {
+            // As at a gap in the history, the next call reports what is missing.
+            let last_item = page.items.last().ok_or_else(|| {
+                let message = format!(
+                    "wallet {} may have traded before rules version {EXTENDED_INDEX_RULES_VERSION}, whose fills have no \
+                     index; replay the topic fills with afterHeight",
+                    self.wallet
+                );
+                RpcError::new(ErrorCode::HistoryUnavailable, message)
+            })?;
+            page.next_cursor = Some(format_cursor((last_item.height, last_item.entry_index)));
+        }
+        Ok(page)
     }
+}
+
+/// Whether the fills and the closed holds of the block at `height` are indexed, and so those of every later block.
+fn has_extended_index(backend: &Backend, height: u64) -> RpcResult<bool> {
+    let summary = backend.store.read_summary(height).map_err(|error| backend.convert_storage_error(error))?;
+    Ok(summary.is_none_or(|summary| summary.header.rules_version >= EXTENDED_INDEX_RULES_VERSION))
+}
+
+/// A wallet trades only from its first transaction on.
+fn may_have_unindexed_fills(backend: &Backend, wallet: WalletId, context: Context) -> RpcResult<bool> {
+    if context.height == 0 || has_extended_index(backend, 1)? {
+        return Ok(false);
+    }
+    let first_record = GetTransactionByNonce { wallet, nonce: 0 }.read_chain(backend, context)?;
+    first_record.map_or(Ok(false), |record| Ok(!has_extended_index(backend, record.height)?))
 }
 
 impl StateRead for GetHold {
@@ -54,7 +82,35 @@ pub(crate) fn read_hold(
     {
         value.ending = Some(backend.build_checked_record(&record)?.0);
     }
+    if value.hold.is_none() && value.ending.is_none() {
+        retry_outdated(|| check_never_placed(backend, GetHold { from, hold_id }, context))?;
+    }
     Ok(Response { context, value })
+}
+
+/// Fails unless a hold that is neither live nor indexed was never placed. Its id is the nonce that would have placed it.
+fn check_never_placed(
+    backend: &Backend,
+    GetHold { from, hold_id }: GetHold,
+    context: Context,
+) -> RpcResult<()> {
+    let account = backend.store.read_state(to_level(context.commitment)).get_account(from);
+    let wallet = account.ok_or_else(|| build_not_found_error("account", from))?.wallet;
+    let is_placement =
+        |event: &EventInfo| matches!(*event, EventInfo::HoldPlaced { from: account, .. } if account == from);
+    let record = GetTransactionByNonce { wallet, nonce: hold_id }.read_chain(backend, context)?;
+    let Some(record) = record.filter(|record| record.receipt.events.iter().any(is_placement)) else {
+        return Ok(());
+    };
+    let description =
+        format!("hold {hold_id} of account {from} was placed at height {} and has closed", record.height);
+    if has_extended_index(backend, record.height)? {
+        return Err(backend.report_contradiction(format!("{description}, but the index has no ending")));
+    }
+    let message = format!(
+        "{description} before rules version {EXTENDED_INDEX_RULES_VERSION}, whose endings have no index"
+    );
+    Err(RpcError::new(ErrorCode::HistoryUnavailable, message))
 }
 
 impl StateRead for FindWallets {

@@ -50,6 +50,8 @@ pub struct Controls {
     pub root_depth: Option<u64>,
     /// That of the next blocks. The default is 1.
     pub rules_version: Option<u8>,
+    /// What the node reports as every wallet's nonce in the genesis.
+    pub genesis_nonce: u64,
 }
 
 pub struct TestChain {
@@ -418,6 +420,10 @@ impl Node for TestChain {
         let hook = self.controls.lock().read_hook.clone();
         hook.inspect(|hook| hook());
         Ok((account.0 < self.genesis_account_count).then_some(INITIAL_BALANCE))
+    }
+
+    fn read_genesis_nonce(&self, _: WalletId) -> mesa_storage::Result<u64> {
+        Ok(self.controls.lock().genesis_nonce)
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

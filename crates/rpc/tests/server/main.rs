@@ -1,5 +1,6 @@
 //! The server and the client, over real sockets, on a chain whose blocks each test confirms itself.
 
+mod absences;
 mod chain;
 mod clients;
 mod contradictions;

@@ -61,6 +61,8 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ),
         "malformed".into(),
     ];
+    // `getFills` needs this version.
+    fixture.chain.controls.lock().rules_version = Some(3);
     fixture.chain.confirm_block(&batch);
     fixture.confirm_empty_blocks(ROOT_DEPTH);
     let (key, transactions) = (fixture.compute_key(&batch[0]), encode_all(&batch));

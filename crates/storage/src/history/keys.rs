@@ -20,7 +20,7 @@ const REFERENCE_PREFIX: u32 = 0b11 << 30;
 const SEARCHED_KEY_COUNT: usize = 16;
 const MAX_ACCOUNT_KEY: u32 = (1 << 31) - 1;
 /// Builds without this rules version indexed neither fills nor the endings of holds.
-const EXTENDED_INDEX_RULES_VERSION: u8 = 3;
+pub const EXTENDED_INDEX_RULES_VERSION: u8 = 3;
 
 // The parts of the transaction and receipt encodings that indexing reads without decoding.
 const COSIGNERS_OFFSET: usize = 33;

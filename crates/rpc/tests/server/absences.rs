@@ -1,0 +1,112 @@
+//! A null or a last page never hides a record.
+
+use mesa_types::{AccountId, Instruction, Leg, Side, Slot};
+use serde_json::{Value, json};
+
+use crate::chain::{ROOT_DEPTH, TestChain};
+use crate::support::*;
+
+async fn read_confirmed(fixture: &Fixture, method: &str, mut params: Value) -> Value {
+    params["commitment"] = "confirmed".into();
+    let mut response = fixture.call_json(method, params).await;
+    match response.get_mut("result") {
+        Some(result) => result["value"].take(),
+        None => response["error"]["data"]["name"].take(),
+    }
+}
+
+#[tokio::test]
+async fn hold_that_closed_before_the_index_is_not_reported_as_never_placed() {
+    let fixture = Fixture::start().await;
+    let (from, to) = (AccountId(3), AccountId(5));
+    let place = Instruction::PlaceHold {
+        leg: Leg { from, to, amount: 1 },
+        expiry_slot: Slot(1000),
+        reference: Default::default(),
+    };
+    for (nonce, rules_version) in [(0, 2), (1, 3)] {
+        fixture.chain.controls.lock().rules_version = Some(rules_version);
+        fixture.chain.confirm_block(&[
+            fixture.sign_instruction(1, nonce, place.clone()),
+            fixture.sign_instruction(2, nonce, Instruction::VoidHold { from, to, hold_id: nonce }),
+        ]);
+    }
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 2, 1)]);
+    let read_hold = async |from: u32, id: u64| {
+        read_confirmed(&fixture, "getHold", json!({ "from": from, "holdId": id })).await
+    };
+    assert_eq!(read_hold(3, 0).await, "history_unavailable");
+    assert_eq!(read_hold(3, 1).await["ending"]["height"], 2);
+    // The hold is of another account, the nonce placed none, and the nonce is unconsumed.
+    for (from, id) in [(2, 0), (3, 2), (3, 3)] {
+        assert_eq!(read_hold(from, id).await, json!({ "hold": null, "ending": null }));
+    }
+}
+
+#[tokio::test]
+async fn hold_of_a_previous_chain_is_not_reported_as_never_placed() {
+    let fixture = Fixture::start_on(TestChain::with_first_nonce("test", 4, 5), build_config()).await;
+    fixture.chain.controls.lock().genesis_nonce = 5;
+    assert_eq!(
+        read_confirmed(&fixture, "getHold", json!({ "from": 3, "holdId": 4 })).await,
+        "history_unavailable"
+    );
+}
+
+#[tokio::test]
+async fn fills_before_the_index_are_not_reported_as_absent() {
+    let fixture = Fixture::start().await;
+    let trade = |(maker, maker_nonce), (taker, taker_nonce)| {
+        fixture.chain.confirm_block(&[
+            fixture.sign_instruction(maker, maker_nonce, build_order(maker_nonce, Side::Buy, 1, 1)),
+            fixture.sign_instruction(taker, taker_nonce, build_order(taker_nonce, Side::Sell, 1, 1)),
+        ])
+    };
+    trade((1, 0), (2, 0));
+    fixture.chain.controls.lock().rules_version = Some(3);
+    trade((1, 1), (3, 0));
+    let read_fills = async |wallet: u32, cursor: &Value| {
+        read_confirmed(&fixture, "getFills", json!({ "wallet": wallet, "cursor": cursor })).await
+    };
+    let page = read_fills(1, &Value::Null).await;
+    assert_eq!(page["items"][0]["height"], 2);
+    assert_eq!(read_fills(1, &page["nextCursor"]).await, "history_unavailable");
+    assert_eq!(read_fills(2, &Value::Null).await, "history_unavailable");
+    // These wallets sent nothing before the index began.
+    for (wallet, expected_count) in [(3, 1), (0, 0)] {
+        let page = read_fills(wallet, &Value::Null).await;
+        assert_eq!(
+            (page["items"].as_array().unwrap().len(), &page["nextCursor"]),
+            (expected_count, &Value::Null)
+        );
+    }
+}
+
+#[tokio::test]
+async fn cursor_above_the_context_skips_no_record() {
+    for (method, params) in [
+        ("getHistory", json!({ "account": 3 })),
+        ("findTransactions", json!({ "reference": "invoice" })),
+        ("getFills", json!({ "wallet": 1 })),
+    ] {
+        let fixture = Fixture::start().await;
+        fixture.chain.controls.lock().rules_version = Some(3);
+        for nonce in 0..ROOT_DEPTH {
+            fixture.chain.confirm_block(&[
+                fixture.sign_transfer(1, 2 * nonce, 1),
+                fixture.sign_instruction(1, 2 * nonce + 1, build_order(nonce, Side::Buy, 1, 1)),
+                fixture.sign_instruction(2, nonce, build_order(nonce, Side::Sell, 1, 1)),
+            ]);
+        }
+        let (mut first_params, mut next_params) = (params.clone(), params);
+        first_params["limit"] = 1.into();
+        next_params["cursor"] = read_confirmed(&fixture, method, first_params).await["nextCursor"].take();
+        // No block is finalized yet.
+        let response = fixture.run_with_blocks(fixture.call_json(method, next_params)).await;
+        assert_eq!(
+            response["result"]["value"]["items"].as_array().unwrap().len() as u64,
+            ROOT_DEPTH - 1,
+            "{method}"
+        );
+    }
+}
