@@ -3,13 +3,14 @@
 import asyncio
 import subprocess
 import uuid
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, Cluster
 from test_cluster import ALICE_EUR, BOB_EUR, INITIAL_BALANCE, pay_bob, require_applied
 
-from mesa_client import Client, Draft, SigningKey, Wallet, instructions, models
+from mesa_client import Client, Draft, SigningKey, TransactionBody, Wallet, instructions, models
 
 ALICE_USD, CAROL, CAROL_USD = 3, 3, 9
 
@@ -84,3 +85,47 @@ async def test_guardians_approve_a_freeze_and_replace_a_key(
     assert (await client.get_wallet(0)).value.policy == models.Policy([1, 2, 3], 2, True)
     refused = await (await Wallet.open(client, new_key)).execute_instruction(instructions.noop())
     assert isinstance(refused, models.Refused) and refused.error.data.name == "approval_required"
+
+
+async def test_sponsor_signs_for_no_other_wallet_with_its_key(
+    cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    key, other_key = cluster.read_key("carol"), cluster.read_key("bob")
+    require_applied(await alice.execute_instruction(instructions.rotate_key(key.public_key)))
+    require_applied(await bob.execute_instruction(instructions.set_trade_key(key.public_key)))
+    for sender, cosigners in (alice.id, []), (bob.id, []), (0, [alice.id]):
+        body = TransactionBody(sender, 1, 2**40, 1, CAROL_USD, pay_bob(5), cosigners, sponsor=CAROL)
+        draft = Draft(cluster.chain_id, body.encode())
+        # The customer can enter any key, so the draft's signatures show nothing.
+        other_key.wallet = sender
+        draft.add_signature(other_key)
+        with pytest.raises(ValueError, match="has the key of wallet 3"):
+            draft.sponsor_fee(key, 1)
+        with pytest.raises(ValueError, match="has the key of wallet 3"):
+            await draft.add_sponsor_signature(client, key, 1)
+        assert CAROL in draft.list_missing_signers()
+    draft = Draft(cluster.chain_id, replace(body, cosigners=[]).encode())
+    draft.sponsor_fee(key, 1)
+    assert draft.list_missing_signers() == [0]
+    client.close()
+    with pytest.raises(ValueError, match="no Client of chain"):
+        draft.sponsor_fee(key, 1)
+
+
+async def test_capture_copies_a_reference_that_is_not_text(
+    client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    placement = instructions.place_hold(
+        ALICE_EUR, BOB_EUR, 80, await client.estimate_slot_after(600), "x" * 64
+    )
+    reference = b"x" * 63 + b"\xc3"
+    placement = instructions.Instruction(
+        placement.encoding[:-64] + reference, placement.writes, placement.reads
+    )
+    require_applied(await alice.execute_instruction(placement))
+    hold = (await client.get_hold(ALICE_EUR, 0)).value.hold
+    assert hold is not None
+    assert (
+        reference
+        in require_applied(await bob.execute_instruction(await client.build_capture(hold, 70))).transaction
+    )

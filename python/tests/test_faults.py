@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 from collections.abc import AsyncIterator, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import pytest
@@ -37,11 +37,16 @@ class Proxy:
     upstream: str
     address: str = ""
     alterations: dict[str, Alteration] = field(default_factory=dict)
+    alter_request: Alteration = lambda _: None
+    alter_message: Callable[[str, Any], object] = lambda *_: None
+    """Receives the method and the whole response or notification."""
+    connection_count: int = 0
     is_frozen: bool = False
     delay_seconds: float = 0
 
     async def relay_messages(self, client: ServerConnection) -> None:
         methods: dict[int | None, str] = {}
+        self.connection_count += 1
 
         async def send_later(text: str, delay_seconds: float) -> None:
             await asyncio.sleep(delay_seconds)
@@ -49,9 +54,10 @@ class Proxy:
 
         async def relay_requests() -> None:
             while True:
-                request = json.loads(text := await client.recv())
+                request = json.loads(await client.recv())
                 methods[request["id"]] = request["method"]
-                await server.send(text)
+                self.alter_request(request)
+                await server.send(json.dumps(request))
 
         try:
             async with (
@@ -63,6 +69,7 @@ class Proxy:
                     message = json.loads(await server.recv())
                     if alter := self.alterations.get(methods.get(message.get("id"), "")):
                         alter(message["result"]["value"])
+                    self.alter_message(message.get("method") or methods[message["id"]], message)
                     if not self.is_frozen:
                         tasks.create_task(send_later(json.dumps(message), self.delay_seconds))
         except* ConnectionClosed:
@@ -70,7 +77,9 @@ class Proxy:
 
 
 @contextlib.asynccontextmanager
-async def open_wallet(cluster: Cluster, proxy_count: int) -> AsyncIterator[tuple[Wallet, list[Proxy]]]:
+async def open_wallet(
+    cluster: Cluster, proxy_count: int, **settings: Any
+) -> AsyncIterator[tuple[Wallet, list[Proxy]]]:
     """No request times out, so only a probe can cause a failover."""
     proxies = [Proxy(cluster.addresses[0]) for _ in range(proxy_count)]
     async with contextlib.AsyncExitStack() as stack:
@@ -78,6 +87,7 @@ async def open_wallet(cluster: Cluster, proxy_count: int) -> AsyncIterator[tuple
             server = await stack.enter_async_context(serve(proxy.relay_messages, "127.0.0.1", 0))
             proxy.address = f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}"
         options = ClientOptions(request_timeout=10 * TEST_TIMEOUT_SECONDS, transaction_lifetime=3600)
+        options = replace(options, **settings)
         async with (
             asyncio.timeout(TEST_TIMEOUT_SECONDS),
             await Client.connect([proxy.address for proxy in proxies], options) as client,

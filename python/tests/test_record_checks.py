@@ -96,7 +96,7 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
                     "finalized",
                     signed.wallet,
                     signed.nonce,
-                    reference,
+                    reference.decode(errors="replace"),
                     entry,
                     decoded,
                     sponsor=struct.unpack_from("<I", entry, FIRST_COSIGNER_OFFSET)[0]

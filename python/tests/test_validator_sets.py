@@ -56,6 +56,10 @@ async def test_proofs_and_fees_follow_validator_changes(tmp_path: Path, scheme: 
             with pytest.raises(InvalidProofError, match="set 1 is neither the trusted set"):
                 await client.get_verified_receipt(record.receipt.id)
 
+        # A node whose sets do not reach the trusted one may serve a fork of retired validators.
+        with pytest.raises(InvalidProofError, match="no proven validator set has the trusted hash"):
+            await Client.connect(cluster.addresses, ClientOptions(trusted_set="1" * 64))
+
         await schedule_change(cluster, "third", "--delay 1h --min-fee 9")
         async with await Client.connect(
             cluster.addresses, ClientOptions(transaction_lifetime=7200)
@@ -74,3 +78,12 @@ async def test_proofs_and_fees_follow_validator_changes(tmp_path: Path, scheme: 
     for invalid_proof in [proofs[1], proof[:-1], proof + b"\0", *altered]:
         with pytest.raises(InvalidProofError):
             Committee(client.genesis.genesis).add_set_proofs(1, [invalid_proof])
+
+
+async def test_draft_pays_the_current_fee_before_a_reduction(tmp_path: Path) -> None:
+    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", "min_fee=5") as cluster:
+        await schedule_change(cluster, "reduction", "--delay 30m --min-fee 2")
+        async with await cluster.connect() as client:
+            assert (await client.refresh_sets()).min_fee == 2
+            alice = await Wallet.open(client, cluster.read_key("alice"))
+            assert (await alice.prepare_draft(instructions.noop())).body.fee == 5

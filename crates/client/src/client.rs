@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
-use mesa_api::methods::GetSlot;
+use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{
     AddressError, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response, WalletAddress,
     WalletName,
 };
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{ChainId, Hash, Slot, WalletId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::checks::check_response;
-use crate::failover::{Endpoints, RETRY_DELAY};
+use crate::checks::{check_response, require};
+use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
 use crate::validator_sets::KnownSets;
 use crate::{ClientError, Connection};
 
@@ -71,7 +72,10 @@ struct Shared {
     genesis: GenesisInfo,
     sets: KnownSets,
     endpoints: Endpoints,
-    slot_cache: tokio::sync::Mutex<Option<(Instant, Slot)>>,
+    /// The latest confirmed slot that was read, and when.
+    slot_reading: Mutex<Option<(Instant, Slot)>>,
+    /// Held during a read of the slot. It keeps the latest failure, with its time, for the callers that waited.
+    slot_read_lock: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
 }
 
 impl Client {
@@ -83,8 +87,11 @@ impl Client {
             let (connection, genesis) = candidates.open_connection(index, options.chain_id).await?;
             Ok((KnownSets::start(&genesis, &connection, options.trusted_set).await?, genesis))
         };
-        let (_, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
-        Ok(Self(Arc::new(Shared { options, genesis, sets, endpoints, slot_cache: None.into() })))
+        let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
+        // The others were opened before the chain was chosen.
+        endpoints.close_other_connections(index);
+        let (slot_reading, slot_read_lock) = (None.into(), None.into());
+        Ok(Self(Arc::new(Shared { options, genesis, sets, endpoints, slot_reading, slot_read_lock })))
     }
 
     /// Returns the address of the validator that the next request goes to.
@@ -92,7 +99,7 @@ impl Client {
         self.0.endpoints.get_address(self.0.endpoints.get_active_index())
     }
 
-    /// Returns the chain's parameters.
+    /// Returns the chain's parameters. The chain id does not cover `min_fee`, so use [`Self::read_min_fee`].
     pub fn get_genesis(&self) -> &GenesisInfo {
         &self.0.genesis
     }
@@ -173,18 +180,32 @@ impl Client {
 
     /// Returns the slot that is about `duration` ahead of the confirmed slot.
     pub async fn estimate_slot_after(&self, duration: Duration) -> Result<Slot, ClientError> {
-        let mut cache = self.0.slot_cache.lock().await;
-        let (read_time, slot) = match *cache {
-            Some(entry) if entry.0.elapsed() < SLOT_CACHE_LIFETIME => entry,
-            _ => {
-                self.refresh_sets_if_due().await?;
-                let slot = self.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.context.slot;
-                *cache.insert((Instant::now(), slot))
+        let start_time = Instant::now();
+        let mut failure = self.0.slot_read_lock.lock().await;
+        if self.0.slot_reading.lock().is_none_or(|(time, _)| time.elapsed() >= SLOT_CACHE_LIFETIME) {
+            // The wait for another caller's retries counts as this caller's.
+            if let Some((time, error)) = &*failure
+                && time.saturating_duration_since(start_time) > self.0.options.retry_timeout / 2
+            {
+                return Err(error.clone());
             }
-        };
+            let read_slot = async {
+                self.refresh_fees_if_due().await?;
+                self.read(&GetSlot {}, ReadOptions::CONFIRMED).await
+            };
+            let response =
+                read_slot.await.inspect_err(|error| *failure = Some((Instant::now(), error.clone())))?;
+            *self.0.slot_reading.lock() = Some((Instant::now(), response.context.slot));
+        }
+        Ok(self.extrapolate_slot(duration).expect("the slot has been read"))
+    }
+
+    /// Returns the slot that is about `duration` from now, if a slot has been read.
+    pub(crate) fn extrapolate_slot(&self, duration: Duration) -> Option<Slot> {
+        let (read_time, slot) = (*self.0.slot_reading.lock())?;
         let duration_ms = duration.saturating_add(read_time.elapsed()).as_millis();
         let slot_count = duration_ms.div_ceil(self.get_genesis().genesis.slot_duration_ms.into());
-        Ok(Slot(slot.0.saturating_add(slot_count.try_into().unwrap_or(u64::MAX))))
+        Some(Slot(slot.0.saturating_add(slot_count.try_into().unwrap_or(u64::MAX))))
     }
 
     /// Runs `attempt` on one validator after another until it succeeds, fails permanently or `retry_timeout` passes.
@@ -193,7 +214,15 @@ impl Client {
         &self,
         attempt: impl Fn(Connection) -> F,
     ) -> Result<T, ClientError> {
-        let deadline = Instant::now() + self.0.options.retry_timeout;
+        Ok(self.retry_race(attempt).await?.1)
+    }
+
+    /// Like [`Self::retry_call`], but also returns the validator's index.
+    pub(crate) async fn retry_race<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<(usize, T), ClientError> {
+        let deadline = compute_deadline(self.0.options.retry_timeout);
         loop {
             match self.race_calls(&attempt).await {
                 Err(error)
@@ -201,7 +230,7 @@ impl Client {
                 {
                     tokio::time::sleep(RETRY_DELAY).await
                 }
-                result => return Ok(result?.1),
+                result => return result,
             }
         }
     }
@@ -211,11 +240,43 @@ impl Client {
         &self,
         attempt: impl Fn(Connection) -> F,
     ) -> Result<(usize, T), ClientError> {
+        let endpoints = &self.0.endpoints;
+        endpoints
+            .race_attempts(endpoints.get_active_index(), |index| self.call_endpoint(index, &attempt))
+            .await
+    }
+
+    /// Runs `attempt` on the node at `index`.
+    pub(crate) async fn call_endpoint<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        index: usize,
+        attempt: &impl Fn(Connection) -> F,
+    ) -> Result<T, ClientError> {
         let Shared { endpoints, genesis, options, .. } = &*self.0;
         let timeout = options.compute_call_timeout(genesis.genesis.slot_duration_ms);
-        let attempt = |connection: Connection| attempt(connection.with_timeout(timeout));
-        let call_endpoint = |index| endpoints.call_endpoint(index, genesis.chain_id, &attempt);
-        endpoints.race_attempts(endpoints.get_active_index(), call_endpoint).await
+        endpoints
+            .call_endpoint(index, genesis.chain_id, |connection| attempt(connection.with_timeout(timeout)))
+            .await
+    }
+
+    /// Returns a validator that follows the chain, other than the one at `first_index`, with its index.
+    pub(crate) async fn find_second_validator(&self, first_index: usize) -> Option<(usize, Connection)> {
+        let endpoints = &self.0.endpoints;
+        let next_index = (first_index + 1) % endpoints.get_count();
+        if next_index == first_index {
+            return None;
+        }
+        endpoints.race_range(next_index, first_index, |index| self.synchronize_validator(index)).await.ok()
+    }
+
+    /// Returns the connection to the validator at `index`, once that has every block that was finalized before.
+    pub(crate) async fn synchronize_validator(&self, index: usize) -> Result<Connection, ClientError> {
+        let probe = |connection: Connection| async move {
+            let is_archive = connection.call(&GetStatus {}).await?.value.node.is_archive;
+            require!(!is_archive, "the node is an archive, expected a validator");
+            connection.read(&GetSlot {}, ReadOptions::FINALIZED).await.map(|_| connection)
+        };
+        self.call_endpoint(index, &probe).await
     }
 
     pub(crate) fn get_endpoints(&self) -> &Endpoints {

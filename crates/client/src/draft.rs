@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use mesa_api::ReadOptions;
 use mesa_api::encoding::Base64;
+use mesa_api::methods::GetWallet;
 use mesa_crypto::SigningKey;
 use mesa_types::transaction::Authorization;
 use mesa_types::{ChainId, PublicKey, Signature, TransactionBody, TransactionId, WalletId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientError, SignedTransaction};
+use crate::{Client, ClientError, Connection, SignedTransaction};
 
 const FILE_VERSION: u32 = 1;
 
@@ -96,9 +98,11 @@ impl Draft {
         Ok(())
     }
 
-    /// Signs for `wallet` only if that authorizes nothing but a fee of at most `max_fee`.
-    pub fn sponsor_fee(
+    /// Signs for `wallet` only if that authorizes nothing but a fee of at most `max_fee`. A signature is valid for
+    /// every signer that has its key, so this reads the keys of the others.
+    pub async fn add_sponsor_signature(
         &mut self,
+        client: &Client,
         wallet: WalletId,
         key: &SigningKey,
         max_fee: u64,
@@ -108,6 +112,29 @@ impl Draft {
             format!("wallet {wallet} would authorize the instruction, expected it only as the sponsor")
         })?;
         check_input(fee <= max_fee, || format!("fee is {fee} minor units, expected at most {max_fee}"))?;
+        let (actual, expected) = (self.file.chain_id, client.get_genesis().chain_id);
+        check_input(actual == expected, || format!("chain_id is {actual}, expected {expected}"))?;
+        let (body, public_key) = (&self.body, key.get_public_key());
+        let check_keys = |connection: Connection| async move {
+            for signer in Vec::from_iter(body.iter_signers().filter(|signer| *signer != wallet)) {
+                let info =
+                    connection.read(&GetWallet { wallet: signer }, ReadOptions::CONFIRMED).await?.value;
+                check_input(info.key != public_key && info.trade_key != Some(public_key), || {
+                    format!(
+                        "wallet {signer} has the key of wallet {wallet}, so the signature would authorize the \
+                         instruction; sponsor from a wallet with a key of its own"
+                    )
+                })?;
+            }
+            Ok(())
+        };
+        let (index, ()) = client.retry_race(check_keys).await?;
+        // No proof covers a wallet's keys.
+        if let Some((_, connection)) = client.find_second_validator(index).await
+            && let Err(error @ ClientError::InvalidInput(_)) = check_keys(connection).await
+        {
+            return Err(error);
+        }
         self.add_signature(wallet, key)
     }
 

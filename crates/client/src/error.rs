@@ -46,6 +46,11 @@ impl ClientError {
         matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
     }
 
+    /// Whether a validator of another release may accept the request.
+    pub(crate) fn is_unsupported(&self) -> bool {
+        matches!(self.get_code(), Some(ErrorCode::MethodNotFound | ErrorCode::InvalidParams))
+    }
+
     pub(crate) fn from_transport(address: &str, cause: impl ToString) -> Self {
         Self::Transport { address: address.to_owned(), cause: cause.to_string() }
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::GenesisInfo;
 use mesa_api::methods::GetGenesis;
+use mesa_api::{ErrorCode, GenesisInfo};
 use mesa_types::ChainId;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{ClientError, Connection};
 
@@ -16,6 +17,8 @@ use crate::{ClientError, Connection};
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a connection attempt runs before the next validator is tried too.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// The age below which a working connection is not replaced.
+const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The connections to a list of validators, of which one is active.
 pub(crate) struct Endpoints {
@@ -26,8 +29,14 @@ pub(crate) struct Endpoints {
 
 struct Endpoint {
     address: String,
-    connection: Mutex<Option<Connection>>,
+    /// With the time at which it was opened.
+    connection: Mutex<Option<(Connection, Instant)>>,
     connect_lock: tokio::sync::Mutex<()>,
+}
+
+/// Returns the time `timeout` from now. Unlike an addition, it accepts [`Duration::MAX`].
+pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
+    Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()))
 }
 
 /// Checks that `info`, which `address` sent, is consistent and describes the chain `expected`.
@@ -79,7 +88,27 @@ impl Endpoints {
     }
 
     fn find_connection(&self, index: usize) -> Option<Connection> {
-        self.endpoints[index].connection.lock().clone().filter(Connection::is_open)
+        self.endpoints[index]
+            .connection
+            .lock()
+            .clone()
+            .map(|(connection, _)| connection)
+            .filter(Connection::is_open)
+    }
+
+    /// Makes later calls to `index` reconnect, because a load balancer there may then select another validator.
+    /// Calls in progress continue.
+    pub(crate) fn retire_connection(&self, index: usize) {
+        self.endpoints[index]
+            .connection
+            .lock()
+            .take_if(|(_, time)| time.elapsed() >= MIN_CONNECTION_LIFETIME);
+    }
+
+    pub(crate) fn close_other_connections(&self, kept_index: usize) {
+        for index in (0..self.get_count()).filter(|index| *index != kept_index) {
+            *self.endpoints[index].connection.lock() = None;
+        }
     }
 
     /// Replaces the connection to the validator at `index`, after checking that it serves `chain_id`.
@@ -92,7 +121,7 @@ impl Endpoints {
         let connection = Connection::connect(address).await?.with_timeout(self.request_timeout);
         let info = connection.call(&GetGenesis {}).await?.value;
         check_chain(address, &info, chain_id)?;
-        *self.endpoints[index].connection.lock() = Some(connection.clone());
+        *self.endpoints[index].connection.lock() = Some((connection.clone(), Instant::now()));
         Ok((connection, info))
     }
 
@@ -116,8 +145,15 @@ impl Endpoints {
             .await
             .map_err(|error| ClientError::from_transport(&endpoint.address, error))??;
         let result = attempt(connection).await;
-        if let Err(ClientError::Transport { .. }) = result {
-            *endpoint.connection.lock() = None;
+        use ErrorCode::{CatchingUp, Halted, QuorumUnavailable, Timeout};
+        match &result {
+            Err(ClientError::Transport { .. }) => *endpoint.connection.lock() = None,
+            Err(error)
+                if matches!(error.get_code(), Some(CatchingUp | Halted | QuorumUnavailable | Timeout)) =>
+            {
+                self.retire_connection(index)
+            }
+            _ => {}
         }
         result
     }
@@ -140,6 +176,16 @@ impl Endpoints {
         first_index: usize,
         attempt: impl Fn(usize) -> F,
     ) -> Result<(usize, T), ClientError> {
+        self.race_range(first_index, first_index, attempt).await
+    }
+
+    /// Like [`Self::race_attempts`] for the validators from `first_index` up to the one before `end_index`.
+    pub(crate) async fn race_range<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        first_index: usize,
+        end_index: usize,
+        attempt: impl Fn(usize) -> F,
+    ) -> Result<(usize, T), ClientError> {
         let start_attempt = |index| {
             let future = attempt(index);
             async move { (index, future.await) }
@@ -148,12 +194,14 @@ impl Endpoints {
         let (mut latest_index, mut errors) = (first_index, Vec::new());
         loop {
             let next_index = (latest_index + 1) % self.get_count();
-            let has_next = next_index != first_index;
+            let has_next = next_index != end_index;
             tokio::select! {
                 biased;
                 Some((index, result)) = attempts.next() => match result {
-                    Err(error) if error.is_retryable() => {
-                        self.fail_over(index);
+                    Err(error) if error.is_retryable() || error.is_unsupported() => {
+                        if error.is_retryable() {
+                            self.fail_over(index);
+                        }
                         errors.push(error);
                         if index != latest_index || !has_next {
                             continue;
@@ -173,7 +221,9 @@ impl Endpoints {
                 // A contradiction takes precedence over an RPC error, and that over a transport error.
                 else => return Err(errors
                     .into_iter()
-                    .max_by_key(|error| (error.is_contradiction(), !matches!(error, ClientError::Transport { .. })))
+                    .max_by_key(|error| {
+                        (error.is_contradiction(), !matches!(error, ClientError::Transport { .. }), error.is_retryable())
+                    })
                     .expect("each attempt has failed")),
             }
             latest_index = next_index;

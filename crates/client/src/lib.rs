@@ -22,6 +22,7 @@ mod orders;
 mod past_balances;
 mod proof;
 mod read_pipeline;
+mod refusal;
 mod searches;
 mod socket;
 mod stream;

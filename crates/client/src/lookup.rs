@@ -1,11 +1,14 @@
 //! Tells whether a transaction has ended or can still apply, without sending it.
 
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetTransactionByNonce, GetTransactionStatuses};
-use mesa_api::{ReadOptions, Response, TransactionKey, TransactionStatus};
-use mesa_types::Envelope;
+use mesa_api::{Context, ReadOptions, Response, TransactionKey, TransactionStatus};
+use mesa_types::{Code, Envelope};
 
 use crate::checks::{check_response, require};
 use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
+
+pub(crate) const CONCURRENT_PROOFS: usize = 64;
 
 impl Client {
     /// Returns the finalized outcome of `transaction`, or `None` if it can still apply. Without a quorum it fails,
@@ -22,7 +25,7 @@ impl Client {
             let mut response = connection.read(method, ReadOptions::FINALIZED).await?;
             check_response(&self.get_genesis().chain_id, method, Some(ReadOptions::FINALIZED), &response)?;
             let (context, status) = (response.context, response.value.remove(0));
-            self.check_unexecuted_status(&connection, transaction, &status, context).await?;
+            self.verify_statuses(&connection, &[(transaction, &status)], context).await?;
             let value = match status {
                 TransactionStatus::Executed(record) => Some(Outcome::Executed(record)),
                 TransactionStatus::Superseded => Some(Outcome::Superseded),
@@ -35,17 +38,47 @@ impl Client {
         .await
     }
 
-    /// Checks a `superseded` or `expired` status, which permits signing again, against the transaction that
-    /// consumed the nonce.
-    pub(crate) async fn check_unexecuted_status(
+    /// Proves what can be proven of each final status that denies a transaction's effect.
+    pub(crate) async fn verify_statuses(
+        &self,
+        connection: &Connection,
+        statuses: &[(&SignedTransaction, &TransactionStatus)],
+        context: Context,
+    ) -> Result<(), ClientError> {
+        let verify = async {
+            let checks = futures_util::stream::iter(0..statuses.len())
+                .map(|index| self.verify_status(connection, statuses[index].0, statuses[index].1, context));
+            checks.buffer_unordered(CONCURRENT_PROOFS).try_collect::<()>().await?;
+            let expired = statuses.iter().filter(|(_, status)| matches!(status, TransactionStatus::Expired));
+            if let Some(slot) = expired.map(|(transaction, _)| transaction.envelope.expiry_slot).max() {
+                self.read_proven_global(connection, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+            }
+            Ok(())
+        };
+        verify.await.map_err(|error: ClientError| match error {
+            error if error.is_retryable() => error,
+            error => ClientError::InvalidProof(format!("the proof of a status was denied: {error}")),
+        })
+    }
+
+    async fn verify_status(
         &self,
         connection: &Connection,
         transaction: &SignedTransaction,
         status: &TransactionStatus,
-        context: mesa_api::Context,
+        context: Context,
     ) -> Result<(), ClientError> {
         let (id, Envelope { wallet, nonce, expiry_slot, .. }) = (transaction.id, transaction.envelope);
+        let proof_options = ReadOptions::from(context.commitment).with_min_slot(context.slot);
         let is_superseded = match status {
+            TransactionStatus::Executed(record) if record.receipt.code != Code::Applied => {
+                let proven = self.read_proven_receipt(connection, id, proof_options).await?;
+                require!(
+                    proven.value.code != Code::Applied,
+                    "transaction {id} is reported as failed, but its proven receipt differs: it applied"
+                );
+                return Ok(());
+            }
             TransactionStatus::Superseded => true,
             TransactionStatus::Expired => false,
             _ => return Ok(()),
@@ -59,7 +92,7 @@ impl Client {
             (GetTransactionByNonce { wallet, nonce }, ReadOptions::CONFIRMED.with_min_slot(context.slot));
         let response = connection.read(&method, options).await?;
         check_response(&self.get_genesis().chain_id, &method, Some(options), &response)?;
-        let other_id = response.value.map(|record| record.receipt.id);
+        let other_id = response.value.as_ref().map(|record| record.receipt.id);
         require!(
             other_id != Some(id),
             "transaction {id} is reported as {status:?}, but it consumed nonce {nonce}"
@@ -68,6 +101,14 @@ impl Client {
             other_id.is_some() || !is_superseded,
             "transaction {id} is reported superseded, but no transaction consumed nonce {nonce}"
         );
+        if is_superseded {
+            let proven =
+                self.prove_nonce_record(connection, wallet, nonce, response.value, proof_options).await?;
+            require!(
+                proven.value.id != id,
+                "transaction {id} is reported superseded, but it consumed nonce {nonce}"
+            );
+        }
         Ok(())
     }
 }

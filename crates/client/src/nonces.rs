@@ -1,89 +1,267 @@
-//! Tracks which of a wallet's nonces are in use, so that gaps are found and reused.
+//! Tracks the transactions of a wallet that can still apply, so that their nonces are not assigned again and all
+//! others are.
 
-use std::collections::BTreeSet;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use mesa_types::{Slot, TransactionId};
+use tokio::time::Instant;
+
+use crate::{Outcome, SignedTransaction};
+
+const MAX_UNPROVEN_COUNT: usize = 1 << 16;
+
+/// A transaction that is not known to be refused, expired or superseded.
+#[derive(Debug)]
+struct LiveTransaction {
+    /// `None` while it is being signed.
+    id: Option<TransactionId>,
+    expiry_slot: Slot,
+    /// Set until its first submission. Up to this time, the caller may still be storing it.
+    storage_deadline: Option<Instant>,
+    /// The submissions in progress.
+    submission_count: usize,
+    is_cancelled: bool,
+}
+
+impl LiveTransaction {
+    /// Whether a caller is submitting it, or is expected to. No `noop` may then take its nonce.
+    fn is_active(&self, now: Instant) -> bool {
+        !self.is_cancelled
+            && (self.submission_count > 0 || self.storage_deadline.is_some_and(|deadline| now < deadline))
+    }
+}
 
 /// The nonces of one wallet, as this process knows them.
 #[derive(Debug)]
 pub(crate) struct NonceTracker {
-    /// Every nonce below this is consumed.
+    /// Every nonce below this is reported as consumed.
     first_unconsumed: u64,
-    /// The lowest nonce that has not been assigned.
-    next_nonce: u64,
-    /// The nonces of the transactions that are being submitted.
-    active: BTreeSet<u64>,
+    /// One above the highest nonce that an outcome has shown to be consumed.
+    outcome_nonce: u64,
+    /// By nonce, from `first_unconsumed` on. No list is empty.
+    live: BTreeMap<u64, Vec<LiveTransaction>>,
+    /// The expiry slot of a transaction that has expired since `first_unconsumed` was last replaced.
+    expired_slot: Option<Slot>,
+    /// The transactions whose outcome was `Refused` or `Expired`, which no proof covers.
+    unproven: BTreeSet<(u64, TransactionId)>,
 }
 
 impl NonceTracker {
-    pub(crate) fn new(next_nonce: u64) -> Self {
-        Self { first_unconsumed: next_nonce, next_nonce, active: BTreeSet::new() }
-    }
-
-    /// Assigns the next nonce.
-    pub(crate) fn assign_nonce(&mut self) -> u64 {
-        self.next_nonce += 1;
-        self.next_nonce - 1
-    }
-
-    /// Marks `nonce` as being submitted.
-    pub(crate) fn activate_nonce(&mut self, nonce: u64) {
-        self.active.insert(nonce);
-    }
-
-    /// Marks `nonce` as no longer being submitted. If it is known to be `unused` and is the last, it is assigned again.
-    pub(crate) fn release_nonce(&mut self, nonce: u64, is_unused: bool) {
-        self.active.remove(&nonce);
-        if is_unused && nonce >= self.first_unconsumed && nonce + 1 == self.next_nonce {
-            self.next_nonce = nonce;
+    pub(crate) fn new(chain_nonce: u64) -> Self {
+        Self {
+            first_unconsumed: chain_nonce,
+            outcome_nonce: 0,
+            live: BTreeMap::new(),
+            expired_slot: None,
+            unproven: BTreeSet::new(),
         }
+    }
+
+    pub(crate) fn get_first_unconsumed(&self) -> u64 {
+        self.first_unconsumed
+    }
+
+    pub(crate) fn get_outcome_nonce(&self) -> u64 {
+        self.outcome_nonce
+    }
+
+    fn get_next_nonce(&self) -> u64 {
+        self.live.last_key_value().map_or(self.first_unconsumed, |(nonce, _)| nonce.saturating_add(1))
+    }
+
+    /// Assigns the `count` nonces above every live transaction. Pass each transaction to [`Self::record_id`].
+    pub(crate) fn assign_nonces(
+        &mut self,
+        count: usize,
+        expiry_slot: Slot,
+        storage_deadline: Instant,
+    ) -> Range<u64> {
+        let first_nonce = self.get_next_nonce();
+        let nonces = first_nonce..first_nonce.saturating_add(count as u64);
+        for nonce in nonces.clone() {
+            let storage_deadline = Some(storage_deadline);
+            let live = LiveTransaction {
+                id: None,
+                expiry_slot,
+                storage_deadline,
+                submission_count: 0,
+                is_cancelled: false,
+            };
+            self.live.insert(nonce, vec![live]);
+        }
+        nonces
+    }
+
+    pub(crate) fn record_id(&mut self, transaction: &SignedTransaction) {
+        let mut candidates = self.live.get_mut(&transaction.envelope.nonce).into_iter().flatten();
+        if let Some(live) = candidates.find(|live| live.id.is_none()) {
+            live.id = Some(transaction.id);
+        }
+    }
+
+    /// Returns the state of `transaction` and whether it is new, unless its nonce is consumed.
+    fn register_transaction(
+        &mut self,
+        transaction: &SignedTransaction,
+    ) -> Option<(&mut LiveTransaction, bool)> {
+        let (id, nonce) = (Some(transaction.id), transaction.envelope.nonce);
+        if nonce < self.first_unconsumed {
+            return None;
+        }
+        let list = self.live.entry(nonce).or_default();
+        let index = list.iter().position(|live| live.id == id).unwrap_or(list.len());
+        let is_new = index == list.len();
+        if is_new {
+            let expiry_slot = transaction.envelope.expiry_slot;
+            list.push(LiveTransaction {
+                id,
+                expiry_slot,
+                storage_deadline: None,
+                submission_count: 0,
+                is_cancelled: false,
+            });
+        }
+        Some((&mut list[index], is_new))
+    }
+
+    /// Keeps the nonce of `transaction`, which another `Wallet` may have signed, from being assigned.
+    pub(crate) fn reserve_nonce(&mut self, transaction: &SignedTransaction) {
+        self.register_transaction(transaction);
+    }
+
+    /// Starts a submission, which revokes a cancellation. Returns whether `transaction` may have been sent before.
+    pub(crate) fn start_submission(&mut self, transaction: &SignedTransaction) -> bool {
+        self.unproven.remove(&(transaction.envelope.nonce, transaction.id));
+        let Some((live, is_new)) = self.register_transaction(transaction) else { return true };
+        live.submission_count += 1;
+        live.is_cancelled = false;
+        live.storage_deadline.take().is_none() && !is_new
+    }
+
+    /// Ends a submission. Without an `outcome`, the transaction stays live.
+    pub(crate) fn finish_submission(&mut self, transaction: &SignedTransaction, outcome: Option<&Outcome>) {
+        let nonce = transaction.envelope.nonce;
+        match outcome {
+            Some(Outcome::Executed(_) | Outcome::Superseded) => {
+                self.outcome_nonce = self.outcome_nonce.max(nonce.saturating_add(1));
+                return self.observe_chain_nonce(nonce.saturating_add(1));
+            }
+            Some(Outcome::Expired | Outcome::Refused(_)) => {
+                self.unproven.insert((nonce, transaction.id));
+                if self.unproven.len() > MAX_UNPROVEN_COUNT {
+                    self.unproven.pop_first();
+                }
+            }
+            None => {}
+        }
+        if outcome == Some(&Outcome::Expired) {
+            self.expired_slot = self.expired_slot.max(Some(transaction.envelope.expiry_slot));
+        }
+        let Some(list) = self.live.get_mut(&nonce) else { return };
+        list.retain_mut(|live| {
+            if live.id != Some(transaction.id) {
+                return true;
+            }
+            live.submission_count = live.submission_count.saturating_sub(1);
+            outcome.is_none() || live.submission_count > 0
+        });
+        if list.is_empty() {
+            self.live.remove(&nonce);
+        }
+    }
+
+    /// Forbids every `noop` below the nonce of `transaction` until it has expired, because that could release it.
+    pub(crate) fn cancel_transaction(&mut self, transaction: &SignedTransaction) {
+        if let Some((live, _)) = self.register_transaction(transaction) {
+            (live.is_cancelled, live.storage_deadline) = (true, None);
+        }
+    }
+
+    /// Records that no unsent transaction with `nonce` will be submitted.
+    pub(crate) fn abandon_nonce(&mut self, nonce: u64) {
+        self.live.get_mut(&nonce).into_iter().flatten().for_each(|live| live.storage_deadline = None);
     }
 
     /// Records that every nonce below `chain_nonce` is consumed.
     pub(crate) fn observe_chain_nonce(&mut self, chain_nonce: u64) {
         self.first_unconsumed = self.first_unconsumed.max(chain_nonce);
-        self.next_nonce = self.next_nonce.max(chain_nonce);
-    }
-
-    /// Returns the nonces from `first_missing` that block an active transaction and that nothing is submitting.
-    pub(crate) fn list_gaps(&self, first_missing: u64) -> impl Iterator<Item = u64> + '_ {
-        let end = self.active.last().copied().unwrap_or(0);
-        (first_missing.max(self.first_unconsumed)..end).filter(|nonce| !self.active.contains(nonce))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_tracker(active_count: u64) -> NonceTracker {
-        let mut tracker = NonceTracker::new(10);
-        for _ in 0..active_count {
-            let nonce = tracker.assign_nonce();
-            tracker.activate_nonce(nonce);
+        while let Some(entry) = self.live.first_entry().filter(|entry| *entry.key() < chain_nonce) {
+            entry.remove();
         }
-        tracker
     }
 
-    #[test]
-    fn unused_last_nonce_is_assigned_again() {
-        let mut tracker = build_tracker(2);
-        tracker.release_nonce(11, true);
-        assert_eq!(tracker.assign_nonce(), 11);
+    /// Records that the wallet's nonce is `chain_nonce` at `slot`, which frees the nonces of expired transactions.
+    pub(crate) fn observe_state(&mut self, chain_nonce: u64, slot: Slot) {
+        self.observe_chain_nonce(chain_nonce);
+        self.live.retain(|_, list| {
+            list.retain_mut(|live| {
+                live.is_cancelled &= live.expiry_slot > slot;
+                live.expiry_slot > slot || live.submission_count > 0
+            });
+            !list.is_empty()
+        });
     }
 
-    #[test]
-    fn nonce_with_unknown_outcome_is_not_assigned_again() {
-        let mut tracker = build_tracker(2);
-        tracker.release_nonce(11, false);
-        assert_eq!(tracker.assign_nonce(), 12);
-    }
-
-    #[test]
-    fn gaps_exclude_active_consumed_and_trailing_nonces() {
-        let mut tracker = build_tracker(6);
-        for nonce in [10, 11, 13, 15] {
-            tracker.release_nonce(nonce, false);
+    /// Like [`Self::observe_state`], but also corrects a nonce that a validator reported too high, unless the nonce
+    /// has changed from `previous_nonce` during the read.
+    pub(crate) fn replace_state(&mut self, previous_nonce: u64, chain_nonce: u64, slot: Slot) {
+        if self.expired_slot.take_if(|expired_slot| *expired_slot <= slot).is_some()
+            && self.first_unconsumed == previous_nonce
+        {
+            self.first_unconsumed = chain_nonce;
         }
-        tracker.observe_chain_nonce(11);
-        assert_eq!(tracker.list_gaps(0).collect::<Vec<_>>(), [11, 13]);
+        self.observe_state(chain_nonce, slot);
+    }
+
+    /// Returns the slot from which the chain's state can lower the next nonce, if that is at most `current_slot`.
+    pub(crate) fn find_refresh_slot(&self, current_slot: Slot) -> Option<Slot> {
+        let outermost = [self.live.first_key_value(), self.live.last_key_value()].into_iter().flatten();
+        let idle = outermost.flat_map(|(_, list)| list).filter(|live| live.submission_count == 0);
+        idle.map(|live| live.expiry_slot).filter(|slot| *slot <= current_slot).max().max(self.expired_slot)
+    }
+
+    /// Whether an active transaction is above a free nonce. That gap either gets a `noop`, or is assigned again
+    /// once the transactions above it are refused too.
+    pub(crate) fn has_open_gap(&self, now: Instant) -> bool {
+        let lists = self.live.iter().enumerate().rev();
+        lists
+            .take_while(|(index, (nonce, _))| **nonce - self.first_unconsumed > *index as u64)
+            .any(|(_, (_, list))| list.iter().any(|live| live.is_active(now)))
+    }
+
+    /// Returns the highest nonce of a cancelled transaction that can still apply.
+    pub(crate) fn find_cancelled_nonce(&self) -> Option<u64> {
+        self.live.iter().rfind(|(_, list)| list.iter().any(|live| live.is_cancelled)).map(|(nonce, _)| *nonce)
+    }
+
+    fn is_nonce_active(&self, nonce: u64, now: Instant) -> bool {
+        self.live.get(&nonce).is_some_and(|list| list.iter().any(|live| live.is_active(now)))
+    }
+
+    /// Returns those of `nonces` that a `noop` may consume now.
+    pub(crate) fn select_consumable(&self, nonces: impl Iterator<Item = u64>, now: Instant) -> Vec<u64> {
+        if self.find_cancelled_nonce() > Some(self.first_unconsumed) {
+            return Vec::new();
+        }
+        nonces.filter(|nonce| !self.is_nonce_active(*nonce, now)).collect()
+    }
+
+    /// Returns the nonces from `first_missing` that block a submission and that a `noop` may consume now.
+    pub(crate) fn list_gaps(&self, first_missing: u64, now: Instant) -> impl Iterator<Item = u64> + '_ {
+        let is_submitted = |live: &LiveTransaction| live.submission_count > 0 && !live.is_cancelled;
+        let end =
+            self.live.iter().rfind(|(_, list)| list.iter().any(is_submitted)).map_or(0, |(nonce, _)| *nonce);
+        let start = first_missing.max(self.first_unconsumed).max(self.find_cancelled_nonce().unwrap_or(0));
+        (start..end).filter(move |nonce| !self.is_nonce_active(*nonce, now))
+    }
+
+    /// Returns the transactions with `nonce` whose outcome was `Refused` or `Expired`.
+    pub(crate) fn list_unproven(&self, nonce: u64) -> Vec<TransactionId> {
+        let entries = self.unproven.range((nonce, TransactionId::default())..);
+        entries.take_while(|entry| entry.0 == nonce).map(|entry| entry.1).collect()
     }
 }

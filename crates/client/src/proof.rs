@@ -1,6 +1,6 @@
 //! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
 
-use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce};
+use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
     ResultProof, TransactionRecord,
@@ -8,7 +8,7 @@ use mesa_api::{
 use mesa_crypto::Committee;
 use mesa_types::merkle::MerklePath;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
 
 use crate::checks::peek_transaction;
 use crate::{Client, ClientError, Connection};
@@ -139,6 +139,32 @@ impl Client {
         .await
     }
 
+    /// Returns the account of `wallet` in `asset`, with a proof that it is theirs. An account id from `getWallet` is
+    /// one validator's word, so take a payee's from here.
+    pub async fn get_verified_account(
+        &self,
+        wallet: WalletId,
+        asset: AssetId,
+    ) -> Result<AccountInfo, ClientError> {
+        self.retry_call(|connection| async move {
+            let Response { context, value } =
+                connection.read(&GetWallet { wallet }, ReadOptions::FINALIZED).await?;
+            let account = value.find_account(asset).map(|account| account.id).ok_or_else(|| {
+                ClientError::InvalidInput(format!("wallet {wallet} has no account in asset {asset}"))
+            })?;
+            let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
+            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+            let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.value;
+            require_condition(
+                (proven.wallet, proven.asset) == (wallet, asset),
+                "the account has another wallet or asset",
+            )?;
+            Ok(proven)
+        })
+        .await
+    }
+
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
     pub async fn get_verified_receipt(
         &self,
@@ -193,7 +219,21 @@ impl Client {
         Ok(())
     }
 
-    async fn read_proven_receipt(
+    /// Returns the global record of a proven state that satisfies `options`.
+    pub(crate) async fn read_proven_global(
+        &self,
+        connection: &Connection,
+        options: ReadOptions,
+    ) -> Result<Global, ClientError> {
+        // Every chain has an account, and each account proof holds the global record.
+        let account = AccountId(0);
+        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+        self.get_known_sets().verify_proof(connection, &proof.block, verify).await?;
+        Ok(decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").global)
+    }
+
+    pub(crate) async fn read_proven_receipt(
         &self,
         connection: &Connection,
         id: TransactionId,
@@ -214,17 +254,29 @@ impl Client {
     ) -> Result<Response<Receipt>, ClientError> {
         self.retry_call(|connection| async move {
             let record = connection.read(&GetTransactionByNonce { wallet, nonce }, options).await?.value;
-            let transaction = record
-                .and_then(|record| peek_transaction(&self.get_genesis().chain_id, &record.transaction.0));
-            let transaction =
-                transaction.filter(|(_, envelope)| (envelope.wallet, envelope.nonce) == (wallet, nonce));
-            let (id, _) = transaction.ok_or_else(|| {
-                ClientError::InvalidProof(format!(
-                    "no transaction with nonce {nonce} of wallet {wallet} was shown"
-                ))
-            })?;
-            self.read_proven_receipt(&connection, id, options).await
+            self.prove_nonce_record(&connection, wallet, nonce, record, options).await
         })
         .await
+    }
+
+    /// Returns the proven receipt of the transaction in `record`, which must have `nonce` of `wallet`.
+    pub(crate) async fn prove_nonce_record(
+        &self,
+        connection: &Connection,
+        wallet: WalletId,
+        nonce: u64,
+        record: Option<TransactionRecord>,
+        options: ReadOptions,
+    ) -> Result<Response<Receipt>, ClientError> {
+        let transaction =
+            record.and_then(|record| peek_transaction(&self.get_genesis().chain_id, &record.transaction.0));
+        let transaction =
+            transaction.filter(|(_, envelope)| (envelope.wallet, envelope.nonce) == (wallet, nonce));
+        let (id, _) = transaction.ok_or_else(|| {
+            ClientError::InvalidProof(format!(
+                "no transaction with nonce {nonce} of wallet {wallet} was shown"
+            ))
+        })?;
+        self.read_proven_receipt(connection, id, options).await
     }
 }

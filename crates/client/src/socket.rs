@@ -1,11 +1,13 @@
 //! Opens a WebSocket and reads its text messages.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
@@ -13,6 +15,8 @@ use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 use crate::ClientError;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long one address of a name is tried before the next one is too, as in RFC 8305.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The WebSocket library zeroes this many bytes before each read.
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -39,6 +43,21 @@ static TLS_CONFIG: LazyLock<Result<Arc<rustls::ClientConfig>, String>> = LazyLoc
     Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
 });
 
+/// Connects to the first of `addresses` that accepts. One that drops packets delays the next only briefly.
+async fn connect_first(addresses: impl IntoIterator<Item = SocketAddr>) -> std::io::Result<TcpStream> {
+    let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut last_error = std::io::Error::other("the name has no address");
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        match tokio::time::timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
 /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
 pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
     let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
@@ -57,12 +76,15 @@ pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_RESPONSE_BYTES))
         .max_frame_size(Some(MAX_RESPONSE_BYTES));
-    let handshake = tokio_tungstenite::connect_async_tls_with_config(
-        format!("{scheme}://{location}"),
-        Some(config),
-        true,
-        Some(connector),
-    );
+    let handshake = async {
+        let request = format!("{scheme}://{location}").into_client_request()?;
+        let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = request.uri().port_u16().unwrap_or(if scheme == "wss" { 443 } else { 80 });
+        let addresses = Vec::from_iter(tokio::net::lookup_host((host, port)).await?);
+        let stream = connect_first(addresses).await?;
+        stream.set_nodelay(true)?;
+        tokio_tungstenite::client_async_tls_with_config(request, stream, Some(config), Some(connector)).await
+    };
     let (socket, _) = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
         .await
         .map_err(|_| {
@@ -90,5 +112,25 @@ impl SocketReader {
                 Some(Err(error)) => return Err(ClientError::from_transport(&self.address, error)),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_drops_packets_does_not_hide_the_next() {
+        // The kernel drops each SYN while the accept queue is full.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let full_listener = socket.listen(0).unwrap();
+        let full_address = full_listener.local_addr().unwrap();
+        let _queued = TcpStream::connect(full_address).await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        assert_eq!(connect_first([full_address, address]).await.unwrap().peer_addr().unwrap(), address);
     }
 }

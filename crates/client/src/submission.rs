@@ -1,23 +1,26 @@
 //! Resubmits signed transactions until the chain gives each a final outcome.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES, READ_TIMEOUT_SLOTS};
 use mesa_api::methods::SubmitAndWait;
 use mesa_api::{Commitment, ErrorCode, RpcError, TransactionRecord, TransactionStatus};
-use mesa_types::{ChainId, Code, Envelope, Transaction, TransactionId};
+use mesa_crypto::{SignatureCheck, verify_signatures};
+use mesa_types::{ChainId, Code, Envelope, SigningDomain, Transaction, TransactionId, WalletId};
 use tokio::time::Instant;
 
 use crate::checks::{check_record, require, require_equal};
-use crate::failover::RETRY_DELAY;
+use crate::failover::{RETRY_DELAY, compute_deadline};
+use crate::refusal::RefusalKind;
 use crate::{Client, ClientError, Connection};
 
 /// How long a validator holds one request before it reports the pending transactions and their nonce gaps.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Leaves room for base64 and JSON framing in a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES * 2 / 3;
 
@@ -40,19 +43,32 @@ impl SignedTransaction {
         let (id, envelope) = (transaction.compute_id(chain_id), transaction.body.envelope);
         Ok(Self { id, envelope, bytes })
     }
+
+    fn has_invalid_signature(&self) -> bool {
+        Transaction::decode(&self.bytes).is_ok_and(|transaction| {
+            let checks = transaction.authorizations.iter().map(|authorization| SignatureCheck {
+                public_key: authorization.public_key,
+                signature: authorization.signature,
+                domain: SigningDomain::Transaction,
+                digest: self.id.0,
+            });
+            verify_signatures(&Vec::from_iter(checks)).contains(&false)
+        })
+    }
 }
 
-/// How a transaction ended, as one validator reports it. [`crate::Wallet::resolve_transaction`] proves it.
+/// How a transaction ended. Sign its payment again only after `Superseded` or a failure code, which are proven, or
+/// after [`crate::Wallet::resolve_transaction`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// It consumed its nonce. The receipt's code tells whether it applied or failed.
+    /// It consumed its nonce. The receipt's code tells whether it applied or failed. A failure is proven.
     Executed(Box<TransactionRecord>),
-    /// Another transaction consumed its nonce. It had no effect.
+    /// A proof shows that another transaction consumed its nonce. It had no effect.
     Superseded,
-    /// Its expiry slot passed. It had no effect.
+    /// A proof shows that its expiry slot passed. That it did not execute before is one validator's word.
     Expired,
-    /// Every validator that received it refused it. It had no effect, and has none later unless that
-    /// validator kept the bytes dishonestly.
+    /// Every validator that received it refused it: two, if a second one answers. It has no effect unless one of them
+    /// forwards it dishonestly.
     Refused(Box<RpcError>),
 }
 
@@ -81,6 +97,13 @@ impl std::fmt::Display for Outcome {
     }
 }
 
+/// A nonce of `wallet` that the validator at `endpoint_index` lacks.
+pub(crate) struct Gap {
+    pub endpoint_index: usize,
+    pub wallet: WalletId,
+    pub nonce: u64,
+}
+
 /// The state of a set of transactions across attempts.
 pub(crate) struct Submission<'a> {
     client: &'a Client,
@@ -91,7 +114,8 @@ pub(crate) struct Submission<'a> {
     /// Whether some validator may hold the transaction. A refusal is then no outcome.
     may_be_held: Vec<bool>,
     last_status: String,
-    attempt_count: usize,
+    /// The endpoints that have answered as an archive.
+    archive_indexes: BTreeSet<usize>,
     /// When a transaction last ended, or the validator last changed.
     progress_time: Instant,
 }
@@ -101,17 +125,17 @@ impl<'a> Submission<'a> {
         client: &'a Client,
         transactions: &'a [SignedTransaction],
         commitment: Commitment,
-        is_first: bool,
+        may_be_held: Vec<bool>,
     ) -> Self {
         Self {
             client,
             transactions,
             commitment,
-            deadline: Instant::now() + client.get_options().outcome_timeout,
+            deadline: compute_deadline(client.get_options().outcome_timeout),
             outcomes: vec![None; transactions.len()],
-            may_be_held: vec![!is_first; transactions.len()],
+            may_be_held,
             last_status: String::new(),
-            attempt_count: 0,
+            archive_indexes: BTreeSet::new(),
             progress_time: Instant::now(),
         }
     }
@@ -133,8 +157,7 @@ impl<'a> Submission<'a> {
     }
 
     /// Sends one batch of unresolved transactions to the active validator. Returns the nonces that it lacks.
-    pub(crate) async fn run_attempt(&mut self) -> Vec<u64> {
-        self.attempt_count += 1;
+    pub(crate) async fn run_attempt(&mut self) -> Vec<Gap> {
         let mut byte_count = 0;
         let batch: Vec<usize> = (0..self.outcomes.len())
             .filter(|index| self.outcomes[*index].is_none())
@@ -144,20 +167,18 @@ impl<'a> Submission<'a> {
                 byte_count <= MAX_BATCH_BYTES
             })
             .collect();
-        let request = SubmitAndWait {
-            transactions: batch.iter().map(|index| Base64(self.transactions[*index].bytes.clone())).collect(),
-            commitment: self.commitment,
-            timeout_ms: Some(
-                ATTEMPT_TIMEOUT.min(self.client.get_options().request_timeout / 2).as_millis() as u64
-            ),
-        };
+        let endpoints = self.client.get_endpoints();
+        let first_index = (0..endpoints.get_count())
+            .map(|offset| (endpoints.get_active_index() + offset) % endpoints.get_count())
+            .find(|index| !self.archive_indexes.contains(index))
+            .unwrap_or(0);
         let send_count = AtomicUsize::new(0);
-        let result = (self.client)
-            .race_calls(|connection| {
-                send_count.fetch_add(1, Ordering::Relaxed);
-                self.send_batch(connection, &request, &batch)
-            })
-            .await;
+        let send_batch = |connection| {
+            send_count.fetch_add(1, Ordering::Relaxed);
+            self.send_batch(connection, &batch)
+        };
+        let result =
+            endpoints.race_attempts(first_index, |index| self.client.call_endpoint(index, &send_batch)).await;
         // A validator whose answer was not used may hold the transactions.
         let may_be_held = send_count.into_inner() > usize::from(result.is_ok());
         batch.iter().for_each(|index| self.may_be_held[*index] |= may_be_held);
@@ -168,6 +189,7 @@ impl<'a> Submission<'a> {
                 if error.is_contradiction() {
                     self.deadline = Instant::now();
                 } else {
+                    endpoints.fail_over(first_index);
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 return Vec::new();
@@ -179,98 +201,150 @@ impl<'a> Submission<'a> {
         if statuses.iter().any(TransactionStatus::is_final) {
             self.progress_time = Instant::now();
         }
-        let pairs = batch.iter().zip(statuses);
-        let mut missing_nonces: Vec<_> =
-            pairs.filter_map(|(index, status)| self.record_status(*index, status)).collect();
+        let mut gaps = Vec::new();
+        for (index, status) in batch.iter().zip(statuses) {
+            let wallet = self.transactions[*index].envelope.wallet;
+            if let TransactionStatus::Pending { missing_nonce: Some(nonce) } = status {
+                gaps.push(Gap { endpoint_index, wallet, nonce });
+            }
+            self.record_status(endpoint_index, *index, status);
+        }
+        self.confirm_refusals(endpoint_index, &batch).await;
         if batch.iter().any(|index| self.outcomes[*index].is_none()) {
             // With long slots, finality takes several attempts on a healthy validator.
             let slot_duration_ms = self.client.get_genesis().genesis.slot_duration_ms;
             let progress_timeout = Duration::from_millis(slot_duration_ms.saturating_mul(READ_TIMEOUT_SLOTS));
             if !is_held || self.progress_time.elapsed() >= progress_timeout {
-                self.client.get_endpoints().fail_over(endpoint_index);
+                endpoints.fail_over(endpoint_index);
+                endpoints.retire_connection(endpoint_index);
                 self.progress_time = Instant::now();
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        missing_nonces.dedup();
-        missing_nonces
+        gaps
+    }
+
+    /// Sends the refused transactions of `batch` to a second validator, because the one at `endpoint_index` may lag,
+    /// or may have forwarded them. Without a second one, it asks the first again once that has caught up.
+    async fn confirm_refusals(&mut self, endpoint_index: usize, batch: &[usize]) {
+        let is_unconfirmed = |index: &usize| {
+            matches!(&self.outcomes[*index], Some(Outcome::Refused(error))
+                if !matches!(error.get_name(), ErrorCode::InvalidSignature | ErrorCode::MethodNotFound))
+        };
+        let refused: Vec<_> = batch.iter().copied().filter(is_unconfirmed).collect();
+        if refused.is_empty() {
+            return;
+        }
+        let (second_index, connection) = match self.client.find_second_validator(endpoint_index).await {
+            Some(second) => second,
+            None => match self.client.synchronize_validator(endpoint_index).await {
+                Ok(connection) => (endpoint_index, connection),
+                Err(_) => return refused.into_iter().for_each(|index| self.outcomes[index] = None),
+            },
+        };
+        let mut statuses = self.send_batch(connection, &refused).await.unwrap_or_default().into_iter();
+        for index in refused {
+            let status = statuses.next().unwrap_or(TransactionStatus::Unknown);
+            if !matches!(&status, TransactionStatus::Refused { error }
+                if RefusalKind::from_error(error) != RefusalKind::Inconclusive)
+            {
+                self.record_status(second_index, index, status);
+            }
+        }
     }
 
     /// Returns the status of each transaction in `batch`, checked against what was signed.
     async fn send_batch(
         &self,
         connection: Connection,
-        request: &SubmitAndWait,
         batch: &[usize],
     ) -> Result<Vec<TransactionStatus>, ClientError> {
-        let (response, connection) = (connection.call(request).await?, &connection);
+        let options = self.client.get_options();
+        // A gap must be reported while the transactions behind it can still apply.
+        let timeout = (options.transaction_lifetime / 2)
+            .clamp(MIN_ATTEMPT_TIMEOUT, ATTEMPT_TIMEOUT)
+            .min(options.request_timeout / 2);
+        let request = SubmitAndWait {
+            transactions: batch.iter().map(|index| Base64(self.transactions[*index].bytes.clone())).collect(),
+            commitment: self.commitment,
+            timeout_ms: Some(timeout.as_millis() as u64),
+        };
+        let response = connection.call(&request).await?;
         require_equal("the result count", response.value.len(), batch.len())?;
         require_equal("commitment", response.context.commitment.min(self.commitment), self.commitment)?;
-        let mut checks = Vec::new();
+        let mut statuses = Vec::new();
         for (index, result) in batch.iter().zip(&response.value) {
             let transaction = &self.transactions[*index];
             // An older validator refuses a transaction that it cannot decode, and computes no id.
             if result.id.is_some() || !matches!(result.status, TransactionStatus::Refused { .. }) {
                 require_equal("the result's id", result.id, Some(transaction.id))?;
             }
-            match &result.status {
-                TransactionStatus::Executed(record) => {
-                    require_equal("the receipt's id", record.receipt.id, transaction.id)?;
-                    require!(
-                        record.commitment >= self.commitment && record.height <= response.context.height,
-                        "transaction {} is {} at height {}, expected {} at height {} or lower",
-                        transaction.id,
-                        record.commitment,
-                        record.height,
-                        self.commitment,
-                        response.context.height
-                    );
-                    check_record(&self.client.get_genesis().chain_id, record)?;
-                }
-                status if status.is_final() => checks.push(self.client.check_unexecuted_status(
-                    connection,
-                    transaction,
-                    status,
-                    response.context,
-                )),
-                _ => {}
+            if let TransactionStatus::Executed(record) = &result.status {
+                require_equal("the receipt's id", record.receipt.id, transaction.id)?;
+                require!(
+                    record.commitment >= self.commitment && record.height <= response.context.height,
+                    "transaction {} is {} at height {}, expected {} at height {} or lower",
+                    transaction.id,
+                    record.commitment,
+                    record.height,
+                    self.commitment,
+                    response.context.height
+                );
+                check_record(&self.client.get_genesis().chain_id, record)?;
             }
+            require!(
+                !matches!(&result.status, TransactionStatus::Refused { error } if error.get_name() == ErrorCode::InvalidSignature)
+                    || transaction.has_invalid_signature(),
+                "transaction {} is refused with invalid_signature, but its signatures are valid",
+                transaction.id
+            );
+            statuses.push((transaction, &result.status));
         }
-        try_join_all(checks).await?;
+        self.client.verify_statuses(&connection, &statuses, response.context).await?;
         Ok(response.value.into_iter().map(|result| result.status).collect())
     }
 
-    /// Records a validator's answer and returns the nonce that blocks the transaction, if any.
-    fn record_status(&mut self, index: usize, status: TransactionStatus) -> Option<u64> {
+    /// Records the answer of the node at `endpoint_index`.
+    fn record_status(&mut self, endpoint_index: usize, index: usize, status: TransactionStatus) {
         self.outcomes[index] = match status {
             TransactionStatus::Executed(record) => Some(Outcome::Executed(record)),
             TransactionStatus::Superseded => Some(Outcome::Superseded),
             TransactionStatus::Expired => Some(Outcome::Expired),
             TransactionStatus::Refused { error } => {
-                use ErrorCode::{InvalidSignature, NonceConflict, NonceTooFarAhead};
                 self.last_status = error.to_string();
-                // `malformed` is not permanent, because it depends on the validator's build and rules version.
-                let is_permanent = error.get_name() == InvalidSignature;
-                // An archive refuses with `method_not_found`, and a later address may be a validator.
-                let has_untried_endpoint = self.attempt_count < self.client.get_endpoints().get_count();
-                let is_temporary = error.is_retryable()
-                    || error.get_name() == ErrorCode::MethodNotFound && has_untried_endpoint
-                    || matches!(error.get_name(), NonceConflict | NonceTooFarAhead);
-                (is_permanent || !is_temporary && !self.may_be_held[index])
-                    .then(|| Outcome::Refused(error.into()))
+                self.record_refusal(endpoint_index, index, &error).then(|| Outcome::Refused(error.into()))
             }
             status => {
                 self.may_be_held[index] = true;
-                let TransactionStatus::Pending { missing_nonce } = status else {
-                    self.last_status = "unknown".into();
-                    return None;
+                self.last_status = match status {
+                    TransactionStatus::Pending { missing_nonce: Some(nonce) } => {
+                        format!("waiting for nonce {nonce}")
+                    }
+                    TransactionStatus::Pending { .. } => "pending".into(),
+                    _ => "unknown".into(),
                 };
-                self.last_status =
-                    missing_nonce.map_or("pending".into(), |nonce| format!("waiting for nonce {nonce}"));
-                return missing_nonce;
+                None
             }
         };
-        None
+    }
+
+    /// Returns whether `error` is the transaction's outcome.
+    fn record_refusal(&mut self, endpoint_index: usize, index: usize, error: &RpcError) -> bool {
+        // No other cause is permanent. Even `malformed` depends on the validator's build and rules version.
+        if error.get_name() == ErrorCode::InvalidSignature {
+            return true;
+        }
+        match RefusalKind::from_error(error) {
+            RefusalKind::Inconclusive => self.may_be_held[index] = true,
+            RefusalKind::Temporary => {}
+            RefusalKind::ReadOnly => {
+                self.archive_indexes.insert(endpoint_index);
+                let has_validator = self.archive_indexes.len() < self.client.get_endpoints().get_count();
+                return !has_validator && !self.may_be_held[index];
+            }
+            RefusalKind::Invalid => return !self.may_be_held[index],
+        }
+        false
     }
 
     async fn run_to_end(mut self) -> Result<Vec<Outcome>, ClientError> {
@@ -291,7 +365,7 @@ impl Client {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        Submission::new(self, transactions, commitment, true).run_to_end().await
+        Submission::new(self, transactions, commitment, vec![false; transactions.len()]).run_to_end().await
     }
 
     /// Like [`Self::submit_transactions`] for transactions that some validator may already hold. A refusal is
@@ -301,6 +375,6 @@ impl Client {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        Submission::new(self, transactions, commitment, false).run_to_end().await
+        Submission::new(self, transactions, commitment, vec![true; transactions.len()]).run_to_end().await
     }
 }

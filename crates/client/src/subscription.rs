@@ -1,20 +1,30 @@
 //! A subscription that resumes on another validator without gaps or repeats.
 
+use std::sync::Arc;
+
 use futures_util::SinkExt;
 use mesa_api::methods::{GetGenesis, Subscribe};
 use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic};
 use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::checks::{check_notification, require, require_equal};
 use crate::connection::{Request, decode_response};
-use crate::failover::{RETRY_DELAY, check_chain};
+use crate::failover::{RETRY_DELAY, check_chain, compute_deadline};
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 use crate::{Client, ClientError};
 
-/// The notifications of one topic, in block order. It has its own socket and spawns no task.
+/// The notifications of one topic, in block order. It has its own socket.
 pub struct Subscription {
+    cursor: Option<u64>,
+    receiver: Arc<Mutex<NotificationReceiver>>,
+    /// The wait for the next notification. It outlives a cancelled call, so its timeouts and reconnections do too.
+    wait: Option<JoinHandle<Result<Notification, ClientError>>>,
+}
+
+struct NotificationReceiver {
     client: Client,
     /// `after_height` is the cursor.
     request: Subscribe,
@@ -52,8 +62,9 @@ impl Client {
         let request = Subscribe { subscription: 0, topic, commitment, after_height };
         let endpoints = self.get_endpoints();
         let sockets = (0..endpoints.get_count()).map(|_| Mutex::new(None)).collect();
-        let mut subscription = Subscription { client: self.clone(), request, endpoint_index: 0, sockets };
-        let deadline = Instant::now() + self.get_options().retry_timeout;
+        let mut subscription =
+            NotificationReceiver { client: self.clone(), request, endpoint_index: 0, sockets };
+        let deadline = compute_deadline(self.get_options().retry_timeout);
         let (index, (socket, start_height)) = loop {
             match endpoints
                 .race_attempts(endpoints.get_active_index(), |index| subscription.subscribe_at(index))
@@ -70,21 +81,45 @@ impl Client {
             subscription.request.after_height.get_or_insert(start_height);
         }
         (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
-        Ok(subscription)
+        Ok(Subscription {
+            cursor: subscription.request.after_height,
+            receiver: Arc::new(subscription.into()),
+            wait: None,
+        })
     }
 }
 
 impl Subscription {
     /// Returns the height up to which blocks have been reported. Store it to resume in another process.
     pub fn get_cursor(&self) -> Option<u64> {
-        self.request.after_height
+        self.cursor
     }
 
     /// Waits for the next notification, reconnecting as needed. It is safe to cancel, and to call again after
     /// an error.
     pub async fn receive_notification(&mut self) -> Result<Notification, ClientError> {
+        let wait = self.wait.get_or_insert_with(|| {
+            let receiver = self.receiver.clone();
+            tokio::spawn(async move { receiver.lock().await.receive_notification().await })
+        });
+        let result = wait.await;
+        self.wait = None;
+        let notification = result.map_err(|error| ClientError::from_transport("a validator", error))??;
+        self.cursor = Some(notification.context.height);
+        Ok(notification)
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.wait.iter().for_each(JoinHandle::abort);
+    }
+}
+
+impl NotificationReceiver {
+    async fn receive_notification(&mut self) -> Result<Notification, ClientError> {
         let options = *self.client.get_options();
-        let deadline = Instant::now() + options.request_timeout + options.retry_timeout;
+        let deadline = compute_deadline(options.request_timeout.saturating_add(options.retry_timeout));
         loop {
             let endpoints = self.client.get_endpoints();
             if self.sockets[self.endpoint_index].get_mut().is_none() {
@@ -98,8 +133,11 @@ impl Subscription {
                     self.request.after_height = Some(notification.context.height);
                     return Ok(notification);
                 }
+                // Some validator has accepted the topic, and may be restarting.
                 Err(error)
-                    if !error.is_retryable() || error.is_contradiction() || Instant::now() >= deadline =>
+                    if !(error.is_retryable() || error.is_unsupported())
+                        || error.is_contradiction()
+                        || Instant::now() >= deadline =>
                 {
                     return Err(error);
                 }
@@ -113,7 +151,7 @@ impl Subscription {
         let (endpoints, genesis) = (self.client.get_endpoints(), self.client.get_genesis());
         let mut entry = self.sockets[index].lock().await;
         // The shared connection carries the probes.
-        let result = endpoints.call_endpoint(index, genesis.chain_id, async |_| {
+        let result = endpoints.call_endpoint(index, genesis.chain_id, |_| async {
             let socket = match &mut *entry {
                 Some(socket) => socket,
                 entry => entry.insert(self.subscribe_at(index).await?.0),

@@ -1,10 +1,10 @@
 //! Follows the validator sets from the genesis, each proven by its predecessor.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mesa_api::methods::GetSetProofs;
-use mesa_api::{ErrorCode, GenesisInfo, ResultProof};
+use mesa_api::{ErrorCode, GenesisInfo, ReadOptions, ResultProof};
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{Hash, SetProof, Slot};
 use parking_lot::Mutex;
@@ -46,7 +46,9 @@ pub(crate) struct KnownSets {
     pub history: SetHistory,
     /// The start of the trusted set. No earlier confirmation is accepted.
     first_trusted_slot: Slot,
-    poll_time: Mutex<Instant>,
+    poll_time: Mutex<Option<Instant>>,
+    /// The minimum fee of a proven state. Neither the chain id nor the hash of set 0 covers that set's fee.
+    proven_fee: OnceLock<u64>,
 }
 
 impl KnownSets {
@@ -68,7 +70,13 @@ impl KnownSets {
                 || ClientError::InvalidProof(format!("no proven validator set has the trusted hash {hash}"));
             first_trusted_slot = proof.ok_or_else(build_error)?.set.start_slot;
         }
-        Ok(Self { genesis_committee, history, first_trusted_slot, poll_time: Instant::now().into() })
+        Ok(Self {
+            genesis_committee,
+            history,
+            first_trusted_slot,
+            poll_time: None.into(),
+            proven_fee: OnceLock::new(),
+        })
     }
 
     /// Calls `verify` with the set that signed `proof`. If that fails, it fetches later sets and tries once more.
@@ -97,32 +105,43 @@ impl Client {
     pub async fn refresh_sets(&self) -> Result<Arc<Committee>, ClientError> {
         let history = self.get_set_history();
         self.retry_call(|connection| async move { connection.fetch_set_proofs(history).await }).await?;
-        *self.get_known_sets().poll_time.lock() = Instant::now();
+        *self.get_known_sets().poll_time.lock() = Some(Instant::now());
         Ok(history.get_latest())
     }
 
-    pub(crate) async fn refresh_sets_if_due(&self) -> Result<(), ClientError> {
-        if self.get_known_sets().poll_time.lock().elapsed() >= POLL_INTERVAL {
+    pub(crate) async fn refresh_fees_if_due(&self) -> Result<(), ClientError> {
+        let sets = self.get_known_sets();
+        if sets.poll_time.lock().is_none_or(|time| time.elapsed() >= POLL_INTERVAL) {
             self.refresh_sets().await?;
+        }
+        if sets.proven_fee.get().is_none() {
+            let read_global = |connection| async move {
+                self.read_proven_global(&connection, ReadOptions::CONFIRMED).await
+            };
+            let global = self.retry_call(read_global).await?;
+            sets.proven_fee.get_or_init(|| global.min_fee);
         }
         Ok(())
     }
 
-    /// Returns the highest minimum fee during the lifetime of a transaction that expires at `expiry_slot`.
+    /// Returns the current minimum fee, which a quorum's signatures prove.
+    pub async fn read_min_fee(&self) -> Result<u64, ClientError> {
+        Ok(self.list_min_fees(self.estimate_slot_after(Duration::ZERO).await?)[0])
+    }
+
+    /// Returns the highest minimum fee from now until `expiry_slot`. Call [`Self::estimate_slot_after`] first, which
+    /// proves the fees; before that, this is the first validator's word.
     pub fn get_min_fee(&self, expiry_slot: Slot) -> u64 {
         let [first_fee, last_fee] = self.list_min_fees(expiry_slot);
         first_fee.max(last_fee)
     }
 
-    /// Returns the minimum fees in the first and the last slot of a transaction that expires at `expiry_slot`.
+    /// Returns the minimum fees in the current slot and in `expiry_slot`.
     pub(crate) fn list_min_fees(&self, expiry_slot: Slot) -> [u64; 2] {
-        let genesis = self.get_genesis();
-        let lifetime_slots =
-            self.get_options().transaction_lifetime.as_millis() as u64 / genesis.genesis.slot_duration_ms;
         let get_fee = |slot| match self.get_set_history().get_committee(slot).get_set() {
             set if set.number > 0 => set.min_fee,
-            _ => genesis.min_fee,
+            _ => *self.get_known_sets().proven_fee.get().unwrap_or(&self.get_genesis().min_fee),
         };
-        [Slot(expiry_slot.0.saturating_sub(lifetime_slots)), expiry_slot].map(get_fee)
+        [self.extrapolate_slot(Duration::ZERO).unwrap_or(expiry_slot), expiry_slot].map(get_fee)
     }
 }

@@ -1,30 +1,36 @@
 //! Signs and submits one wallet's transactions.
 
 mod reservation;
+mod resolution;
 mod signing;
 
+use std::ops::Range;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Receipt, Response, RpcError, WalletInfo};
+use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
-use mesa_types::{AccountId, AssetId, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId};
+use mesa_types::{
+    AccountId, AssetId, Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::reservation::{BATCH_LIFETIME, build_marker};
+pub use self::resolution::Resolution;
 use self::signing::Cosigner;
-use crate::failover::RETRY_DELAY;
 use crate::nonces::NonceTracker;
-use crate::submission::Submission;
-use crate::{Client, ClientError, Outcome, SignedTransaction};
+use crate::refusal::RefusalKind;
+use crate::submission::{Gap, Submission};
+use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
 
 /// No asset has an id from here on.
 const FIRST_SALT: u32 = 1 << 16;
-const CONCURRENT_PROOFS: usize = 32;
+/// The longest time from signing to the first submission in which no `noop` takes a transaction's nonce.
+const MAX_STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const GAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Declares a read of a random asset that cannot exist. Two processes that sign the same payment with the same nonce
 /// then get different ids, so that they cannot both take one execution for their own.
@@ -43,19 +49,10 @@ fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
     })
 }
 
-/// How a transaction ended, proven by the signatures of over 2/3 of the stake.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Resolution {
-    /// It consumed its nonce. The receipt's code tells whether it applied or failed.
-    Executed(Response<Receipt>),
-    /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
-    Superseded(Response<Receipt>),
-}
-
 /// A wallet with its key. Its methods may run concurrently, and transactions apply in the order of signing.
 ///
-/// If a transaction is refused, expires or is abandoned, the wallet fills its nonce with a `noop` so that later
-/// ones can apply. It never signs an instruction twice, so no retry can pay twice.
+/// The nonce of a refused or expired transaction is assigned again, or gets a `noop` if later transactions wait for
+/// it. So does that of an abandoned one. The wallet never signs an instruction twice, so no retry can pay twice.
 pub struct Wallet {
     client: Client,
     id: WalletId,
@@ -67,20 +64,35 @@ pub struct Wallet {
     sponsor: Option<(Cosigner, AccountId)>,
     cosigners: Vec<Cosigner>,
     nonces: Mutex<NonceTracker>,
+    /// Queues the callers that wait for nonces.
+    assignment_lock: tokio::sync::Mutex<()>,
 }
 
-/// Marks the nonces of `transactions` as active until it is dropped.
-struct ActiveNonces<'a> {
+/// The submissions that the tracker counts as in progress. Dropping it ends the rest without an outcome.
+struct OpenSubmissions<'a> {
     tracker: &'a Mutex<NonceTracker>,
-    transactions: &'a [SignedTransaction],
+    /// `None` for one that has ended, or that has another sender.
+    transactions: Vec<Option<&'a SignedTransaction>>,
 }
 
-impl Drop for ActiveNonces<'_> {
+impl OpenSubmissions<'_> {
+    fn record_outcomes(&mut self, outcomes: &[Option<Outcome>]) {
+        let mut tracker = self.tracker.lock();
+        for (transaction, outcome) in self.transactions.iter_mut().zip(outcomes) {
+            if let Some(transaction) = transaction.take_if(|_| outcome.is_some()) {
+                tracker.finish_submission(transaction, outcome.as_ref());
+            }
+        }
+    }
+}
+
+impl Drop for OpenSubmissions<'_> {
     fn drop(&mut self) {
         let mut tracker = self.tracker.lock();
         self.transactions
             .iter()
-            .for_each(|transaction| tracker.release_nonce(transaction.envelope.nonce, false));
+            .flatten()
+            .for_each(|transaction| tracker.finish_submission(transaction, None));
     }
 }
 
@@ -111,6 +123,7 @@ impl Wallet {
             sponsor: None,
             cosigners: Vec::new(),
             nonces: NonceTracker::new(info.nonce).into(),
+            assignment_lock: ().into(),
         })
     }
 
@@ -172,14 +185,43 @@ impl Wallet {
     ) -> Result<Vec<SignedTransaction>, ClientError> {
         self.check_keys()?;
         let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
-        let nonces: Vec<_> = {
-            let mut tracker = self.nonces.lock();
-            instructions.iter().map(|_| tracker.assign_nonce()).collect()
-        };
+        let nonces = self.assign_nonces(instructions.len(), expiry_slot, lifetime).await?;
         let sign_pair = |(nonce, instruction)| {
-            self.sign_instruction(nonce, expiry_slot, instruction, first_marker.take())
+            let transaction = self.sign_instruction(nonce, expiry_slot, instruction, first_marker.take());
+            self.nonces.lock().record_id(&transaction);
+            transaction
         };
-        Ok(nonces.into_iter().zip(instructions).map(sign_pair).collect())
+        Ok(nonces.zip(instructions).map(sign_pair).collect())
+    }
+
+    async fn assign_nonces(
+        &self,
+        count: usize,
+        expiry_slot: Slot,
+        lifetime: Duration,
+    ) -> Result<Range<u64>, ClientError> {
+        let (start_time, options) = (Instant::now(), self.client.get_options());
+        let current_slot = self.client.estimate_slot_after(Duration::ZERO).await?;
+        let _guard = self.assignment_lock.lock().await;
+        // Otherwise overlapping refusals would widen the gap without bound, and each of its nonces costs a fee.
+        let gap_timeout = options.retry_timeout.min(lifetime / 2);
+        while start_time.elapsed() < gap_timeout && self.nonces.lock().has_open_gap(Instant::now()) {
+            tokio::time::sleep(GAP_POLL_INTERVAL).await;
+        }
+        let refresh_slot = self.nonces.lock().find_refresh_slot(current_slot);
+        if let (Some(slot), Some(timeout)) =
+            (refresh_slot, options.request_timeout.checked_sub(start_time.elapsed()))
+        {
+            // After a failure, the expired nonces are filled with `noop`s instead.
+            tokio::time::timeout(timeout, self.replace_nonce(slot)).await.ok();
+        }
+        let storage_deadline = Instant::now() + MAX_STORAGE_TIMEOUT.min(lifetime / 3);
+        let nonces = self.nonces.lock().assign_nonces(count, expiry_slot, storage_deadline);
+        if nonces.end - nonces.start < count as u64 {
+            let message = format!("the next nonce is {}, expected room for {count} more", nonces.start);
+            return Err(ClientError::InvalidResponse(message));
+        }
+        Ok(nonces)
     }
 
     /// Submits this wallet's `transactions` for the first time and waits for their outcomes at `commitment`.
@@ -188,7 +230,8 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        self.run_submission(transactions, commitment, true).await
+        let outcomes = self.run_submission(transactions, commitment, true).await?;
+        self.check_superseded(transactions, &outcomes).await.map(|()| outcomes)
     }
 
     /// Like [`Self::submit_transactions`] for transactions that a validator may already hold.
@@ -197,92 +240,40 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        self.run_submission(transactions, commitment, false).await
+        let outcomes = self.run_submission(transactions, commitment, false).await?;
+        self.check_superseded(transactions, &outcomes).await.map(|()| outcomes)
     }
 
-    /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
-    /// with a `noop`. Repeating the call is safe, and gives the same result.
-    pub async fn resolve_transaction(
-        &self,
-        transaction: &SignedTransaction,
-        commitment: Commitment,
-    ) -> Result<Resolution, ClientError> {
-        Ok(self.resolve_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
-    }
-
-    /// Like [`Self::resolve_transaction`], but sends only the `noop`. A copy of `transaction` that a validator holds
-    /// may still execute first. If an earlier nonce is missing, this waits for the expiry slot, because filling
-    /// the gap would release that copy.
-    pub async fn cancel_transaction(
-        &self,
-        transaction: &SignedTransaction,
-        commitment: Commitment,
-    ) -> Result<Resolution, ClientError> {
-        Ok(self.cancel_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
-    }
-
-    /// Like [`Self::resolve_transaction`] for `transactions` in nonce order.
-    pub async fn resolve_transactions(
+    /// Fails if a transaction was superseded by one whose outcome was `Refused` or `Expired`. It may be the
+    /// repetition of that payment, and `Superseded` would permit signing it once more.
+    async fn check_superseded(
         &self,
         transactions: &[SignedTransaction],
-        commitment: Commitment,
-    ) -> Result<Vec<Resolution>, ClientError> {
-        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        let chain_nonce = self.refresh_nonce().await?.value;
-        let consumed_count =
-            transactions.partition_point(|transaction| transaction.envelope.nonce < chain_nonce);
-        self.resubmit_transactions(&transactions[consumed_count..], commitment).await?;
-        self.prove_transactions(transactions, commitment).await
-    }
-
-    /// Like [`Self::cancel_transaction`] for `transactions` in nonce order.
-    pub async fn cancel_transactions(
-        &self,
-        transactions: &[SignedTransaction],
-        commitment: Commitment,
-    ) -> Result<Vec<Resolution>, ClientError> {
-        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        let deadline = Instant::now() + self.client.get_options().outcome_timeout;
-        loop {
-            let Response { context, value: chain_nonce } = self.refresh_nonce().await?;
-            let Some(blocked) = transactions.iter().find(|SignedTransaction { envelope, .. }| {
-                envelope.nonce > chain_nonce && envelope.expiry_slot > context.slot
-            }) else {
-                return self.prove_transactions(transactions, commitment).await;
+        outcomes: &[Outcome],
+    ) -> Result<(), ClientError> {
+        for (transaction, _) in
+            transactions.iter().zip(outcomes).filter(|pair| *pair.1 == Outcome::Superseded)
+        {
+            let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
+            let unproven_ids = self.nonces.lock().list_unproven(nonce);
+            if wallet != self.id || unproven_ids.is_empty() {
+                continue;
+            }
+            let last_status = match self
+                .client
+                .get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED)
+                .await
+            {
+                Ok(proven) if !unproven_ids.contains(&proven.value.id) => continue,
+                Ok(proven) => format!(
+                    "superseded by transaction {}, which executed although it was reported as refused or expired",
+                    proven.value.id
+                ),
+                Err(error) => error.to_string(),
             };
-            if Instant::now() >= deadline {
-                let last_status = format!("waiting for nonce {chain_nonce}");
-                return Err(ClientError::OutcomeUnknown { id: blocked.id, last_status });
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+            return Err(ClientError::OutcomeUnknown { id, last_status });
         }
-    }
-
-    async fn prove_transactions(
-        &self,
-        transactions: &[SignedTransaction],
-        commitment: Commitment,
-    ) -> Result<Vec<Resolution>, ClientError> {
-        let nonces: Vec<_> = transactions.iter().map(|transaction| transaction.envelope.nonce).collect();
-        let receipts = self.prove_nonces(&nonces, commitment).await?;
-        let resolutions = receipts.into_iter().zip(transactions).map(|(proven, transaction)| {
-            if proven.value.id == transaction.id {
-                Resolution::Executed(proven)
-            } else {
-                Resolution::Superseded(proven)
-            }
-        });
-        Ok(resolutions.collect())
-    }
-
-    fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let (id, sender) = (transaction.id, transaction.envelope.wallet);
-        (sender == self.id).then_some(()).ok_or_else(|| {
-            ClientError::InvalidInput(format!(
-                "the sender of transaction {id} is wallet {sender}, expected wallet {}",
-                self.id
-            ))
-        })
+        Ok(())
     }
 
     /// Records that the chain has consumed every nonce below `chain_nonce`, so that none of them is assigned.
@@ -290,30 +281,18 @@ impl Wallet {
         self.nonces.lock().observe_chain_nonce(chain_nonce);
     }
 
-    /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
-    /// transaction that consumed it. An [`Outcome`] is one validator's word; call this before signing a payment again.
-    pub async fn prove_nonces(
-        &self,
-        nonces: &[u64],
-        commitment: Commitment,
-    ) -> Result<Vec<Response<Receipt>>, ClientError> {
-        let expiry_slot = self.estimate_expiry_slot().await?;
-        let chain_nonce = self.refresh_nonce().await?.value;
-        let noops: Vec<_> = nonces
+    /// Also returns, for each transaction, whether this wallet may have sent it before.
+    fn start_submissions<'a>(
+        &'a self,
+        transactions: &'a [SignedTransaction],
+    ) -> (OpenSubmissions<'a>, Vec<bool>) {
+        let mut tracker = self.nonces.lock();
+        let (transactions, was_sent) = transactions
             .iter()
-            .filter(|nonce| **nonce >= chain_nonce)
-            .map(|nonce| self.sign_instruction(*nonce, expiry_slot, Instruction::Noop, None))
-            .collect();
-        for outcome in self.submit_transactions(&noops, commitment).await? {
-            if let Outcome::Refused(error) = outcome {
-                return Err(ClientError::Rpc(error));
-            }
-        }
-        // The nonces are consumed up to this slot, which may not have reached `commitment` yet.
-        let options = ReadOptions::from(commitment).with_min_slot(self.refresh_nonce().await?.context.slot);
-        let proofs = futures_util::stream::iter(nonces.to_vec())
-            .map(|nonce| self.client.get_verified_nonce_receipt(self.id, nonce, options));
-        proofs.buffered(CONCURRENT_PROOFS).try_collect().await
+            .map(|transaction| Some(transaction).filter(|_| transaction.envelope.wallet == self.id))
+            .map(|own| (own, own.is_some_and(|transaction| tracker.start_submission(transaction))))
+            .unzip();
+        (OpenSubmissions { tracker: &self.nonces, transactions }, was_sent)
     }
 
     async fn run_submission(
@@ -322,60 +301,70 @@ impl Wallet {
         commitment: Commitment,
         is_first: bool,
     ) -> Result<Vec<Outcome>, ClientError> {
-        transactions
-            .iter()
-            .for_each(|transaction| self.nonces.lock().activate_nonce(transaction.envelope.nonce));
-        let _active_nonces = ActiveNonces { tracker: &self.nonces, transactions };
-        let mut submission = Submission::new(&self.client, transactions, commitment, is_first);
-        let mut is_released = vec![false; transactions.len()];
+        let (mut open, was_sent) = self.start_submissions(transactions);
+        let may_be_held = was_sent.into_iter().map(|was_sent| was_sent || !is_first).collect();
+        let mut submission = Submission::new(&self.client, transactions, commitment, may_be_held);
         loop {
             if let Some(outcomes) = submission.poll_outcomes()? {
                 if outcomes.contains(&Outcome::Superseded) {
                     // Another process uses this wallet. If the read fails, the next outcome repeats it.
-                    self.refresh_nonce().await.ok();
+                    self.refresh_nonce(ReadOptions::CONFIRMED).await.ok();
                 }
                 return Ok(outcomes);
             }
-            let missing_nonces = submission.run_attempt().await;
-            // In descending order, so that a run of unused nonces at the end is assigned again.
-            for (index, outcome) in submission.get_outcomes().iter().enumerate().rev() {
-                if let Some(outcome) = outcome.as_ref().filter(|_| !is_released[index]) {
-                    is_released[index] = true;
-                    self.release_nonce(transactions[index].envelope.nonce, outcome);
-                }
-            }
-            if let Some(first_missing) = missing_nonces.into_iter().min() {
+            let gaps = submission.run_attempt().await;
+            open.record_outcomes(submission.get_outcomes());
+            if let Some(gap) =
+                gaps.into_iter().filter(|gap| gap.wallet == self.id).min_by_key(|gap| gap.nonce)
+            {
                 // The next attempt reports the gap again if this fails.
-                self.fill_gaps(first_missing).await.ok();
+                self.fill_gaps(gap).await.ok();
             }
         }
     }
 
-    fn release_nonce(&self, nonce: u64, outcome: &Outcome) {
-        let mut tracker = self.nonces.lock();
-        if matches!(outcome, Outcome::Executed(_) | Outcome::Superseded) {
-            tracker.observe_chain_nonce(nonce.saturating_add(1));
-        }
-        tracker.release_nonce(nonce, true);
-    }
-
-    /// Returns the wallet's confirmed nonce.
-    async fn refresh_nonce(&self) -> Result<Response<u64>, ClientError> {
-        let Response { context, value } =
-            self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?;
-        self.observe_chain_nonce(value.nonce);
+    /// Returns the wallet's nonce.
+    async fn refresh_nonce(&self, options: ReadOptions) -> Result<Response<u64>, ClientError> {
+        let Response { context, value } = self.client.read(&GetWallet { wallet: self.id }, options).await?;
+        self.nonces.lock().observe_state(value.nonce, context.slot);
         Ok(Response { context, value: value.nonce })
     }
 
-    async fn fill_gaps(&self, first_missing: u64) -> Result<(), ClientError> {
+    /// Adopts the wallet's nonce at `min_slot` or later.
+    async fn replace_nonce(&self, min_slot: Slot) -> Result<(), ClientError> {
+        let previous_nonce = self.nonces.lock().get_first_unconsumed();
+        let options = ReadOptions::CONFIRMED.with_min_slot(min_slot);
+        let state = self.client.read_once(&GetWallet { wallet: self.id }, options).await?;
+        self.nonces.lock().replace_state(previous_nonce, state.value.nonce, state.context.slot);
+        Ok(())
+    }
+
+    async fn fill_gaps(&self, gap: Gap) -> Result<(), ClientError> {
         let expiry_slot = self.estimate_expiry_slot().await?;
-        let gaps: Vec<_> = self.nonces.lock().list_gaps(first_missing).take(MAX_BATCH_TRANSACTIONS).collect();
-        let sign_noop =
-            |nonce| Base64(self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None).bytes);
-        let transactions: Vec<_> = gaps.into_iter().map(sign_noop).collect();
-        if !transactions.is_empty() {
-            self.client.call(&Submit { transactions }).await?;
+        if self.nonces.lock().find_cancelled_nonce().is_some() {
+            self.refresh_nonce(ReadOptions::CONFIRMED).await?;
         }
+        let nonces: Vec<_> =
+            self.nonces.lock().list_gaps(gap.nonce, Instant::now()).take(MAX_BATCH_TRANSACTIONS).collect();
+        let sign_noop = |nonce| self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None);
+        let noops: Vec<_> = nonces.into_iter().map(sign_noop).collect();
+        if noops.is_empty() {
+            return Ok(());
+        }
+        let (mut open, was_sent) = self.start_submissions(&noops);
+        let request = &Submit { transactions: noops.iter().map(|noop| Base64(noop.bytes.clone())).collect() };
+        // Only that validator holds the transactions that wait.
+        let submit = |connection: Connection| async move { connection.call(request).await };
+        let results = self.client.call_endpoint(gap.endpoint_index, &submit).await?.value;
+        let refusals = results.into_iter().zip(was_sent).map(|(result, was_sent)| match result.status {
+            TransactionStatus::Refused { error }
+                if !was_sent && RefusalKind::from_error(&error) == RefusalKind::Invalid =>
+            {
+                Some(Outcome::Refused(error.into()))
+            }
+            _ => None,
+        });
+        open.record_outcomes(&Vec::from_iter(refusals));
         Ok(())
     }
 

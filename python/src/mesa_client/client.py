@@ -1,24 +1,25 @@
 """Typed calls with retries and failover."""
 
 import asyncio
-import contextlib
 import math
 import time
+import weakref
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import instructions, models
 from .addresses import encode_address, parse_wallet
 from .checks import RunningBalance, check_response
-from .errors import InvalidProofError, RpcError
+from .errors import InvalidProofError, MesaError, RpcError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
-from .proofs import Committee, verify_account_proof, verify_receipt_proof
-from .record_checks import require_equal
-from .submission import Outcome, Submission, check_statuses
+from .proofs import verify_account_proof, verify_receipt_proof
+from .record_checks import read_instruction, require_equal
+from .submission import Outcome, Submission
 from .subscription import Subscription
 from .transactions import SignedTransaction
 from .validator_sets import ValidatorSet
+from .verifier import Verifier, compute_record_id
 
 __all__ = ["Client", "ClientOptions", "ReadOptions"]
 
@@ -28,6 +29,7 @@ _SLOT_CACHE_SECONDS = 1
 _SET_POLL_SECONDS = 30
 """A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
 _PAGE_ITEMS = 1000
+_connected_endpoints: weakref.WeakSet[Endpoints] = weakref.WeakSet()
 
 
 class ReadOptions(TypedDict, total=False):
@@ -47,18 +49,30 @@ def _add_options(params: Mapping[str, Any], options: ReadOptions) -> dict[str, A
     }
 
 
+def find_open_endpoints(chain_id: str) -> Endpoints | None:
+    """Returns the endpoints of some open `Client` of that chain."""
+    matches = (item for item in _connected_endpoints if item.chain_id == chain_id and not item.is_closed)
+    return next(matches, None)
+
+
 class Client:
     """A client of one chain. It uses one validator until that fails or stops responding, then the next."""
 
-    def __init__(self, endpoints: Endpoints, genesis: models.GenesisInfo) -> None:
+    def __init__(self, endpoints: Endpoints, verifier: Verifier) -> None:
         self.endpoints = endpoints
-        self.genesis = genesis
-        self._committee = Committee(genesis.genesis, endpoints.options.trusted_set)
-        self._set_poll_time = time.monotonic()
-        # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
-        self._extra_timeout = max(0, 96 * genesis.genesis.slot_duration_ms / 1000 - 5)
+        self.verifier = verifier
+        self.genesis = verifier.genesis
+        """The chain id does not cover its `min_fee`, so use `read_min_fee`."""
+        self._committee = verifier.committee
+        self._set_poll_time = -math.inf
+        # The minimum fee of a proven state. Neither the chain id nor the hash of set 0 covers that set's fee.
+        self._proven_fee: int | None = None
+        self._extra_timeout = verifier.extra_timeout
         self._slot_lock = asyncio.Lock()
         self._slot_reading = (-math.inf, 0)
+        # The latest failure to read the slot, with its time, for the callers that waited for the lock.
+        self._slot_failure: tuple[float, MesaError] | None = None
+        _connected_endpoints.add(endpoints)
 
     @classmethod
     async def connect(
@@ -69,12 +83,26 @@ class Client:
             addresses.split(",") if isinstance(addresses, str) else addresses, options or ClientOptions()
         )
 
-        async def connect_endpoint(index: int) -> models.GenesisInfo:
-            socket = await endpoints.open_socket(index)
-            endpoints.add_connection(index, socket)
-            return socket.genesis
+        async def connect_endpoint(index: int) -> Verifier:
+            socket, trusted_set = await endpoints.open_socket(index), endpoints.options.trusted_set
+            connection = endpoints.add_connection(index, socket)
+            # A node's sets are kept only if they reach the trusted one. Retired keys can forge others.
+            verifier = Verifier(socket.genesis, trusted_set)
+            if not verifier.committee.has_trusted_set():
+                await verifier.fetch_set_proofs(connection)
+            if not verifier.committee.has_trusted_set():
+                raise InvalidProofError(f"no proven validator set has the trusted hash {trusted_set}")
+            return verifier
 
-        return cls(endpoints, (await endpoints.retry_attempt(connect_endpoint, 0))[1])
+        try:
+            index, verifier = await endpoints.retry_attempt(connect_endpoint, 0)
+        except BaseException:
+            endpoints.close()
+            raise
+        # The others were opened before the chain was chosen.
+        endpoints.close_connections(index)
+        endpoints.chain_id = verifier.genesis.chain_id
+        return cls(endpoints, verifier)
 
     async def __aenter__(self) -> Self:
         return self
@@ -104,29 +132,16 @@ class Client:
             if isinstance(result, Response):
                 check_response(self.genesis.chain_id, method, params, result)
             if method in ("getAccountProof", "getReceiptProof"):
-                with contextlib.suppress(InvalidProofError):
-                    return check(result)
-                await self._fetch_set_proofs(index)
+                return await self.verifier.verify_proof(connection, lambda: check(result))
             return check(result)
 
         return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
 
     async def _fetch_set_proofs(self, index: int) -> None:
-        connection = await self.endpoints.get_connection(index)
-        while True:
-            number = len(self._committee.sets)
-            try:
-                response = await connection.call_method(
-                    "getSetProofs", {"firstNumber": number}, Response[list[bytes]], 0
-                )
-            except RpcError as error:
-                # The node's build predates validator changes.
-                if error.name == "method_not_found":
-                    return
-                raise
-            if not response.value:
-                return
-            self._committee.add_set_proofs(number, response.value)
+        await self.verifier.fetch_set_proofs(await self.endpoints.get_connection(index))
+
+    async def _fetch_min_fee(self, index: int) -> int:
+        return await self.verifier.read_min_fee(await self.endpoints.get_connection(index))
 
     async def refresh_sets(self) -> ValidatorSet:
         """Fetches and verifies the validator sets that the client lacks, and returns the latest."""
@@ -134,16 +149,23 @@ class Client:
         self._set_poll_time = time.monotonic()
         return self._committee.sets[-1]
 
+    async def read_min_fee(self) -> int:
+        """Returns the current minimum fee, which a quorum's signatures prove."""
+        return self.list_min_fees(await self.estimate_slot_after(0))[0]
+
     def get_min_fee(self, expiry_slot: int) -> int:
-        """Returns the highest minimum fee during the lifetime of a transaction with `expiry_slot`."""
+        """Returns the highest minimum fee from now until `expiry_slot`.
+
+        Call `estimate_slot_after` first, which proves the fees. Until then, they are one validator's word.
+        """
         return max(self.list_min_fees(expiry_slot))
 
     def list_min_fees(self, expiry_slot: int) -> list[int]:
-        """Returns the minimum fees in the first and the last slot of a transaction with `expiry_slot`."""
-        lifetime_ms = self.endpoints.options.transaction_lifetime * 1000
-        first_slot = max(0, expiry_slot - int(lifetime_ms / self.genesis.genesis.slot_duration_ms))
-        sets = map(self._committee.get_set, (first_slot, expiry_slot))
-        return [known.min_fee if known.number else self.genesis.min_fee for known in sets]
+        """Returns the minimum fees in the current slot and in `expiry_slot`."""
+        current_slot = self._extrapolate_slot(0) if math.isfinite(self._slot_reading[0]) else expiry_slot
+        initial_fee = self.genesis.min_fee if self._proven_fee is None else self._proven_fee
+        sets = map(self._committee.get_set, (current_slot, expiry_slot))
+        return [known.min_fee if known.number else initial_fee for known in sets]
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
@@ -261,7 +283,7 @@ class Client:
                 self._extra_timeout,
             )
             require_equal("commitment", response.context.commitment, "finalized")
-            await check_statuses(connection, self.genesis.chain_id, [transaction], response)
+            await self.verifier.verify_statuses(connection, [transaction], response)
             if isinstance(status := response.value[0], models.Refused):
                 raise RpcError(status.error)
             return Response(
@@ -308,7 +330,8 @@ class Client:
         if response.value is None:
             raise LookupError(f"account {hold.from_account} has placed no hold {hold.hold_id}")
         fields = hold.from_account, hold.to_account, hold.hold_id, amount
-        if reference := response.value.reference:
+        # The record's `reference` is lossy unless the bytes are UTF-8.
+        if reference := read_instruction(response.value.transaction)[2]:
             return instructions.capture_hold_with_reference(*fields, reference)
         return instructions.capture_hold(*fields)
 
@@ -367,6 +390,18 @@ class Client:
             lambda response: verify_account_proof(self._committee, account, response.value, **options),
         )
 
+    async def get_verified_account(self, wallet: int | str, asset: int) -> models.Account:
+        """Returns the account of `wallet` in `asset`, with a proof that it is theirs. Use it for a payee."""
+        state = await self.get_wallet(wallet)
+        response = await self.get_verified_balance(
+            state.value.get_account(asset).id, commitment="confirmed", min_context_slot=state.context.slot
+        )
+        if (response.value.wallet, response.value.asset) != (self.parse_wallet(wallet), asset):
+            raise InvalidProofError(
+                f"account {response.value.id} is not that of wallet {wallet} in asset {asset}"
+            )
+        return response.value
+
     async def get_verified_receipt(
         self, transaction_id: str, **options: Unpack[ReadOptions]
     ) -> Response[models.Receipt]:
@@ -388,13 +423,7 @@ class Client:
         wallet = self.parse_wallet(wallet)
 
         def compute_id(response: Response[TransactionRecord | None]) -> str:
-            with contextlib.suppress(ValueError):
-                found = SignedTransaction.decode(
-                    self.genesis.chain_id, response.value.transaction if response.value else b""
-                )
-                if (found.wallet, found.nonce) == (wallet, nonce):
-                    return found.id
-            raise InvalidProofError(f"no transaction with nonce {nonce} of wallet {wallet} was shown")
+            return compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
         transaction_id = await self._call_and_check(
@@ -404,12 +433,27 @@ class Client:
 
     async def estimate_slot_after(self, seconds: float) -> int:
         """Returns the slot that is about `seconds` ahead of the confirmed slot."""
+        start_time, retry_timeout = time.monotonic(), self.endpoints.options.retry_timeout
         async with self._slot_lock:
             if time.monotonic() - self._slot_reading[0] >= _SLOT_CACHE_SECONDS:
-                if time.monotonic() - self._set_poll_time >= _SET_POLL_SECONDS:
-                    await self.refresh_sets()
-                slot = await self.get_slot(commitment="confirmed")
+                # The wait for another caller's retries counts as this caller's.
+                if self._slot_failure and self._slot_failure[0] - start_time > retry_timeout / 2:
+                    raise self._slot_failure[1].with_traceback(None)
+                try:
+                    if time.monotonic() - self._set_poll_time >= _SET_POLL_SECONDS:
+                        await self.refresh_sets()
+                    if self._proven_fee is None:
+                        _, self._proven_fee = await self.endpoints.retry_attempt(
+                            self._fetch_min_fee, retry_timeout
+                        )
+                    slot = await self.get_slot(commitment="confirmed")
+                except MesaError as error:
+                    self._slot_failure = (time.monotonic(), error)
+                    raise
                 self._slot_reading = (time.monotonic(), slot)
+        return self._extrapolate_slot(seconds)
+
+    def _extrapolate_slot(self, seconds: float) -> int:
         read_time, slot = self._slot_reading
         return slot + math.ceil(
             (seconds + time.monotonic() - read_time) * 1000 / self.genesis.genesis.slot_duration_ms
@@ -420,7 +464,7 @@ class Client:
     ) -> list[Outcome]:
         """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
         return await Submission(
-            self.endpoints, self.genesis, transactions, commitment, is_first=True
+            self.endpoints, self.verifier, transactions, commitment, [False] * len(transactions)
         ).run_to_end()
 
     async def resubmit_transactions(
@@ -428,7 +472,7 @@ class Client:
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
         return await Submission(
-            self.endpoints, self.genesis, transactions, commitment, is_first=False
+            self.endpoints, self.verifier, transactions, commitment, [True] * len(transactions)
         ).run_to_end()
 
     async def subscribe(

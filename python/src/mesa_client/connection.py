@@ -19,6 +19,11 @@ from .proofs import compute_chain_id
 T = TypeVar("T")
 _MAX_RESPONSE_BYTES = 128 << 20
 _CLOSE_TIMEOUT_SECONDS = 1
+_NEXT_ADDRESS_SECONDS = 0.25
+"""How long one address of a name is tried before the next one is too, as in RFC 8305."""
+_MIN_CONNECTION_SECONDS = 5
+"""The age below which a working connection is not replaced."""
+_STALE_ERROR_NAMES = ("catching_up", "halted", "quorum_unavailable", "timeout")
 _PROBE_INTERVAL_SECONDS = 0.1
 """The silence after which a waiting caller sends a probe."""
 _MIN_PROBE_TIMEOUT_SECONDS = 0.15
@@ -103,6 +108,7 @@ class Socket:
                 close_timeout=_CLOSE_TIMEOUT_SECONDS,
                 ping_interval=None,
                 proxy=None,
+                happy_eyeballs_delay=_NEXT_ADDRESS_SECONDS,
             )
         socket = cls(address, websocket, time.monotonic() - start_time)
         try:
@@ -163,7 +169,9 @@ class Connection:
         self._probe_timeout = min(
             _MIN_PROBE_TIMEOUT_SECONDS + socket.handshake_seconds, _MAX_PROBE_TIMEOUT_SECONDS
         )
-        self._receive_time = time.monotonic()
+        self._open_time = self._receive_time = time.monotonic()
+        self.is_retired = False
+        """Whether later calls should reconnect, so that a load balancer can select another validator."""
         # When the probe was sent, if nothing has arrived since.
         self._probe_time: float | None = None
         self._probe_task: asyncio.Task[None] | None = None
@@ -172,6 +180,9 @@ class Connection:
     @property
     def is_open(self) -> bool:
         return self._failure is None
+
+    def retire(self) -> None:
+        self.is_retired = time.monotonic() - self._open_time >= _MIN_CONNECTION_SECONDS
 
     def poll_liveness(self) -> float:
         """Probes a silent validator. Returns the seconds until the next poll, or 0 after a timeout."""
@@ -206,7 +217,16 @@ class Connection:
             raise
         finally:
             del self._calls[request_id]
+        if message.error is not None and message.error.data.name in _STALE_ERROR_NAMES:
+            self.retire()
         return message.decode_result(result_type)
+
+    def close_when_idle(self) -> None:
+        """Closes the connection once no call has used it for the interval between probes."""
+        if self.is_open and (self._calls or time.monotonic() - self._receive_time < _PROBE_INTERVAL_SECONDS):
+            asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_SECONDS, self.close_when_idle)
+        else:
+            self.close()
 
     def close(self, cause: str = "the connection is closed") -> None:
         """Fails every call in progress with `cause`."""

@@ -1,12 +1,20 @@
 """A transaction that its signers sign on their own machines."""
 
+import asyncio
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Literal, Self
 
 import msgspec
 
+from .client import Client, find_open_endpoints
+from .connection import Connection
 from .encoding import decode_hex
+from .errors import MesaError
 from .instructions import Instruction
 from .keys import SigningKey
+from .models import Response, WalletInfo
 from .transactions import SignedTransaction, decode_body, hash_keyed
 
 
@@ -56,13 +64,51 @@ class Draft:
             raise ValueError(f"key.wallet is {key.wallet}, expected one of {self._list_signers()}")
         self._file.signatures[key.wallet] = key.public_key, key.authorize_transaction(self.id)[32:].hex()
 
-    def sponsor_fee(self, key: SigningKey, max_fee: int) -> None:
-        """Signs only if that authorizes nothing but a fee of at most `max_fee`."""
+    async def add_sponsor_signature(self, client: Client, key: SigningKey, max_fee: int) -> None:
+        """Signs only if that authorizes nothing but a fee of at most `max_fee`, or raises `ValueError`.
+
+        A signature is valid for every signer that has its key, so this reads the keys of the others.
+        """
         if key.wallet in (self.body.wallet, *self.body.cosigners):
             raise ValueError(f"wallet {key.wallet} would authorize the instruction, expected only a sponsor")
         if self.body.fee > max_fee:
             raise ValueError(f"fee is {self.body.fee}, expected at most {max_fee}")
+        if self._file.chain_id != client.genesis.chain_id:
+            raise ValueError(f"chain_id is {self._file.chain_id}, expected {client.genesis.chain_id}")
+
+        async def check_keys(connection: Connection) -> None:
+            for signer in (self.body.wallet, *self.body.cosigners):
+                params = {"wallet": signer, "commitment": "confirmed"}
+                info = (await connection.call_method("getWallet", params, Response[WalletInfo])).value
+                if key.public_key in (info.key, info.trade_key):
+                    raise ValueError(
+                        f"wallet {signer} has the key of wallet {key.wallet}, so the signature would "
+                        "authorize the instruction; sponsor from a wallet with a key of its own"
+                    )
+
+        async def attempt(index: int) -> None:
+            await check_keys(await client.endpoints.get_connection(index))
+
+        index, _ = await client.endpoints.retry_attempt(attempt, client.endpoints.options.retry_timeout)
+        # No proof covers a wallet's keys.
+        if second := await client.endpoints.find_second_validator(index):
+            with contextlib.suppress(MesaError):
+                await check_keys(second[1])
         self.add_signature(key)
+
+    def sponsor_fee(self, key: SigningKey, max_fee: int) -> None:
+        """Like `add_sponsor_signature`, but blocks. It needs an open `Client` of the chain."""
+        if not (endpoints := find_open_endpoints(self._file.chain_id)):
+            raise ValueError(f"no Client of chain {self._file.chain_id} is open to read the signers' keys")
+
+        async def connect_and_sign() -> None:
+            options = replace(endpoints.options, chain_id=self._file.chain_id)
+            async with await Client.connect(endpoints.addresses, options) as client:
+                await self.add_sponsor_signature(client, key, max_fee)
+
+        # This thread may be running an event loop.
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(asyncio.run, connect_and_sign()).result()
 
     def merge_signatures(self, copy: Self) -> None:
         if copy.id != self.id:

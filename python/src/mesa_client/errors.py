@@ -12,6 +12,8 @@ class MesaError(Exception):
     is_retryable = True
     is_contradiction = False
     """Whether an answer contradicts its request, its proof or itself."""
+    is_unsupported = False
+    """Whether a validator of another release may accept the request."""
 
 
 class RpcError(MesaError):
@@ -22,6 +24,7 @@ class RpcError(MesaError):
         self.name = error.data.name
         self.details = error.data
         self.is_retryable = error.is_retryable
+        self.is_unsupported = self.name in ("method_not_found", "invalid_params")
 
 
 class TransportError(MesaError):
@@ -50,3 +53,4 @@ class OutcomeUnknownError(MesaError):
     def __init__(self, transactions: Sequence[SignedTransaction], open_id: str, last_status: str) -> None:
         super().__init__(f"the outcome of transaction {open_id} is unknown; last status: {last_status}")
         self.transactions = transactions
+        self.last_status = last_status

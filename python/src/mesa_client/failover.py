@@ -1,13 +1,15 @@
 """Selects among the validators: retries after an error, and hedges while one is unresponsive."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .connection import Connection, Socket, convert_transport_errors
-from .errors import MesaError, TransportError, WrongChainError
+from .errors import MesaError, TransportError
+from .models import Response, Status
 
 T = TypeVar("T")
 Attempt = Callable[[int], Coroutine[Any, Any, T]]
@@ -43,50 +45,53 @@ class Endpoints:
         self.options = options
         self.chain_id = options.chain_id
         self.active_index = 0
-        self._addresses = addresses
+        self.addresses = addresses
         self._connections: dict[int, Connection] = {}
         self._locks = [asyncio.Lock() for _ in addresses]
-        self._is_closed = False
+        self.is_closed = False
 
     async def open_socket(self, index: int) -> Socket:
-        """Connects to the validator at `index`. The first connection fixes the chain id."""
-        if self._is_closed:
+        """Connects to the validator at `index`, which must serve `chain_id` if that is set."""
+        if self.is_closed:
             raise RuntimeError("the client is closed")
-        socket = await Socket.open(self._addresses[index], self.chain_id, self.options.request_timeout)
-        if self.chain_id and self.chain_id.lower() != socket.genesis.chain_id:
-            # A concurrent first connection has fixed another one.
-            socket.abort()
-            raise WrongChainError(
-                f"{socket.address} serves chain {socket.genesis.chain_id}, expected {self.chain_id}"
-            )
-        self.chain_id = socket.genesis.chain_id
-        return socket
+        return await Socket.open(self.addresses[index], self.chain_id, self.options.request_timeout)
 
     def _find_connection(self, index: int) -> Connection | None:
         connection = self._connections.get(index)
-        return connection if connection and connection.is_open else None
+        return connection if connection and connection.is_open and not connection.is_retired else None
 
     def add_connection(self, index: int, socket: Socket) -> Connection:
+        if previous := self._connections.get(index):
+            previous.close_when_idle()
         connection = self._connections[index] = Connection(socket, self.options.request_timeout)
         return connection
+
+    def retire_connection(self, index: int) -> None:
+        """Makes later calls to `index` reconnect. Calls in progress continue."""
+        if connection := self._find_connection(index):
+            connection.retire()
+
+    def close_connections(self, kept_index: int | None = None) -> None:
+        for index in self._connections.keys() - {kept_index}:
+            self._connections.pop(index).close()
 
     async def get_connection(self, index: int) -> Connection:
         """Returns the shared connection to the validator at `index`, connecting if needed."""
         if connection := self._find_connection(index):
             return connection
-        with convert_transport_errors(self._addresses[index]):
+        with convert_transport_errors(self.addresses[index]):
             async with asyncio.timeout(self.options.request_timeout), self._locks[index]:
                 if connection := self._find_connection(index):
                     return connection
                 return self.add_connection(index, await self.open_socket(index))
 
     def get_count(self) -> int:
-        return len(self._addresses)
+        return len(self.addresses)
 
     def fail_over(self, failed_index: int) -> None:
         """Makes the validator after `failed_index` active, unless another call already has."""
         if self.active_index == failed_index:
-            self.active_index = (failed_index + 1) % len(self._addresses)
+            self.active_index = (failed_index + 1) % len(self.addresses)
 
     def _poll_liveness(self, index: int, start_time: float) -> float:
         """Returns the seconds until the next poll, or 0 if the validator at `index` is unresponsive."""
@@ -94,16 +99,35 @@ class Endpoints:
             return connection.poll_liveness()
         return max(0, start_time + _CONNECT_HEDGE_SECONDS - time.monotonic())
 
-    async def race_attempts(self, attempt: Attempt[T], first_index: int) -> tuple[int, T]:
-        """Runs `attempt` on each index at most once, and returns the first result with its index.
+    async def synchronize_validator(self, index: int) -> Connection:
+        """Returns the connection to a validator, once that has every block that was finalized before."""
+        connection = await self.get_connection(index)
+        if (await connection.call_method("getStatus", {}, Response[Status])).value.node.is_archive:
+            raise MesaError("the node is an archive, expected a validator")
+        await connection.call_method("getSlot", {}, Response[int])
+        return connection
+
+    async def find_second_validator(self, first_index: int) -> tuple[int, Connection] | None:
+        """Returns a validator that follows the chain, other than the one at `first_index`, with its index."""
+
+        if count := self.get_count() - 1:
+            with contextlib.suppress(MesaError):
+                return await self.race_attempts(
+                    self.synchronize_validator, (first_index + 1) % self.get_count(), count
+                )
+        return None
+
+    async def race_attempts(
+        self, attempt: Attempt[T], first_index: int, count: int | None = None
+    ) -> tuple[int, T]:
+        """Runs `attempt` on `count` indexes, or all, and returns the first result with its index.
 
         The next attempt starts when the latest one fails or its validator is unresponsive. Earlier attempts
         continue, so a validator that is only slow still answers first and stays active.
         """
-        count = len(self._addresses)
-        if count == 1:
-            return 0, await attempt(0)
-        unstarted = [(first_index + offset) % count for offset in range(count)]
+        unstarted = [(first_index + offset) % self.get_count() for offset in range(count or self.get_count())]
+        if len(unstarted) == 1:
+            return first_index, await attempt(first_index)
         tasks: dict[asyncio.Task[T], int] = {}
         errors: list[MesaError] = []
         latest_index, start_time = -1, 0.0
@@ -117,8 +141,11 @@ class Endpoints:
                 await asyncio.wait(tasks, timeout=delay if unstarted else None, return_when="FIRST_COMPLETED")
                 for task in [task for task in tasks if task.done()]:
                     index = tasks.pop(task)
-                    if isinstance(error := task.exception(), MesaError) and error.is_retryable:
-                        self.fail_over(index)
+                    if isinstance(error := task.exception(), MesaError) and (
+                        error.is_retryable or error.is_unsupported
+                    ):
+                        if error.is_retryable:
+                            self.fail_over(index)
                         errors.append(error)
                         continue
                     if index != first_index and not self._poll_liveness(self.active_index, 0):
@@ -129,10 +156,21 @@ class Endpoints:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
         # A validator's own answer says more than another one's dead socket.
-        raise max(errors, key=lambda error: (error.is_contradiction, not isinstance(error, TransportError)))
+        raise max(
+            errors,
+            key=lambda error: (
+                error.is_contradiction,
+                not isinstance(error, TransportError),
+                error.is_retryable,
+            ),
+        )
 
     async def retry_attempt(
-        self, attempt: Attempt[T], timeout: float, first_index: int | None = None
+        self,
+        attempt: Attempt[T],
+        timeout: float,
+        first_index: int | None = None,
+        retries_unsupported: bool = False,
     ) -> tuple[int, T]:
         """Repeats `race_attempts` until a success, a permanent error, a contradiction or `timeout`."""
         deadline = time.monotonic() + timeout
@@ -142,12 +180,12 @@ class Endpoints:
                     attempt, self.active_index if first_index is None else first_index
                 )
             except MesaError as error:
-                if not error.is_retryable or error.is_contradiction or time.monotonic() >= deadline:
+                is_retryable = error.is_retryable or (retries_unsupported and error.is_unsupported)
+                if not is_retryable or error.is_contradiction or time.monotonic() >= deadline:
                     raise
             first_index = None
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     def close(self) -> None:
-        self._is_closed = True
-        for connection in self._connections.values():
-            connection.close()
+        self.is_closed = True
+        self.close_connections()

@@ -75,8 +75,8 @@ def _encode_values(**fields: int) -> bytes:
     return b"".join([encode_integer(name, value, 8) for name, value in fields.items()])
 
 
-def _encode_reference(reference: str) -> bytes:
-    encoded = reference.encode()
+def _encode_reference(reference: str | bytes) -> bytes:
+    encoded = reference if isinstance(reference, bytes) else reference.encode()
     if len(encoded) > MAX_REFERENCE_BYTES:
         raise ValueError(f"reference has {len(encoded)} bytes, expected at most {MAX_REFERENCE_BYTES}")
     return bytes([len(encoded)]) + encoded
@@ -268,7 +268,7 @@ def capture_hold(from_account: int, to_account: int, hold_id: int, amount: int) 
 
 
 def capture_hold_with_reference(
-    from_account: int, to_account: int, hold_id: int, amount: int, reference: str
+    from_account: int, to_account: int, hold_id: int, amount: int, reference: str | bytes
 ) -> Instruction:
     """Like `capture_hold`. `Client.build_capture` looks up the hold's reference."""
     capture = capture_hold(from_account, to_account, hold_id, amount)

@@ -107,6 +107,7 @@ class NodeStatus(_Model):
     auditor: str
     pending_transaction_count: int
     executed_transaction_count: int
+    is_archive: bool = False
 
 
 class Status(_Model):
@@ -402,11 +403,11 @@ class Executed(TransactionRecord, tag_field="status", tag="executed"):
 
 
 class Superseded(_Model, tag_field="status", tag="superseded"):
-    """Another transaction consumed the nonce. This one had no effect."""
+    """Another transaction consumed the nonce. This one had no effect. As an outcome, it is proven."""
 
 
 class Expired(_Model, tag_field="status", tag="expired"):
-    """The expiry slot passed. The transaction had no effect."""
+    """The expiry slot passed. That the transaction did not execute before is one validator's word."""
 
 
 class Refused(_Model, tag_field="status", tag="refused"):

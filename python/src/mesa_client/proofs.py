@@ -79,6 +79,9 @@ class Committee:
         self.require_trusted(signing_set)
         return signing_set.verify_confirmation(confirmation)
 
+    def has_trusted_set(self) -> bool:
+        return any(known.hash == self._trusted_hash for known in self.sets)
+
     def require_trusted(self, candidate: ValidatorSet) -> None:
         require_proof(
             any(known.hash == self._trusted_hash for known in self.sets[: candidate.number + 1]),
@@ -141,6 +144,11 @@ def verify_account_proof(
     require_proof(is_included, "the account is not part of the block's state")
     wallet, asset, balance, held, _, status = _ACCOUNT.unpack(proof.record)
     return Response(context, Account(account, wallet, asset, balance, held, is_frozen=status == 2))
+
+
+def get_state_min_fee(state: bytes) -> int:
+    """Returns `min_fee` of the global record in the `state` of an account proof."""
+    return int.from_bytes(state[8:16], "little")
 
 
 def verify_receipt_proof(

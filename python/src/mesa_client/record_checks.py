@@ -42,7 +42,7 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
         require(False, f"the record of {record.receipt.id} has a malformed transaction")
 
 
-def read_instruction(encoding: bytes) -> tuple[int, bytes, str]:
+def read_instruction(encoding: bytes) -> tuple[int, bytes, bytes]:
     """Returns the tag of a transaction's instruction, the bytes after it, and the payment reference."""
     offset = _LISTS_OFFSET
     for item_bytes in (4, 5, 5):
@@ -50,7 +50,7 @@ def read_instruction(encoding: bytes) -> tuple[int, bytes, str]:
     tag, fields = encoding[offset], encoding[offset + 1 :]
     start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8, 21: _LEG.size + 8}.get(tag)
     reference = fields[start + 1 : start + 1 + fields[start]] if start else b""
-    return tag, fields, reference.decode(errors="replace")
+    return tag, fields, reference
 
 
 def _is_known_transaction(encoding: bytes) -> bool:
@@ -76,7 +76,7 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     is_known, is_exit = _is_known_transaction(encoding), False
     if is_known:
         tag, fields, reference = read_instruction(encoding)
-        require_equal("reference", record.reference, reference)
+        require_equal("reference", record.reference, reference.decode(errors="replace"))
         is_sponsored = encoding[0] == SPONSORED_VERSION
         require_equal(
             "sponsor",

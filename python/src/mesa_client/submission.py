@@ -3,36 +3,39 @@
 import asyncio
 import time
 from collections.abc import Sequence
+from enum import Enum, auto
 from typing import TypeGuard
 
 import msgspec
 
-from .checks import check_context, check_records, check_response
+from .checks import check_context
 from .connection import Connection, decode_json
 from .errors import MesaError, OutcomeUnknownError
 from .failover import RETRY_DELAY_SECONDS, Endpoints
 from .models import (
     Commitment,
+    ErrorObject,
     Executed,
     Expired,
-    GenesisInfo,
     Pending,
     Refused,
     Response,
     Superseded,
-    TransactionRecord,
     TransactionStatus,
+    Unknown,
 )
 from .record_checks import require, require_equal
 from .transactions import SignedTransaction
+from .verifier import Verifier
 
 Outcome = Executed | Superseded | Expired | Refused
-"""How a transaction ended. `Refused` means that no honest validator admitted it."""
+"""How a transaction ended. `Superseded` and a failure code are proven, unlike `Expired` and `Refused`."""
 
 MAX_BATCH_TRANSACTIONS = 2048
 _MAX_BATCH_BYTES = (1 << 20) * 2 // 3
 _ATTEMPT_SECONDS = 2
 """How long a validator holds one request before it reports the pending transactions and their gaps."""
+_MIN_ATTEMPT_SECONDS = 0.1
 _PROGRESS_SLOTS = 96
 """Three times the slots that finalization takes. A validator that ends nothing for so long is left."""
 
@@ -46,44 +49,28 @@ def is_applied(outcome: Outcome) -> TypeGuard[Executed]:
     return isinstance(outcome, Executed) and outcome.receipt.code == "applied"
 
 
-async def check_statuses(
-    connection: Connection,
-    chain_id: str,
-    transactions: Sequence[SignedTransaction],
-    response: Response[list[TransactionStatus]],
-) -> None:
-    """Checks each final status against its transaction, or against the one that consumed its nonce."""
-    context = response.context
-    require_equal("the result count", len(response.value), len(transactions))
+class RefusalKind(Enum):
+    """What a validator's refusal of a transaction implies."""
 
-    async def check_unexecuted(transaction: SignedTransaction, status: Superseded | Expired) -> None:
-        subject, is_superseded = (
-            f"transaction {transaction.id} is reported as {status}, but",
-            isinstance(status, Superseded),
-        )
-        require(
-            is_superseded or transaction.expiry_slot <= context.slot, f"{subject} its expiry slot is ahead"
-        )
-        method = "getTransactionByNonce"
-        params = {
-            "wallet": transaction.wallet,
-            "nonce": transaction.nonce,
-            "commitment": "confirmed",
-            "minContextSlot": context.slot,
-        }
-        other = await connection.call_method(method, params, Response[TransactionRecord | None])
-        check_response(chain_id, method, params, other)
-        require(other.value is not None or not is_superseded, f"{subject} its nonce is unconsumed")
-        require(other.value is None or other.value.receipt.id != transaction.id, f"{subject} it executed")
+    INCONCLUSIVE = auto()
+    """The validator may have admitted the transaction, or it may have executed."""
+    TEMPORARY = auto()
+    """The validator did not admit it, but may do so later."""
+    READ_ONLY = auto()
+    """The node is an archive."""
+    INVALID = auto()
+    """The validator did not admit it, because it cannot apply to that validator's state."""
 
-    unexecuted = []
-    for transaction, status in zip(transactions, response.value, strict=True):
-        if isinstance(status, Executed):
-            require_equal("the receipt's id", status.receipt.id, transaction.id)
-            check_records(chain_id, context, [status], lambda _: True)
-        elif isinstance(status, Superseded | Expired):
-            unexecuted.append((transaction, status))
-    await asyncio.gather(*(check_unexecuted(*pair) for pair in unexecuted))
+
+def classify_refusal(error: ErrorObject) -> RefusalKind:
+    if error.data.name in ("catching_up", "halted", "nonce_conflict", "nonce_too_far_ahead"):
+        return RefusalKind.TEMPORARY
+    if error.data.name == "method_not_found":
+        return RefusalKind.READ_ONLY
+    # A retryable error also replaces a record that cannot be sent, and reports a drop from the mempool.
+    if error.is_retryable or error.data.name in ("nonce_consumed", "expired"):
+        return RefusalKind.INCONCLUSIVE
+    return RefusalKind.INVALID
 
 
 class Submission:
@@ -92,16 +79,15 @@ class Submission:
     def __init__(
         self,
         endpoints: Endpoints,
-        genesis: GenesisInfo,
+        verifier: Verifier,
         transactions: Sequence[SignedTransaction],
         commitment: Commitment,
-        *,
-        is_first: bool,
+        may_be_held: list[bool],
     ) -> None:
         if commitment not in ("confirmed", "finalized"):
             raise ValueError(f"commitment is {commitment!r}, expected confirmed or finalized")
         self._endpoints = endpoints
-        self._genesis = genesis
+        self._verifier = verifier
         self._transactions = transactions
         # When a transaction last ended, or the validator last changed.
         self._progress_time = time.monotonic()
@@ -109,9 +95,12 @@ class Submission:
         self._deadline = time.monotonic() + endpoints.options.outcome_timeout
         self._open_indexes = list(range(len(transactions)))
         # If some validator may hold a transaction, a refusal is no outcome.
-        self._may_be_held = [not is_first] * len(transactions)
+        self._may_be_held = may_be_held
         self._last_status = "not sent"
-        self._attempt_count = 0
+        # The endpoints that have answered as an archive.
+        self._archive_indexes: set[int] = set()
+        self.endpoint_index = -1
+        """The node that answered the latest attempt."""
         self._outcomes: dict[int, Outcome] = {}
 
     def poll_outcomes(self) -> list[Outcome] | None:
@@ -128,18 +117,21 @@ class Submission:
             await self.run_attempt()
         return outcomes
 
-    async def run_attempt(self) -> tuple[list[tuple[int, Outcome]], list[int]]:
-        """Sends one batch to the active validator. Returns the nonces that ended, and those that it lacks."""
-        self._attempt_count += 1
+    async def run_attempt(self) -> tuple[list[tuple[int, Outcome]], list[tuple[int, int]]]:
+        """Sends one batch to the active validator.
+
+        Returns the new outcomes by index, and the wallets and nonces that the validator lacks.
+        """
         batch, byte_count = [], 0
         for index in self._open_indexes[:MAX_BATCH_TRANSACTIONS]:
             byte_count += len(self._transactions[index].encoding)
             if byte_count > _MAX_BATCH_BYTES:
                 break
             batch.append(index)
-        endpoint_index, statuses = await self._send_batch(batch)
+        self.endpoint_index, statuses = await self._race_batch(batch)
         for index, status in zip(batch, statuses, strict=False):
             self._record_status(index, status)
+        await self._confirm_refusals(batch)
         remaining = [index for index in batch if index not in self._outcomes]
         self._open_indexes[: len(batch)] = remaining
         if len(remaining) < len(batch):
@@ -148,51 +140,36 @@ class Submission:
             is_held = all(
                 isinstance(status, Pending | Executed | Superseded | Expired) for status in statuses
             )
-            waited_slots = (
-                1000 * (time.monotonic() - self._progress_time) / self._genesis.genesis.slot_duration_ms
-            )
+            slot_duration_ms = self._verifier.genesis.genesis.slot_duration_ms
+            waited_slots = 1000 * (time.monotonic() - self._progress_time) / slot_duration_ms
             if statuses and (not is_held or waited_slots >= _PROGRESS_SLOTS):
-                self._endpoints.fail_over(endpoint_index)
+                self._endpoints.fail_over(self.endpoint_index)
+                self._endpoints.retire_connection(self.endpoint_index)
                 self._progress_time = time.monotonic()
             await asyncio.sleep(RETRY_DELAY_SECONDS)
-        endings = [
-            (self._transactions[index].nonce, self._outcomes[index])
-            for index in batch
-            if index in self._outcomes
+        gaps = [
+            (self._transactions[index].wallet, status.missing_nonce)
+            for index, status in zip(batch, statuses, strict=False)
+            if isinstance(status, Pending) and status.missing_nonce is not None
         ]
-        gaps = [status.missing_nonce for status in statuses if isinstance(status, Pending)]
-        return endings, [nonce for nonce in gaps if nonce is not None]
+        return [(index, self._outcomes[index]) for index in batch if index in self._outcomes], gaps
 
-    async def _send_batch(self, batch: list[int]) -> tuple[int, list[TransactionStatus]]:
-        transactions = [self._transactions[index] for index in batch]
-        params = {
-            "transactions": [transaction.encoding for transaction in transactions],
-            "commitment": self._commitment,
-            "timeoutMs": int(1000 * min(_ATTEMPT_SECONDS, self._endpoints.options.request_timeout / 2)),
-        }
-        send_count = 0
+    async def _race_batch(self, batch: list[int]) -> tuple[int, list[TransactionStatus]]:
+        send_count, count = 0, self._endpoints.get_count()
 
         async def attempt(endpoint_index: int) -> list[TransactionStatus]:
             nonlocal send_count
             connection = await self._endpoints.get_connection(endpoint_index)
             send_count += 1
-            result = await connection.call_method("submitAndWait", params, msgspec.Raw)
-            response = decode_json(result, Response[list[TransactionStatus]])
-            items = decode_json(result, Response[list[_ResultId]]).value
-            for item, status, transaction in zip(items, response.value, transactions, strict=False):
-                # An older validator refuses a transaction that it cannot decode, and computes no id.
-                if item.id is not None or not isinstance(status, Refused):
-                    require_equal("the result's id", item.id, transaction.id)
-            check_context(response.context, self._commitment)
-            await check_statuses(connection, self._genesis.chain_id, transactions, response)
-            return response.value
+            return await self._send_batch(connection, batch)
 
+        indexes = ((self._endpoints.active_index + offset) % count for offset in range(count))
+        first_index = next((index for index in indexes if index not in self._archive_indexes), 0)
         try:
-            endpoint_index, statuses = await self._endpoints.race_attempts(
-                attempt, self._endpoints.active_index
-            )
+            endpoint_index, statuses = await self._endpoints.race_attempts(attempt, first_index)
         except MesaError as error:
             endpoint_index, statuses, self._last_status = -1, [], str(error)
+            self._endpoints.fail_over(first_index)
             if error.is_contradiction:
                 self._deadline = time.monotonic()
         # A validator whose answer was not used may hold the transactions.
@@ -201,23 +178,86 @@ class Submission:
                 self._may_be_held[index] = True
         return endpoint_index, statuses
 
+    async def _confirm_refusals(self, batch: list[int]) -> None:
+        """Sends the refused transactions to a second validator. The first may lag, or have forwarded them.
+
+        Without a second one, it asks the first again once that has caught up.
+        """
+        refused = [
+            index
+            for index in batch
+            if isinstance(outcome := self._outcomes.get(index), Refused)
+            and outcome.error.data.name not in ("invalid_signature", "method_not_found")
+        ]
+        if not refused:
+            return
+        second = await self._endpoints.find_second_validator(self.endpoint_index)
+        try:
+            connection = (
+                second[1] if second else await self._endpoints.synchronize_validator(self.endpoint_index)
+            )
+        except MesaError:
+            for index in refused:
+                del self._outcomes[index]
+            return
+        try:
+            statuses = await self._send_batch(connection, refused)
+        except MesaError:
+            statuses = [Unknown()] * len(refused)
+        for index, status in zip(refused, statuses, strict=True):
+            if not isinstance(status, Refused) or classify_refusal(status.error) is RefusalKind.INCONCLUSIVE:
+                del self._outcomes[index]
+                self._record_status(index, status)
+
+    async def _send_batch(self, connection: Connection, batch: list[int]) -> list[TransactionStatus]:
+        transactions, options = [self._transactions[index] for index in batch], self._endpoints.options
+        # A gap must be reported while the transactions behind it can still apply.
+        timeout = max(_MIN_ATTEMPT_SECONDS, options.transaction_lifetime / 2)
+        params = {
+            "transactions": [transaction.encoding for transaction in transactions],
+            "commitment": self._commitment,
+            "timeoutMs": int(1000 * min(timeout, _ATTEMPT_SECONDS, options.request_timeout / 2)),
+        }
+        result = await connection.call_method("submitAndWait", params, msgspec.Raw)
+        response = decode_json(result, Response[list[TransactionStatus]])
+        items = decode_json(result, Response[list[_ResultId]]).value
+        for item, status, transaction in zip(items, response.value, transactions, strict=False):
+            # An older validator refuses a transaction that it cannot decode, and computes no id.
+            if item.id is not None or not isinstance(status, Refused):
+                require_equal("the result's id", item.id, transaction.id)
+            if isinstance(status, Refused) and status.error.data.name == "invalid_signature":
+                require(
+                    transaction.has_invalid_signature(),
+                    f"the valid signatures of transaction {transaction.id} are refused",
+                )
+        check_context(response.context, self._commitment)
+        await self._verifier.verify_statuses(connection, transactions, response)
+        return response.value
+
     def _record_status(self, index: int, status: TransactionStatus) -> None:
         match status:
             case Executed() | Superseded() | Expired():
                 self._outcomes[index] = status
             case Refused(error):
                 self._last_status = error.message
-                # `malformed` is not permanent: it depends on the validator's build and rules version.
-                is_permanent = error.data.name == "invalid_signature"
-                is_temporary = error.is_retryable or error.data.name in (
-                    "nonce_conflict",
-                    "nonce_too_far_ahead",
-                )
-                # An archive refuses with `method_not_found`, and a later address may be a validator.
-                if error.data.name == "method_not_found":
-                    is_temporary = self._attempt_count < self._endpoints.get_count()
-                if is_permanent or not (is_temporary or self._may_be_held[index]):
+                if self._record_refusal(index, error):
                     self._outcomes[index] = status
             case _:
                 self._last_status = repr(status)
                 self._may_be_held[index] = True
+
+    def _record_refusal(self, index: int, error: ErrorObject) -> bool:
+        """Returns whether `error` is the transaction's outcome."""
+        # No other cause is permanent. Even `malformed` depends on the validator's build and rules version.
+        if error.data.name == "invalid_signature":
+            return True
+        match classify_refusal(error):
+            case RefusalKind.INCONCLUSIVE:
+                self._may_be_held[index] = True
+            case RefusalKind.READ_ONLY:
+                self._archive_indexes.add(self.endpoint_index)
+                has_validator = len(self._archive_indexes) < self._endpoints.get_count()
+                return not has_validator and not self._may_be_held[index]
+            case RefusalKind.INVALID:
+                return not self._may_be_held[index]
+        return False

@@ -1,5 +1,6 @@
 """A subscription that resumes on another validator without gaps or repeats."""
 
+import asyncio
 import contextlib
 from typing import Self
 
@@ -42,8 +43,10 @@ class Subscription:
         # Several are open only while the validator at `_endpoint_index` is unresponsive.
         self._sockets: dict[int, Socket] = {}
         self._endpoint_index = 0
-        # The next notification and its validator. A cancelled `__anext__` leaves it here.
+        # The next notification and its validator.
         self._received: tuple[int, Notification] | None = None
+        # The wait for it. It outlives a cancelled `__anext__`, so its timeouts and reconnections do too.
+        self._wait: asyncio.Task[object] | None = None
         self._is_closed = False
 
     async def open(self) -> Self:
@@ -69,11 +72,22 @@ class Subscription:
     async def __anext__(self) -> Notification:
         """Waits for the next notification, reconnecting as needed. It may be called again after an error."""
         options = self._endpoints.options
-        if not self._received and not self._is_closed:
-            first_index = self._endpoint_index if self._endpoint_index in self._sockets else None
-            await self._endpoints.retry_attempt(
-                self._receive_at, options.request_timeout + options.retry_timeout, first_index
-            )
+        if not self._is_closed:
+            if self._wait is None:
+                first_index = self._endpoint_index if self._endpoint_index in self._sockets else None
+                timeout = options.request_timeout + options.retry_timeout
+                # Some validator has accepted the topic, and may be restarting.
+                self._wait = asyncio.create_task(
+                    self._endpoints.retry_attempt(
+                        self._receive_at, timeout, first_index, retries_unsupported=True
+                    )
+                )
+                # No call may follow that retrieves an exception.
+                self._wait.add_done_callback(lambda task: task.cancelled() or task.exception())
+            await asyncio.wait([wait := self._wait])
+            self._wait = None
+            if not self._is_closed:
+                wait.result()
         if not self._received or self._is_closed:
             raise StopAsyncIteration
         (index, notification), self._received = self._received, None
@@ -84,6 +98,8 @@ class Subscription:
     def close(self) -> None:
         """Closes the socket and ends the iteration."""
         self._is_closed = True
+        if self._wait:
+            self._wait.cancel()
         self._keep_socket(-1)
 
     def _keep_socket(self, kept_index: int) -> None:

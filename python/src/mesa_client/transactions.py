@@ -10,7 +10,8 @@ from blake3 import blake3
 
 from .encoding import decode_hex, encode_integer, encode_list
 from .instructions import Instruction, Resource, ResourceKind
-from .keys import SigningKey
+from .keys import TRANSACTION_DOMAIN, SigningKey, build_signed_message
+from .signatures import verify_signature
 
 _TRANSACTION_VERSION, SPONSORED_VERSION = 1, 2
 _AUTHORIZATION_BYTES = 96
@@ -49,8 +50,16 @@ class SignedTransaction:
                 f"encoding has {len(encoding)} bytes, expected {minimum} to {_MAX_TRANSACTION_BYTES}"
             )
         _, wallet, nonce, expiry_slot, _, _, cosigner_count = _ENVELOPE.unpack_from(encoding)
+        if len(encoding) < minimum + _AUTHORIZATION_BYTES * cosigner_count:
+            raise ValueError(f"encoding has {len(encoding)} bytes, too few for {cosigner_count} cosigners")
         body = encoding[: -_AUTHORIZATION_BYTES * (1 + cosigner_count)]
         return cls(hash_keyed(chain_id, body).hex(), wallet, nonce, expiry_slot, encoding)
+
+    def has_invalid_signature(self) -> bool:
+        signer_count = 1 + self.encoding[_ENVELOPE.size - 1]
+        authorizations = struct.iter_unpack("32s64s", self.encoding[-_AUTHORIZATION_BYTES * signer_count :])
+        message = build_signed_message(TRANSACTION_DOMAIN, bytes.fromhex(self.id))
+        return not all(verify_signature(key, message, signature) for key, signature in authorizations)
 
 
 def _encode_resources(name: str, required: Iterable[Resource], implicit: Iterable[Resource]) -> bytes:

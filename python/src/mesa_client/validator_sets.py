@@ -8,14 +8,13 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from blake3 import blake3
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from .encoding import decode_hex, encode_integer
 from .errors import InvalidProofError
 from .keys import VOTE_DOMAIN, build_signed_message
 from .models import BlsIdentity, Genesis, Validator
+from .signatures import verify_signature
 from .transactions import hash_keyed
 
 RESULT_BYTES = 4 * 32
@@ -150,19 +149,16 @@ class ValidatorSet:
         return result_hash, root_result_hash
 
     def _select_ed25519_signers(self, signers: Sequence[int], message: bytes, data: bytes) -> list[int]:
-        """libsodium is stricter than ZIP-215, so a signature that it refuses only loses its stake."""
+        """An invalid signature only loses its stake."""
         require_proof(
             data[:4] == struct.pack("<I", len(signers)) and len(data) == 4 + 64 * len(signers),
             "the signature count is wrong",
         )
-        valid_signers = []
-        for signer, (signature,) in zip(signers, struct.iter_unpack("64s", data[4:]), strict=True):
-            try:
-                VerifyKey(bytes.fromhex(self.validators[signer].key)).verify(message, signature)
-            except BadSignatureError:
-                continue
-            valid_signers.append(signer)
-        return valid_signers
+        return [
+            signer
+            for signer, (signature,) in zip(signers, struct.iter_unpack("64s", data[4:]), strict=True)
+            if verify_signature(bytes.fromhex(self.validators[signer].key), message, signature)
+        ]
 
     def _select_bls_signers(self, signers: Sequence[int], message: bytes, data: bytes) -> Sequence[int]:
         try:

@@ -8,18 +8,31 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
-from .client import Client
+from .client import Client, ReadOptions
 from .drafts import Draft
 from .errors import MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import PLACE_HOLD_TAG, Instruction, noop
 from .keys import SigningKey
-from .models import Commitment, Executed, Receipt, Refused, Response, Superseded, WalletInfo
-from .submission import MAX_BATCH_TRANSACTIONS, Outcome, Submission
+from .models import (
+    Commitment,
+    Executed,
+    Receipt,
+    Refused,
+    Response,
+    Superseded,
+    TransactionStatus,
+    WalletInfo,
+)
+from .nonces import NonceTracker
+from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
 _NOOP = noop()
+_MAX_STORAGE_SECONDS = 10
+"""The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
+_GAP_POLL_SECONDS = 0.005
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,8 +52,8 @@ class Resolution:
 class Wallet:
     """A wallet with its key. Its methods may run concurrently; transactions apply in signing order.
 
-    If a transaction is refused, expires or is abandoned, the wallet fills its nonce with a `noop` so that
-    later ones can apply. It never signs an instruction twice, so no retry can pay twice.
+    The nonce of a refused or expired transaction is assigned again, or gets a `noop` if later transactions
+    wait for it. So does that of an abandoned one. No instruction is signed twice, so no retry pays twice.
     """
 
     def __init__(self, client: Client, key: SigningKey, info: WalletInfo) -> None:
@@ -55,8 +68,8 @@ class Wallet:
         """The sponsor and its fee account."""
         self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
-        self._first_unconsumed_nonce = self._next_nonce = info.nonce
-        self._active_nonces: set[int] = set()
+        self._nonces = NonceTracker(info.nonce)
+        self._assignment_lock = asyncio.Lock()
 
     @classmethod
     async def open(cls, client: Client, key: SigningKey) -> Self:
@@ -88,7 +101,8 @@ class Wallet:
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:
         """Signs with the known keys and the chain's next nonce, so the wallet's next transaction voids it."""
         expiry_slot = await self.client.estimate_slot_after(lifetime)
-        nonce = (await self._refresh_nonce()).value.nonce
+        # The validator that answers may lag behind an outcome that another one reported.
+        nonce = max((await self._refresh_nonce()).value.nonce, self._nonces.outcome_nonce)
         body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
         draft = Draft(self.client.genesis.chain_id, body.encode())
         for wallet in self._keys.keys() & draft.list_missing_signers():
@@ -111,24 +125,77 @@ class Wallet:
         """Signs with consecutive nonces and the required fee. Store the result if it must survive a crash."""
         instructions = list(instructions)
         expiry_slot = await self._estimate_expiry_slot()
+        await self._synchronize_nonces()
         transactions = [
             self._sign_instruction(nonce, expiry_slot, instruction)
-            for nonce, instruction in enumerate(instructions, self._next_nonce)
+            for nonce, instruction in enumerate(instructions, self._nonces.next_nonce)
         ]
-        self._next_nonce += len(transactions)
+        storage_timeout = min(_MAX_STORAGE_SECONDS, self.client.endpoints.options.transaction_lifetime / 3)
+        for transaction in transactions:
+            self._nonces.register_transaction(transaction, storage_timeout)
         return transactions
+
+    async def _synchronize_nonces(self) -> None:
+        """Lets the next nonce return over refused and expired transactions."""
+        start_time, options = time.monotonic(), self.client.endpoints.options
+        current_slot = await self.client.estimate_slot_after(0)
+        async with self._assignment_lock:
+            # Otherwise overlapping refusals would widen the gap without bound, and each nonce costs a fee.
+            gap_deadline = start_time + min(options.retry_timeout, options.transaction_lifetime / 2)
+            while time.monotonic() < gap_deadline and self._nonces.has_open_gap():  # noqa: ASYNC110
+                await asyncio.sleep(_GAP_POLL_SECONDS)
+            timeout = start_time + options.request_timeout - time.monotonic()
+            if timeout > 0 and (slot := self._nonces.find_refresh_slot(current_slot)) is not None:
+                previous_nonce = self._nonces.first_unconsumed
+                # After a failure, the expired nonces are filled with `noop`s instead.
+                with contextlib.suppress(MesaError, TimeoutError):
+                    async with asyncio.timeout(timeout):
+                        state = await self.client.get_wallet(
+                            self.id, commitment="confirmed", min_context_slot=slot
+                        )
+                    self._nonces.replace_state(previous_nonce, state.value.nonce, state.context.slot)
 
     async def submit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
-        return await self._run_submission(transactions, commitment, is_first=True)
+        outcomes = await self._run_submission(transactions, commitment, is_first=True)
+        await self._check_superseded(transactions, outcomes)
+        return outcomes
 
     async def resubmit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
-        return await self._run_submission(transactions, commitment, is_first=False)
+        outcomes = await self._run_submission(transactions, commitment, is_first=False)
+        await self._check_superseded(transactions, outcomes)
+        return outcomes
+
+    async def _check_superseded(
+        self, transactions: Sequence[SignedTransaction], outcomes: list[Outcome]
+    ) -> None:
+        """Raises if a transaction was superseded by one whose outcome was `Refused` or `Expired`.
+
+        It may be the repetition of that payment, and `Superseded` would permit signing it once more.
+        """
+        superseded = [
+            transaction
+            for transaction, outcome in zip(transactions, outcomes, strict=True)
+            if isinstance(outcome, Superseded) and transaction.wallet == self.id
+        ]
+        unproven_nonces = set(self._nonces.unproven.values() if superseded else ())
+        for transaction in (item for item in superseded if item.nonce in unproven_nonces):
+            try:
+                proven = await self.client.get_verified_nonce_receipt(
+                    self.id, transaction.nonce, commitment="confirmed"
+                )
+            except MesaError as error:
+                raise OutcomeUnknownError(transactions, transaction.id, str(error)) from error
+            if proven.value.id in self._nonces.unproven:
+                cause = "which executed although it was reported as refused or expired"
+                raise OutcomeUnknownError(
+                    transactions, transaction.id, f"superseded by transaction {proven.value.id}, {cause}"
+                )
 
     async def resolve_transaction(
         self, transaction: SignedTransaction, commitment: Commitment = "finalized"
@@ -137,31 +204,57 @@ class Wallet:
 
         It sends the transaction again and, if that has expired, consumes its nonce with a `noop`.
         """
-        self._check_sender(transaction)
-        if (await self._refresh_nonce()).value.nonce <= transaction.nonce:
-            await self.resubmit_transactions([transaction], commitment)
-        return Resolution(transaction.id, (await self.prove_nonces([transaction.nonce], commitment))[0])
+        return (await self.resolve_transactions([transaction], commitment))[0]
+
+    async def resolve_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Resolution]:
+        """Like `resolve_transaction` for several transactions."""
+        for transaction in transactions:
+            self._check_sender(transaction)
+        # Their nonces must not be assigned during the read.
+        for transaction in transactions:
+            self._nonces.register_transaction(transaction)
+        chain_nonce = (await self._refresh_nonce()).value.nonce
+        unconsumed = [transaction for transaction in transactions if transaction.nonce >= chain_nonce]
+        await self._run_submission(
+            sorted(unconsumed, key=lambda item: item.nonce), commitment, is_first=False
+        )
+        return await self._prove_transactions(transactions, commitment, is_cancellation=False)
 
     async def cancel_transaction(
         self, transaction: SignedTransaction, commitment: Commitment = "finalized"
     ) -> Resolution:
         """Like `resolve_transaction`, but sends only the `noop`. The transaction may still execute first.
 
-        If an earlier nonce is missing, this waits for the expiry slot, because filling the gap would release
-        the transaction.
+        If an earlier nonce is missing, this wallet fills no gap until the expiry slot, because that would
+        release the transaction. The `noop` does release later transactions that are not cancelled yet, so
+        pass several to `cancel_transactions`.
         """
-        self._check_sender(transaction)
-        deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
-        while True:
-            state = await self._refresh_nonce()
-            if transaction.nonce <= state.value.nonce or transaction.expiry_slot <= state.context.slot:
-                break
-            if time.monotonic() >= deadline:
-                raise OutcomeUnknownError(
-                    [transaction], transaction.id, f"waiting for nonce {state.value.nonce}"
-                )
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-        return Resolution(transaction.id, (await self.prove_nonces([transaction.nonce], commitment))[0])
+        return (await self.cancel_transactions([transaction], commitment))[0]
+
+    async def cancel_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
+    ) -> list[Resolution]:
+        """Like `cancel_transaction` for several transactions, none of which it releases."""
+        for transaction in transactions:
+            self._check_sender(transaction)
+        return await self._prove_transactions(transactions, commitment, is_cancellation=True)
+
+    async def _prove_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
+    ) -> list[Resolution]:
+        nonces = [transaction.nonce for transaction in transactions]
+        try:
+            slot = await self._consume_nonces(nonces, transactions if is_cancellation else [], commitment)
+        except OutcomeUnknownError as error:
+            # The caller does not know the id of a `noop`.
+            unconsumed = (item for item in transactions if item.nonce >= self._nonces.first_unconsumed)
+            raise OutcomeUnknownError(
+                transactions, next(unconsumed, transactions[0]).id, error.last_status
+            ) from None
+        receipts = await self._read_nonce_receipts(nonces, slot, commitment)
+        return [Resolution(item.id, receipt) for item, receipt in zip(transactions, receipts, strict=True)]
 
     def _check_sender(self, transaction: SignedTransaction) -> None:
         if transaction.wallet != self.id:
@@ -171,75 +264,105 @@ class Wallet:
         self, nonces: Sequence[int], commitment: Commitment = "finalized"
     ) -> list[Receipt]:
         """Consumes each unconsumed nonce with a `noop`, and returns the proven receipt that consumed each."""
-        expiry_slot = await self._estimate_expiry_slot()
-        chain_nonce = (await self._refresh_nonce()).value.nonce
-        noops = [
-            self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in nonces if nonce >= chain_nonce
-        ]
-        for outcome in await self.submit_transactions(noops, commitment):
-            if isinstance(outcome, Refused):
-                raise RpcError(outcome.error)
-        # The nonces are consumed up to this slot, which may not have reached `commitment` yet.
-        slot = (await self._refresh_nonce()).context.slot
+        for nonce in nonces:
+            self._nonces.abandon_nonce(nonce)
+        return await self._read_nonce_receipts(
+            nonces, await self._consume_nonces(nonces, [], commitment), commitment
+        )
+
+    async def _consume_nonces(
+        self, nonces: Sequence[int], cancelled: Sequence[SignedTransaction], commitment: Commitment
+    ) -> int:
+        """Returns a slot at which `nonces` are consumed. Its `noop`s release no cancelled transaction."""
+        deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
+        options: ReadOptions = {}
+        while True:
+            for transaction in cancelled:
+                self._nonces.cancel_transaction(transaction)
+            expiry_slot = await self._estimate_expiry_slot()
+            state = await self._refresh_nonce(options)
+            if not (unconsumed := sorted({nonce for nonce in nonces if nonce >= state.value.nonce})):
+                return state.context.slot
+            noops = [
+                self._sign_instruction(nonce, expiry_slot, _NOOP)
+                for nonce in self._nonces.select_consumable(unconsumed)
+            ]
+            min_slot = previous_slot = options.get("min_context_slot", 0)
+            for outcome in await self._run_submission(noops, commitment, is_first=True):
+                if isinstance(outcome, Refused):
+                    raise RpcError(outcome.error)
+                if isinstance(outcome, Executed):
+                    min_slot = options["min_context_slot"] = max(min_slot, outcome.slot)
+            if min_slot > previous_slot:
+                continue
+            if time.monotonic() >= deadline:
+                first_noop = self._sign_instruction(unconsumed[0], expiry_slot, _NOOP)
+                raise OutcomeUnknownError(noops, first_noop.id, f"waiting for nonce {state.value.nonce}")
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _read_nonce_receipts(
+        self, nonces: Sequence[int], slot: int, commitment: Commitment
+    ) -> list[Receipt]:
+        """The nonces are consumed at `slot`, which may not have reached `commitment` yet."""
         prove_nonce = self.client.get_verified_nonce_receipt
         return [
             (await prove_nonce(self.id, nonce, commitment=commitment, min_context_slot=slot)).value
             for nonce in nonces
         ]
 
-    async def _refresh_nonce(self) -> Response[WalletInfo]:
-        state = await self.client.get_wallet(self.id, commitment="confirmed")
-        self._observe_chain_nonce(state.value.nonce)
+    async def _refresh_nonce(self, options: ReadOptions | None = None) -> Response[WalletInfo]:
+        options = {**(options or {}), "commitment": "confirmed"}
+        state = await self.client.get_wallet(self.id, **options)
+        self._nonces.observe_state(state.value.nonce, state.context.slot)
         return state
 
     async def _run_submission(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
     ) -> list[Outcome]:
+        may_be_held = [not is_first] * len(transactions)
         submission = Submission(
-            self.client.endpoints, self.client.genesis, transactions, commitment, is_first=is_first
+            self.client.endpoints, self.client.verifier, transactions, commitment, may_be_held
         )
-        open_nonces = {transaction.nonce for transaction in transactions}
-        self._active_nonces |= open_nonces
+        own = {index: item for index, item in enumerate(transactions) if item.wallet == self.id}
+        for index, transaction in own.items():
+            may_be_held[index] |= self._nonces.start_submission(transaction)
         try:
             while (outcomes := submission.poll_outcomes()) is None:
-                endings, missing_nonces = await submission.run_attempt()
-                # In descending order, so that a run of unused nonces at the end is assigned again.
-                for nonce, outcome in reversed(endings):
-                    open_nonces.discard(nonce)
-                    self._release_nonce(nonce, outcome)
-                if missing_nonces:
+                endings, gaps = await submission.run_attempt()
+                self._nonces.finish_submissions(
+                    (own.pop(index), end) for index, end in endings if index in own
+                )
+                if missing_nonces := [nonce for wallet, nonce in gaps if wallet == self.id]:
                     # The next attempt reports the gap again if this fails.
                     with contextlib.suppress(MesaError):
-                        await self._fill_gaps(min(missing_nonces))
+                        await self._fill_gaps(submission.endpoint_index, min(missing_nonces))
         finally:
-            self._active_nonces -= open_nonces
+            self._nonces.finish_submissions((transaction, None) for transaction in own.values())
         if any(isinstance(outcome, Superseded) for outcome in outcomes):
             # Another process uses this wallet. If the read fails, the next outcome repeats it.
             with contextlib.suppress(MesaError):
                 await self._refresh_nonce()
         return outcomes
 
-    def _release_nonce(self, nonce: int, outcome: Outcome) -> None:
-        self._active_nonces.discard(nonce)
-        if isinstance(outcome, Executed | Superseded):
-            self._observe_chain_nonce(nonce + 1)
-        elif nonce >= self._first_unconsumed_nonce and nonce + 1 == self._next_nonce:
-            self._next_nonce = nonce
-
-    def _observe_chain_nonce(self, chain_nonce: int) -> None:
-        self._first_unconsumed_nonce = max(self._first_unconsumed_nonce, chain_nonce)
-        self._next_nonce = max(self._next_nonce, chain_nonce)
-
-    async def _fill_gaps(self, first_missing_nonce: int) -> None:
+    async def _fill_gaps(self, endpoint_index: int, first_missing_nonce: int) -> None:
         expiry_slot = await self._estimate_expiry_slot()
-        nonces = range(
-            max(first_missing_nonce, self._first_unconsumed_nonce), max(self._active_nonces, default=0)
-        )
-        gaps = itertools.islice(
-            (nonce for nonce in nonces if nonce not in self._active_nonces), MAX_BATCH_TRANSACTIONS
-        )
-        if transactions := [self._sign_instruction(nonce, expiry_slot, _NOOP).encoding for nonce in gaps]:
-            await self.client.call_method("submit", {"transactions": transactions}, Response[object])
+        if self._nonces.find_cancelled_nonce() is not None:
+            await self._refresh_nonce()
+        # Only that validator holds the transactions that wait.
+        connection = await self.client.endpoints.get_connection(endpoint_index)
+        gaps = itertools.islice(self._nonces.iter_gaps(first_missing_nonce), MAX_BATCH_TRANSACTIONS)
+        if not (noops := [self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in gaps]):
+            return
+        was_sent = [self._nonces.start_submission(transaction) for transaction in noops]
+        outcomes: list[Outcome | None] = [None] * len(noops)
+        try:
+            params = {"transactions": [transaction.encoding for transaction in noops]}
+            response = await connection.call_method("submit", params, Response[list[TransactionStatus]])
+            for index, status in enumerate(response.value[: len(noops)]):
+                if isinstance(status, Refused) and classify_refusal(status.error) is RefusalKind.INVALID:
+                    outcomes[index] = None if was_sent[index] else status
+        finally:
+            self._nonces.finish_submissions(zip(noops, outcomes, strict=True))
 
     async def _estimate_expiry_slot(self) -> int:
         return await self.client.estimate_slot_after(self.client.endpoints.options.transaction_lifetime)

@@ -120,9 +120,10 @@ pub async fn run_subcommand(
         Command::Sponsor(signer) => {
             let (mut draft, (wallet, key)) =
                 (read_draft(&signer.file)?, signer.read_current_key(&client).await?);
-            let min_fee = client.get_min_fee(draft.get_body().envelope.expiry_slot);
+            let current_fee = client.read_min_fee().await?;
+            let min_fee = current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry_slot));
             let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);
-            draft.sponsor_fee(wallet, &key, max_fee)?;
+            draft.add_sponsor_signature(&client, wallet, &key, max_fee).await?;
             signer.replace_file(draft)?
         }
         Command::Submit { files, commitment } => {

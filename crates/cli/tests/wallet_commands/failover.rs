@@ -1,5 +1,9 @@
 //! The Rust client leaves a frozen validator, stays with a slow one, and connects through TLS.
 
+mod nonces;
+mod outcomes;
+mod recovery;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -120,7 +120,7 @@ fn receipt_without_a_proof_is_unresolved() {
 
 fn report_refusal(results: &mut Value) {
     replace_status(results, "refused");
-    results[0]["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::InvalidSignature, "forged"));
+    results[0]["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::FeeUnaffordable, "forged"));
 }
 
 fn count_unproven(shell: &Shell) -> usize {
@@ -162,11 +162,9 @@ fn payment_that_is_falsely_reported_as_unexecuted_applies_once() {
         })),
         ..Faults::default()
     };
-    for (faults, outcome, expected_cause) in [
-        (refusal, "refused", "applied in slot"),
-        (refusal_without_record, "refused", "no validator proves"),
-        (supersession, "superseded", "no validator proves"),
-    ] {
+    for (faults, outcome, expected_cause) in
+        [(refusal, "refused", "applied in slot"), (refusal_without_record, "refused", "no validator proves")]
+    {
         proxy.set_faults(faults);
         shell.assert_failure(
             &add_proxy(pay),
@@ -177,6 +175,12 @@ fn payment_that_is_falsely_reported_as_unexecuted_applies_once() {
         shell.assert_failure(pay, "could pay twice");
         assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
     }
+    proxy.set_faults(supersession);
+    shell.assert_failure(&add_proxy(pay), "the transaction is unresolved; do not pay again");
+    shell.run_text("transfer --key alice --to carol --amount 1 --commitment confirmed");
+    shell.assert_failure(&add_proxy(pay), "could pay twice");
+    shell.assert_failure(pay, "could pay twice");
+    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000015.00");
 
     proxy.set_faults(refusal);

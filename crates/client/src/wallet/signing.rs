@@ -56,8 +56,10 @@ impl Wallet {
         instruction: Instruction,
         lifetime: Duration,
     ) -> Result<Draft, ClientError> {
-        let (expiry_slot, nonce) =
-            (self.client.estimate_slot_after(lifetime).await?, self.refresh_nonce().await?.value);
+        let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
+        let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
+        // The validator that answered may lag behind an outcome that another one reported.
+        let nonce = chain_nonce.max(self.nonces.lock().get_outcome_nonce());
         let body = self.build_body(nonce, expiry_slot, instruction, None, |_| true);
         let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
         for wallet in draft.list_missing_signers() {

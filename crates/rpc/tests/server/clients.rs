@@ -15,6 +15,13 @@ use crate::support::*;
 
 const UNAFFORDABLE: Refusal = Refusal::FeeUnaffordable { fee: 1, available: 0 };
 
+/// A wallet signs only with a proven fee, and a proof needs a block.
+async fn start_fixture() -> Fixture {
+    let fixture = Fixture::start().await;
+    fixture.confirm_empty_blocks(1);
+    fixture
+}
+
 async fn open_wallet(client: &Client) -> Wallet {
     Wallet::open(client.clone(), WalletId(1), derive_key(1)).await.unwrap()
 }
@@ -33,7 +40,7 @@ async fn pay_amount(fixture: &Fixture, wallet: &Wallet, amount: u64) -> Outcome 
 
 #[tokio::test]
 async fn concurrent_payments_each_apply_once() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     let payments =
         (1..=200).map(|amount| wallet.execute_instruction(build_transfer(1, amount), Commitment::Finalized));
@@ -44,7 +51,7 @@ async fn concurrent_payments_each_apply_once() {
 
 #[tokio::test]
 async fn abandoned_nonces_are_filled_and_a_refused_one_is_reused() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     let abandoned = wallet.sign_instructions([build_transfer(1, 100), build_transfer(1, 100)]).await.unwrap();
     assert_eq!(pay_amount(&fixture, &wallet, 5).await.get_applied().unwrap().nonce, Some(2));
@@ -64,7 +71,7 @@ async fn abandoned_nonces_are_filled_and_a_refused_one_is_reused() {
 
 #[tokio::test]
 async fn superseded_payment_is_not_signed_again_and_the_nonce_resynchronizes() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     fixture.chain.confirm_block(&[0, 1, 2].map(|nonce| fixture.sign_transfer(1, nonce, 1)));
     assert_eq!(pay_amount(&fixture, &wallet, 100).await, Outcome::Superseded);
@@ -74,7 +81,7 @@ async fn superseded_payment_is_not_signed_again_and_the_nonce_resynchronizes() {
 
 #[tokio::test]
 async fn malformed_is_an_outcome_only_of_a_first_submission() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     let mut transactions = wallet.sign_instructions([build_transfer(1, 5)]).await.unwrap();
     transactions[0].bytes = [&[u8::MAX], &transactions[0].bytes[1..]].concat().into();
@@ -96,7 +103,7 @@ async fn malformed_is_an_outcome_only_of_a_first_submission() {
 
 #[tokio::test]
 async fn refusal_after_a_lost_connection_is_not_an_outcome() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let first_server = fixture.chain.start_server(build_config());
     let client =
         Client::connect(&[&first_server.address, &fixture.server.address], build_options()).await.unwrap();
@@ -121,7 +128,7 @@ async fn refusal_after_a_lost_connection_is_not_an_outcome() {
 
 #[tokio::test]
 async fn stalled_chain_gives_an_unknown_outcome_that_a_resubmission_resolves() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let options = ClientOptions { outcome_timeout: Duration::from_millis(1), ..build_options() };
     let wallet = open_wallet(&Client::connect(&[&fixture.server.address], options).await.unwrap()).await;
     let transactions = wallet.sign_instructions([build_transfer(1, 5)]).await.unwrap();
@@ -137,7 +144,7 @@ async fn stalled_chain_gives_an_unknown_outcome_that_a_resubmission_resolves() {
 
 #[tokio::test]
 async fn validator_of_another_chain_and_a_wrong_key_are_refused() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let other_chain = TestChain::new("other", 4);
     let other_server = other_chain.start_server(build_config());
     let options = ClientOptions { chain_id: Some(fixture.chain.chain_id), ..build_options() };
@@ -160,7 +167,7 @@ async fn validator_of_another_chain_and_a_wrong_key_are_refused() {
 
 #[tokio::test]
 async fn proven_nonces_tell_paid_from_unpaid() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     let transactions =
         wallet.sign_instructions([build_transfer(1, 5), build_transfer(1, 100)]).await.unwrap();

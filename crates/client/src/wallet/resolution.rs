@@ -1,0 +1,178 @@
+//! Drives transactions to an end that a quorum's signatures prove.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt};
+use mesa_api::{Commitment, ReadOptions, Receipt, Response};
+use mesa_types::{Instruction, Slot};
+use tokio::time::Instant;
+
+use super::Wallet;
+use crate::failover::RETRY_DELAY;
+use crate::lookup::CONCURRENT_PROOFS;
+use crate::{ClientError, Outcome, SignedTransaction};
+
+/// How a transaction ended, proven by the signatures of over 2/3 of the stake.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It consumed its nonce. The receipt's code tells whether it applied or failed.
+    Executed(Response<Receipt>),
+    /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
+    Superseded(Response<Receipt>),
+}
+
+impl Wallet {
+    /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
+    /// with a `noop`. Repeating the call is safe, and gives the same result.
+    pub async fn resolve_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        commitment: Commitment,
+    ) -> Result<Resolution, ClientError> {
+        Ok(self.resolve_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
+    }
+
+    /// Like [`Self::resolve_transaction`], but sends only the `noop`. A copy of `transaction` that a validator holds
+    /// may still execute first. If an earlier nonce is missing, this wallet fills no gap until the expiry slot,
+    /// because that would release the copy. The `noop` does release later transactions that are not cancelled yet,
+    /// so pass several to [`Self::cancel_transactions`].
+    pub async fn cancel_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        commitment: Commitment,
+    ) -> Result<Resolution, ClientError> {
+        Ok(self.cancel_transactions(std::slice::from_ref(transaction), commitment).await?.remove(0))
+    }
+
+    /// Like [`Self::resolve_transaction`] for several `transactions`.
+    pub async fn resolve_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        // Their nonces must not be assigned during the read.
+        transactions.iter().for_each(|transaction| self.nonces.lock().reserve_nonce(transaction));
+        let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
+        let mut unconsumed = transactions.to_vec();
+        unconsumed.retain(|transaction| transaction.envelope.nonce >= chain_nonce);
+        unconsumed.sort_by_key(|transaction| transaction.envelope.nonce);
+        self.run_submission(&unconsumed, commitment, false).await?;
+        self.prove_transactions(transactions, false, commitment).await
+    }
+
+    /// Like [`Self::cancel_transaction`] for several `transactions`, none of which it releases.
+    pub async fn cancel_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        self.prove_transactions(transactions, true, commitment).await
+    }
+
+    /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
+    /// transaction that consumed it. That releases any transaction that waits for them.
+    pub async fn prove_nonces(
+        &self,
+        nonces: &[u64],
+        commitment: Commitment,
+    ) -> Result<Vec<Response<Receipt>>, ClientError> {
+        nonces.iter().for_each(|nonce| self.nonces.lock().abandon_nonce(*nonce));
+        let slot = self.consume_nonces(nonces, &[], commitment).await?;
+        self.read_nonce_receipts(nonces, slot, commitment).await
+    }
+
+    async fn prove_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        is_cancellation: bool,
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        let nonces: Vec<_> = transactions.iter().map(|transaction| transaction.envelope.nonce).collect();
+        let cancelled = if is_cancellation { transactions } else { &[] };
+        let slot =
+            self.consume_nonces(&nonces, cancelled, commitment).await.map_err(|error| match error {
+                // The caller does not know the id of a `noop`.
+                ClientError::OutcomeUnknown { last_status, .. } => {
+                    let chain_nonce = self.nonces.lock().get_first_unconsumed();
+                    let index = nonces.iter().position(|nonce| *nonce >= chain_nonce).unwrap_or(0);
+                    ClientError::OutcomeUnknown { id: transactions[index].id, last_status }
+                }
+                error => error,
+            })?;
+        let receipts = self.read_nonce_receipts(&nonces, slot, commitment).await?;
+        let resolutions = receipts.into_iter().zip(transactions).map(|(proven, transaction)| {
+            if proven.value.id == transaction.id {
+                Resolution::Executed(proven)
+            } else {
+                Resolution::Superseded(proven)
+            }
+        });
+        Ok(resolutions.collect())
+    }
+
+    fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let (id, sender) = (transaction.id, transaction.envelope.wallet);
+        (sender == self.id).then_some(()).ok_or_else(|| {
+            ClientError::InvalidInput(format!(
+                "the sender of transaction {id} is wallet {sender}, expected wallet {}",
+                self.id
+            ))
+        })
+    }
+
+    /// Sends `noop`s until all `nonces` are consumed, without releasing a cancelled transaction. Returns a
+    /// confirmed slot at which they are.
+    async fn consume_nonces(
+        &self,
+        nonces: &[u64],
+        cancelled: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Result<Slot, ClientError> {
+        let (start_time, mut options) = (Instant::now(), ReadOptions::CONFIRMED);
+        loop {
+            cancelled.iter().for_each(|transaction| self.nonces.lock().cancel_transaction(transaction));
+            let expiry_slot = self.estimate_expiry_slot().await?;
+            let Response { context, value: chain_nonce } = self.refresh_nonce(options).await?;
+            let unconsumed =
+                BTreeSet::from_iter(nonces.iter().copied().filter(|nonce| *nonce >= chain_nonce));
+            let Some(&first_nonce) = unconsumed.first() else { return Ok(context.slot) };
+            let sign_noop = |nonce| self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None);
+            let consumable = self.nonces.lock().select_consumable(unconsumed.into_iter(), Instant::now());
+            let noops: Vec<_> = consumable.into_iter().map(sign_noop).collect();
+            let outcomes = self.run_submission(&noops, commitment, true).await?;
+            let previous_slot = options.min_context_slot;
+            for outcome in outcomes {
+                match outcome {
+                    Outcome::Refused(error) => return Err(ClientError::Rpc(error)),
+                    Outcome::Executed(record) => {
+                        options.min_context_slot = options.min_context_slot.max(Some(record.slot));
+                    }
+                    Outcome::Superseded | Outcome::Expired => {}
+                }
+            }
+            if options.min_context_slot > previous_slot {
+                continue;
+            }
+            if start_time.elapsed() >= self.client.get_options().outcome_timeout {
+                let last_status = format!("waiting for nonce {chain_nonce}");
+                return Err(ClientError::OutcomeUnknown { id: sign_noop(first_nonce).id, last_status });
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// The nonces are consumed at `slot`, which may not have reached `commitment` yet.
+    async fn read_nonce_receipts(
+        &self,
+        nonces: &[u64],
+        slot: Slot,
+        commitment: Commitment,
+    ) -> Result<Vec<Response<Receipt>>, ClientError> {
+        let options = ReadOptions::from(commitment).with_min_slot(slot);
+        let proofs = futures_util::stream::iter(nonces.to_vec())
+            .map(|nonce| self.client.get_verified_nonce_receipt(self.id, nonce, options));
+        proofs.buffered(CONCURRENT_PROOFS).try_collect().await
+    }
+}

@@ -1,0 +1,19 @@
+# A `Wallet` lost track of its nonces
+
+**Found by** a model tester of the clients, and by a review of the fixes it suggested.
+
+- Concurrent refusals left a growing gap, which blocked unpaid exits, burned a top-up on `noop`s, or stopped the wallet. With a lifetime below 2 s, any gap was permanent. So was one false `getWallet` nonce.
+- After a restart, the nonces of resubmitted payments were assigned again. A payment that was being stored got a `noop` after 2 s.
+- Cancelling two payments paid the second, and an expired `noop` was reported as an invalid proof.
+
+**Cause.** The wallet kept a counter and a set of nonces, but not the transactions. It could return over only the last nonce, and knew nothing of cancellations.
+
+**Fix.** The tracker holds each live transaction with its expiry and state, and the next nonce is derived from them. Signing first reads the chain if something has expired. No `noop` goes below a cancelled transaction that can still apply, or to a nonce that is being submitted or stored. An expired `noop` is signed again.
+
+Returning over trailing free nonces is not enough: while tasks overlap, some transaction is always live above the gap. Signing therefore waits while there is such a gap; the new transaction would have waited behind it anyway. Assigning the gap's nonces instead would break the order of signing. Returning whenever nothing is being submitted would reuse the nonces of stored payments.
+
+Nothing tells an abandoned transaction from one that is being stored. Waiting for its expiry would let the later ones expire too, so it is protected for 10 s or a third of its lifetime. After that it may be `Superseded`, which is true and proven.
+
+**Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s. Signing waits for at most half a lifetime.
+
+**Tests.** Seeded models in `crates/client/src/nonces/tests.rs` and `python/tests/test_nonce_model.py`; `failover::nonces` and `python/tests/test_nonces.py` on a validator.
