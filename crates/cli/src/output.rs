@@ -2,6 +2,8 @@
 
 use std::io::Write;
 
+use crate::user::format::is_terminal_control;
+
 /// The format of a command's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
@@ -9,6 +11,18 @@ pub enum OutputFormat {
     Text,
     /// One JSON value on one line.
     Json,
+}
+
+/// JSON requires escapes only for some of the characters that a terminal interprets.
+fn escape_json(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        match is_terminal_control(character) {
+            true => escaped += &format!("\\u{:04x}", u32::from(character)),
+            false => escaped.push(character),
+        }
+    }
+    escaped
 }
 
 impl OutputFormat {
@@ -20,7 +34,7 @@ impl OutputFormat {
     ) -> anyhow::Result<()> {
         let text = match self {
             Self::Text => format_text(),
-            Self::Json => serde_json::to_string(value)?,
+            Self::Json => escape_json(&serde_json::to_string(value)?),
         };
         Ok(writeln!(std::io::stdout(), "{text}")?)
     }

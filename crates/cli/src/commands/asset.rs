@@ -2,12 +2,13 @@
 
 use anyhow::ensure;
 use mesa_api::ReadOptions;
-use mesa_api::methods::GetOrders;
-use mesa_types::Instruction;
+use mesa_api::methods::{GetMarkets, GetOrders};
+use mesa_client::Client;
+use mesa_types::{AssetId, Instruction, MarketId, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
-use crate::user::catalog::{Catalog, FundsArguments, find_account};
+use crate::user::catalog::{Catalog, FundsArguments, find_verified_account};
 use crate::user::execution::SignerArguments;
 use crate::user::format::format_table;
 use crate::user::keys::{WalletArgument, parse_wallet};
@@ -81,6 +82,25 @@ struct FreezeArguments {
     signer: SignerArguments,
 }
 
+/// Lists the markets in which `wallet` has a deposit of `asset` whose flag differs from `is_frozen`.
+async fn list_changed_markets(
+    client: &Client,
+    wallet: WalletId,
+    asset: AssetId,
+    is_frozen: bool,
+    options: ReadOptions,
+) -> anyhow::Result<Vec<MarketId>> {
+    let mut ids = Vec::new();
+    let markets = client.read(&GetMarkets {}, options).await?.value;
+    for market in markets.iter().filter(|market| [market.base_asset, market.quote_asset].contains(&asset)) {
+        let seat = client.read(&GetOrders { market: market.id, wallet }, options).await?.value;
+        let is_seat_frozen = seat
+            .map(|seat| if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen });
+        ids.extend((is_seat_frozen == Some(!is_frozen)).then_some(market.id));
+    }
+    Ok(ids)
+}
+
 impl FreezeArguments {
     async fn set_frozen(
         &self,
@@ -94,37 +114,41 @@ impl FreezeArguments {
             (self.wallet.resolve_wallet(client).await?, catalog.find_asset(Some(&self.asset))?);
         ensure!(info.is_freezable, "asset {} was created without --freezable", info.symbol);
         let asset = info.id;
-        let freeze_seat = |market| {
-            sender.execute_instruction(Instruction::FreezeSeat { asset, market, wallet, is_frozen }, output)
+        let freeze_seat = |market| Instruction::FreezeSeat { asset, market, wallet, is_frozen };
+        let list_markets = |options| list_changed_markets(client, wallet, asset, is_frozen, options);
+        let (markets, instruction) = match &self.market {
+            Some(name) => (Vec::new(), freeze_seat(catalog.find_market(name)?.id)),
+            None => {
+                let account = find_verified_account(client, wallet, info).await?.id;
+                (
+                    list_markets(ReadOptions::CONFIRMED).await?,
+                    Instruction::FreezeAccount { asset, account, is_frozen },
+                )
+            }
         };
-        if let Some(name) = &self.market {
-            return freeze_seat(catalog.find_market(name)?.id).await;
-        }
-        let account = find_account(client, wallet, info).await?.id;
-        sender.execute_instruction(Instruction::FreezeAccount { asset, account, is_frozen }, output).await?;
-        // Afterwards, because until then the wallet can deposit more.
-        for market in
-            catalog.markets.iter().filter(|market| [market.base_asset, market.quote_asset].contains(&asset))
-        {
-            let seat =
-                client.read(&GetOrders { market: market.id, wallet }, ReadOptions::CONFIRMED).await?.value;
-            let is_seat_frozen =
-                seat.map(
-                    |seat| {
-                        if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen }
-                    },
-                );
-            if is_seat_frozen != Some(!is_frozen) {
-                continue;
+        if sender.draft.is_some() {
+            for market in markets {
+                eprintln!("warning: the draft omits a deposit; write another with --market id:{market}");
             }
-            if sender.draft.is_none() {
-                freeze_seat(market.id).await?;
-            } else {
-                let name = catalog.format_market_name(market);
-                eprintln!("warning: the draft omits a deposit; write another with --market {name}");
-            }
+            return sender.execute_instruction(instruction, output).await;
         }
-        Ok(())
+        sender.state.end_interrupted(&sender.wallet).await?;
+        // Together, so that the holder cannot react between them.
+        let mut reports = sender
+            .submit_together(markets.into_iter().map(freeze_seat).chain([instruction]).collect())
+            .await?;
+        let slot = reports.last().and_then(|report| report.get_applied()).map(|record| record.slot);
+        // Until then, the wallet could deposit more. The journals stay pending meanwhile, so `mesa resolve` reports
+        // an interruption.
+        if let (Some(slot), None) = (slot, &self.market) {
+            let markets = list_markets(ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+            reports.extend(sender.submit_together(markets.into_iter().map(freeze_seat).collect()).await?);
+        }
+        let mut result = Ok(());
+        for report in reports {
+            result = result.and(report.print_outcome(client, catalog, &sender.state, output).await);
+        }
+        result
     }
 }
 
@@ -166,6 +190,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                     sender.catalog.assets.iter().all(|asset| asset.symbol != name),
                     "asset {name} already exists"
                 );
+                issuer.iter().try_for_each(|name| sender.id_policy.check_argument(*name))?;
                 let issuer = sender.select_wallet(issuer).await?;
                 let instruction = match freezable {
                     true => Instruction::CreateFreezableAsset { issuer, decimals, symbol },
@@ -178,8 +203,11 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Mint { to, funds, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let (asset, amount) = funds.resolve_funds(&sender.catalog)?;
+                to.iter().try_for_each(|name| sender.id_policy.check_argument(*name))?;
                 let account =
-                    find_account(sender.get_client(), sender.select_wallet(to).await?, asset).await?.id;
+                    find_verified_account(sender.get_client(), sender.select_wallet(to).await?, asset)
+                        .await?
+                        .id;
                 sender
                     .execute_instruction(Instruction::Mint { asset: asset.id, account, amount }, output)
                     .await

@@ -96,8 +96,9 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
         let asset = catalog.get_asset(account.asset)?;
         let [balance, held] =
             [account.balance, account.held].map(|amount| format_amount(amount, asset.decimals));
-        objects.push(json!({ "account": account.id, "asset": asset.symbol, "balance": balance, "held": held, "frozen": account.is_frozen, "slot": context.slot }));
-        let name = format!("{}{}", asset.symbol, if account.is_frozen { " (frozen)" } else { "" });
+        objects.push(json!({ "account": account.id, "asset": catalog.format_symbol(asset), "balance": balance, "held": held, "frozen": account.is_frozen, "slot": context.slot }));
+        let name =
+            format!("{}{}", catalog.format_symbol(asset), if account.is_frozen { " (frozen)" } else { "" });
         rows.push([name, balance, held, account.id.to_string(), context.slot.to_string()]);
     }
     let (commitment, verified) = (context.commitment, arguments.verify);

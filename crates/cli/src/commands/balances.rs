@@ -67,6 +67,8 @@ struct Total<'a> {
 struct Export {
     client: Client,
     catalog: Catalog,
+    /// By asset id.
+    asset_names: Vec<String>,
     /// `None` selects every wallet.
     wallets: Option<Vec<WalletId>>,
     asset: Option<AssetId>,
@@ -78,8 +80,8 @@ impl Export {
     async fn prepare(arguments: &Arguments) -> anyhow::Result<Self> {
         let client = arguments.network.connect_client().await?;
         let latest = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.context;
-        let (catalog, options) =
-            (Catalog::read(&client).await?, ReadOptions::FINALIZED.with_min_slot(latest.slot));
+        let options = ReadOptions::FINALIZED.with_min_slot(latest.slot);
+        let catalog = Catalog::read_with(&client, ReadOptions::CONFIRMED.with_min_slot(latest.slot)).await?;
         let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
         let read_wallets = |path: &PathBuf| {
             let wallets =
@@ -104,7 +106,16 @@ impl Export {
             }
             None => arguments.height.unwrap_or(latest.height),
         };
-        Ok(Self { asset: asset.map(|asset| asset.id), client, catalog, wallets, height, options })
+        let asset_names = catalog.assets.iter().map(|asset| catalog.format_symbol(asset)).collect();
+        Ok(Self {
+            asset: asset.map(|asset| asset.id),
+            client,
+            catalog,
+            asset_names,
+            wallets,
+            height,
+            options,
+        })
     }
 
     async fn visit_rows<'a>(
@@ -133,7 +144,7 @@ impl Export {
                     wallet: account.wallet,
                     address: self.catalog.get_address(account.wallet),
                     account: account.id,
-                    asset: &asset.symbol,
+                    asset: &self.asset_names[asset.id.to_index()],
                     balance: format_amount(account.balance, asset.decimals),
                 })?;
             }
@@ -143,7 +154,11 @@ impl Export {
         }
         let build_total = |(id, (account_count, balance))| {
             let asset = self.catalog.get_asset(id)?;
-            Ok(Total { asset: &asset.symbol, account_count, balance: format_amount(balance, asset.decimals) })
+            Ok(Total {
+                asset: &self.asset_names[asset.id.to_index()],
+                account_count,
+                balance: format_amount(balance, asset.decimals),
+            })
         };
         totals.into_iter().map(build_total).collect()
     }

@@ -56,7 +56,7 @@ pub fn run_command(
         resolve_counterparties(&client, &mut postings).await?;
         let rows: Vec<_> = postings.iter().map(|posting| posting.to_row(asset.decimals)).collect();
         output.print_result(
-            &json!({ "asset": asset.symbol, "rows": rows, "next_cursor": page.next_cursor }),
+            &json!({ "asset": catalog.format_symbol(asset), "rows": rows, "next_cursor": page.next_cursor }),
             || {
                 let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
                 let continuation =

@@ -182,7 +182,7 @@ async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> 
         let (id, amount, expiry_slot) =
             (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
         objects.push(json!({
-            "id": id, "from": from, "to": to, "amount": amount, "asset": asset.symbol, "expiry_slot": expiry_slot,
+            "id": id, "from": from, "to": to, "amount": amount, "asset": catalog.format_symbol(asset), "expiry_slot": expiry_slot,
             "from_address": catalog.get_address(from), "to_address": catalog.get_address(to),
         }));
         rows.push([
@@ -190,7 +190,7 @@ async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> 
             catalog.format_wallet(from),
             catalog.format_wallet(to),
             amount,
-            asset.symbol.clone(),
+            catalog.format_symbol(asset),
             expiry_slot.to_string(),
         ]);
     }

@@ -1,6 +1,6 @@
 //! `mesa payout`: pays the rows of a CSV file. Interrupted, copied or run again, it pays each row once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::payout::results::{
 };
 use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
 use crate::user::account_history::parse_time;
-use crate::user::catalog::describe_missing_account;
+use crate::user::catalog::{describe_missing_account, verify_owners};
 use crate::user::execution::{KeyArguments, Sender, parse_reference};
 use crate::user::journal::{Action, Contents, Cutoff, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
@@ -75,6 +75,8 @@ struct Payout<'a> {
     sender: Sender,
     /// Each row's line and identity.
     rows: Vec<(u64, RowKey)>,
+    /// The lines that name their recipient only by an id.
+    id_lines: HashSet<u64>,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -150,13 +152,14 @@ impl<'a> Payout<'a> {
             text,
             &SheetOptions { catalog, asset, decimal_separator: arguments.decimal_separator },
         )?;
+        let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();
-        let identify_row = |Row { line, payment }| {
+        let identify_row = |Row { line, payment, .. }| {
             let occurrence = *counts.entry(payment.clone()).and_modify(|count| *count += 1).or_default();
             (line, RowKey { payment, occurrence })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
-        Ok(Self { arguments, sender, rows })
+        Ok(Self { arguments, sender, rows, id_lines })
     }
 
     fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
@@ -265,17 +268,24 @@ impl<'a> Payout<'a> {
             }
         }
         report_line_errors(&errors)?;
+        // A wrong account would also hide its earlier payments.
+        let get_owner =
+            |Transfer { row, leg, .. }: &Transfer<'_>| (leg.to, row.payment.wallet, row.payment.asset);
+        verify_owners(self.sender.get_client(), transfers.iter().map(get_owner)).await?;
         let (plan, nonce) = self.check_ledger(&transfers, contents, choices).await?;
         self.check_transfers(&plan.transfers, &wallets).await?;
         self.check_funds(&plan.transfers, &wallets, summary).await?;
         Ok((plan, nonce))
     }
 
-    /// Refuses the `transfers` that the network would not execute.
+    /// Refuses the `transfers` that may name a stranger, or that the network would not execute.
     async fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
         let rules_version = self.sender.get_client().call(&GetStatus {}).await?.value.rules_version;
         let check_transfer = |transfer: &Transfer<'_>| {
             let Payment { wallet, asset, ref reference, .. } = transfer.row.payment;
+            if self.id_lines.contains(&transfer.line) {
+                self.sender.id_policy.check_id(wallet)?;
+            }
             for wallet in [self.sender.wallet.get_id(), wallet] {
                 ensure!(
                     !self.find_account(wallets, wallet, asset)?.is_frozen,

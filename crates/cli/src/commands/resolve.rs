@@ -1,5 +1,7 @@
 //! `mesa resolve`: drives interrupted transactions to a proven end.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use mesa_api::methods::{GetTransactionByNonce, GetWallet};
 use mesa_api::{ReadOptions, Receipt, Response};
@@ -79,7 +81,7 @@ async fn resolve_unjournaled(
         let (actual, expected) = (transaction.envelope.wallet, sender.wallet.get_id());
         ensure!(
             actual == expected,
-            "the sender of transaction {id} is wallet {actual}, expected wallet {expected}"
+            "the sender of transaction {id} is wallet {actual}, expected wallet {expected}; if it is a draft, submit that again"
         );
         ensure!(action == Action::Cancel, "the command that sent transaction {id} is still running");
         return Ok(sender.wallet.cancel_transaction(&transaction, sender.commitment).await?);
@@ -96,6 +98,15 @@ fn list_own_attempts<'a>(sender: &Sender, journal: &'a Journal) -> Vec<&'a Attem
     attempts.filter(|attempt| attempt.transaction.envelope.wallet == sender.wallet.get_id()).collect()
 }
 
+/// Proves that the restored state had not consumed `nonce`, by a receipt on this chain with that nonce or a lower one.
+/// This may cost a `noop`.
+async fn prove_unconsumed_before_restore(sender: &Sender, nonce: u64) -> anyhow::Result<()> {
+    let (client, wallet) = (sender.get_client(), sender.wallet.get_id());
+    let chain_nonce = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.nonce;
+    sender.wallet.prove_nonces(&[nonce.min(chain_nonce)], sender.commitment).await?;
+    Ok(())
+}
+
 /// Reports the transactions that `journal` sent before a restore as discarded, if the restored state lacks them.
 async fn resolve_before_restore(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
     let attempts = list_own_attempts(sender, journal);
@@ -104,6 +115,7 @@ async fn resolve_before_restore(sender: &Sender, journal: &Journal) -> anyhow::R
     };
     // The lookup fails if the nonce was consumed before this chain's genesis.
     sender.get_client().call(&GetTransactionByNonce { wallet: sender.wallet.get_id(), nonce }).await?;
+    prove_unconsumed_before_restore(sender, nonce).await?;
     Ok(attempts.iter().map(|attempt| Report::new((attempt.transaction.id, None))).collect())
 }
 
@@ -125,8 +137,12 @@ async fn resolve_on_archive(
         name.contains(&format!("after height {height} of chain {chain_id}")),
         "--old-archive ends at height {height}, expected the height in {name:?}"
     );
-    let mut reports = Vec::new();
-    for Attempt { transaction, row, ending } in list_own_attempts(sender, journal) {
+    let (attempts, mut reports) = (list_own_attempts(sender, journal), Vec::new());
+    let nonces = attempts.iter().map(|attempt| attempt.transaction.envelope.nonce);
+    if let Some(nonce) = nonces.filter(|nonce| *nonce >= state.nonce).min() {
+        prove_unconsumed_before_restore(sender, nonce).await?;
+    }
+    for Attempt { transaction, row, ending } in attempts {
         let (id, nonce) = (transaction.id, transaction.envelope.nonce);
         if nonce >= state.nonce {
             reports.push(Report::new((id, None)));
@@ -176,7 +192,8 @@ pub fn run_command(
                         journal.resolve_transactions(wallet, action, *commitment).await
                     };
                     let results = resolve_journal.await.with_context(|| {
-                        format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned")
+                        format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned. \
+                            If its noop is refused, repeat the original command once the transaction has expired")
                     })?;
                     reports.extend(results.into_iter().map(Report::new));
                 } else if let (Some(address), 1) = (&old_archive, index) {
@@ -194,11 +211,13 @@ pub fn run_command(
         if let Some(id) = id.filter(|_| reports.is_empty()) {
             reports.push(Report::new((id, Some(resolve_unjournaled(&sender, id, action).await?))));
         }
-        let payout_ids =
-            resolved_journals.iter().filter_map(|journal| journal.get_contents().payout_id.as_ref());
-        let payout_lines =
-            payout_ids.map(|id| format!("Payout {id} was interrupted; run it again to pay its other rows"));
-        let lines: Vec<_> = reports.iter().map(Report::format_text).chain(payout_lines).collect();
+        let remaining_work = BTreeSet::from_iter(
+            resolved_journals.iter().filter_map(|journal| journal.get_contents().describe_remaining_work()),
+        );
+        if output == OutputFormat::Json {
+            remaining_work.iter().for_each(|line| eprintln!("{line}"));
+        }
+        let lines: Vec<_> = reports.iter().map(Report::format_text).chain(remaining_work).collect();
         output.print_result(&reports, || match &lines[..] {
             [] => format!(
                 "Wallet {} has no interrupted transaction or payout in the state directory",

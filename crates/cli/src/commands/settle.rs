@@ -12,9 +12,9 @@ use mesa_types::{AssetId, Envelope, Instruction, Leg, Reference, ShortList, Tran
 
 use super::draft;
 use crate::output::OutputFormat;
-use crate::user::catalog::{Catalog, find_account, parse_positive_amount};
+use crate::user::catalog::{Catalog, find_account, find_verified_account, parse_positive_amount};
 use crate::user::execution::{parse_duration, parse_reference};
-use crate::user::keys::{WalletArgument, parse_wallet};
+use crate::user::keys::{IdPolicy, WalletArgument, parse_wallet};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 use crate::user::terms::create_draft_file;
@@ -63,16 +63,26 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
     run_future(async {
         match command {
             Command::Create(arguments) => {
-                let client = network.connect_client().await?;
-                create_draft_file(&client, &build_draft(&client, &arguments).await?, &arguments.file, output)
-                    .await
+                let (client, id_policy) =
+                    (network.connect_client().await?, IdPolicy::new(network.allow_wallet_ids, None));
+                create_draft_file(
+                    &client,
+                    &build_draft(&client, &arguments, &id_policy).await?,
+                    &arguments.file,
+                    output,
+                )
+                .await
             }
             Command::Draft(command) => draft::run_subcommand(command, &network, true, output).await,
         }
     })
 }
 
-async fn build_draft(client: &Client, arguments: &CreateArguments) -> anyhow::Result<Draft> {
+async fn build_draft(
+    client: &Client,
+    arguments: &CreateArguments,
+    id_policy: &IdPolicy,
+) -> anyhow::Result<Draft> {
     let catalog = Catalog::read(client).await?;
     let (mut legs, mut payers) = (Vec::new(), Vec::new());
     for text in &arguments.leg {
@@ -85,11 +95,14 @@ async fn build_draft(client: &Client, arguments: &CreateArguments) -> anyhow::Re
                 "{amount},{asset} may be one amount; write it without a comma, and the asset as a symbol or id:N"
             );
             let asset = catalog.find_asset(Some(asset))?;
-            let find = async |name| {
-                let wallet = parse_wallet(name).map_err(anyhow::Error::msg)?.resolve_wallet(client).await?;
-                find_account(client, wallet, asset).await
+            let [from, to] = [from, to].map(|name| parse_wallet(name).map_err(anyhow::Error::msg));
+            let find = async |name: WalletArgument| {
+                find_verified_account(client, name.resolve_wallet(client).await?, asset).await
             };
-            let (from, to) = (find(from).await?, find(to).await?);
+            // A wrong payer does not sign.
+            let (from, payee) = (find(from?).await?, to?);
+            let to = find(payee).await?;
+            id_policy.check_argument(payee)?;
             Ok((from.wallet, Leg { from: from.id, to: to.id, amount: parse_positive_amount(amount, asset)? }))
         };
         let (payer, leg) = resolve_leg.await.with_context(|| format!("--leg {text} is invalid"))?;

@@ -2,7 +2,7 @@
 
 mod period;
 
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
@@ -15,7 +15,9 @@ use crate::output::OutputFormat;
 use crate::user::account_history::{AccountHistory, parse_time};
 use crate::user::amount::{format_amount, parse_decimal};
 use crate::user::catalog::{Catalog, describe_missing_account};
-use crate::user::format::{BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet};
+use crate::user::format::{
+    BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet, escape_for_terminal,
+};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
@@ -70,6 +72,7 @@ struct Summary {
 struct Ledger<'a> {
     history: AccountHistory<'a>,
     asset: &'a AssetInfo,
+    asset_name: String,
     finalized_slot: Slot,
 }
 
@@ -114,7 +117,7 @@ impl Ledger<'_> {
         let [opening_balance, credits, debits, closing_balance] =
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
-            (history.latest.value.wallet, self.asset.symbol.clone(), self.finalized_slot);
+            (history.latest.value.wallet, self.asset_name.clone(), self.finalized_slot);
         Ok(Summary {
             wallet,
             address: history.client.get_wallet_address(wallet),
@@ -138,8 +141,12 @@ impl Ledger<'_> {
         if is_for_spreadsheet {
             destination.write_all(BYTE_ORDER_MARK)?;
         }
-        let escape =
-            if is_for_spreadsheet { escape_for_display_in_spreadsheet } else { escape_for_spreadsheet };
+        let is_for_terminal = arguments.out.is_none() && std::io::stdout().is_terminal();
+        let escape = |text: &str| match (is_for_spreadsheet, is_for_terminal) {
+            (true, _) => escape_for_display_in_spreadsheet(text),
+            (_, true) => escape_for_terminal(&escape_for_spreadsheet(text)),
+            _ => escape_for_spreadsheet(text),
+        };
         let (delimiter, decimal_separator) = if arguments.decimal_comma { (b';', ",") } else { (b',', ".") };
         let mut writer = csv::WriterBuilder::new().delimiter(delimiter).from_writer(destination);
         let localize = |amount: String| amount.replace('.', decimal_separator);
@@ -170,6 +177,12 @@ async fn select_read_options(client: &Client, to: Option<u64>) -> anyhow::Result
         if block.timestamp_ms >= timestamp_ms {
             return Ok(options);
         }
+    }
+    if let Some(timestamp_ms) = to {
+        if let Some(slot) = period::wait_until_closed(client, timestamp_ms).await? {
+            return Ok(ReadOptions::FINALIZED.with_min_slot(slot));
+        }
+        eprintln!("warning: the period is still open, so this statement may lack later postings");
     }
     Ok(ReadOptions::FINALIZED.with_min_slot(client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value))
 }
@@ -207,7 +220,12 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             Commitment::Finalized => latest.context.slot,
             Commitment::Confirmed => options.min_context_slot.unwrap_or_default(),
         };
-        let ledger = Ledger { history: AccountHistory { client: &client, latest }, asset, finalized_slot };
+        let ledger = Ledger {
+            history: AccountHistory { client: &client, latest },
+            asset,
+            asset_name: catalog.format_symbol(asset),
+            finalized_slot,
+        };
         let summary = match (&arguments.out, output) {
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;

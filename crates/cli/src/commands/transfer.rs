@@ -3,7 +3,7 @@
 use mesa_types::{Instruction, Leg, Reference};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::{FundsArguments, find_account};
+use crate::user::catalog::{FundsArguments, find_verified_account};
 use crate::user::execution::{Sender, SignerArguments, parse_reference};
 use crate::user::keys::{WalletArgument, parse_wallet};
 use crate::user::network::NetworkArguments;
@@ -22,7 +22,7 @@ pub struct Arguments {
 /// A payment from the sender.
 #[derive(clap::Args)]
 pub struct PaymentArguments {
-    /// The recipient: an address, the name of a demo wallet, or a wallet id, which has no checksum.
+    /// The recipient: an address, the name of a demo wallet, a key file, or with --allow-wallet-ids an id.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
     to: WalletArgument,
     #[command(flatten)]
@@ -38,8 +38,9 @@ impl PaymentArguments {
         let payee = self.to.resolve_wallet(sender.get_client()).await?;
         let (from, to) = (
             sender.find_own_account(asset).await?,
-            find_account(sender.get_client(), payee, asset).await?.id,
+            find_verified_account(sender.get_client(), payee, asset).await?.id,
         );
+        sender.id_policy.check_argument(self.to)?;
         Ok(Leg { from, to, amount })
     }
 }

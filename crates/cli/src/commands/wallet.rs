@@ -214,6 +214,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 signer,
             } => {
                 let sender = signer.open_sender(&network).await?;
+                names.iter().try_for_each(|name| sender.id_policy.check_argument(*name))?;
                 let wallets =
                     try_join_all(names.iter().map(|name| name.resolve_wallet(sender.get_client()))).await?;
                 let guardians = ShortList::try_from_iter(wallets).context("too many guardians")?;

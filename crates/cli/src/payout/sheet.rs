@@ -39,6 +39,8 @@ pub struct Payment {
 pub struct Row {
     pub line: u64,
     pub payment: Payment,
+    /// Whether a cell has the payee's address.
+    pub has_address: bool,
 }
 
 /// What the file does not state itself.
@@ -164,14 +166,16 @@ fn parse_payment(
     Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
 }
 
-/// Refuses a row in which another column holds the address of a wallet other than `payee`.
+/// Refuses a row in which another column holds the address of a wallet other than `payee`. Returns whether any
+/// column has that of `payee`.
 fn check_other_addresses(
     record: &StringRecord,
     header: &StringRecord,
     columns: &Columns,
     payee: WalletId,
     catalog: &Catalog,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<bool> {
+    let mut has_address = false;
     for (index, (title, cell)) in header.iter().zip(record).enumerate() {
         if cell.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("mesa1"))
             && Some(index) != columns.reference
@@ -183,9 +187,10 @@ fn check_other_addresses(
                 "column {title:?} names wallet {wallet}, but column {:?} names wallet {payee}",
                 &header[columns.wallet]
             );
+            has_address = true;
         }
     }
-    Ok(())
+    Ok(has_address)
 }
 
 /// Refuses a row above the header that is a payment, or that contradicts `--asset`.
@@ -253,7 +258,9 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
                 check_title(&record, &columns, options, header_line)?;
             } else if record.iter().any(|cell| !cell.is_empty()) {
                 let payment = parse_payment(&record, &columns, options)?;
-                check_other_addresses(&record, &header, &columns, payment.wallet, options.catalog)?;
+                let has_address =
+                    check_other_addresses(&record, &header, &columns, payment.wallet, options.catalog)?
+                        || matches!(parse_wallet_cell(&record[columns.wallet]), Ok(WalletName::Address(_)));
                 let (asset, amount_title) = (
                     options.catalog.get_asset(payment.asset)?,
                     header.get(columns.amount).unwrap_or_default(),
@@ -263,10 +270,8 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
                     "asset is {}, but the amount's column is {amount_title:?}",
                     asset.symbol
                 );
-                let has_address =
-                    matches!(parse_wallet_cell(&record[columns.wallet]), Ok(WalletName::Address(_)));
                 shapes.push(RowShape::new(line, &record, &payment, has_address));
-                rows.push(Row { line, payment });
+                rows.push(Row { line, payment, has_address });
             }
             anyhow::Ok(())
         };
@@ -352,7 +357,7 @@ mod tests {
         };
         let asset = asset.map(|index| &catalog.assets[index]);
         let rows = parse_sheet(text, &SheetOptions { catalog: &catalog, asset, decimal_separator: None });
-        let flatten = |Row { line, payment }| (line, payment.wallet.0, payment.amount, payment.reference);
+        let flatten = |Row { line, payment, .. }| (line, payment.wallet.0, payment.amount, payment.reference);
         Ok(rows.map_err(|error| format!("{error:#}"))?.into_iter().map(flatten).collect())
     }
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetHolds, GetMarkets, GetWallet};
 use mesa_api::{
@@ -13,6 +14,8 @@ use mesa_client::Client;
 use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
 
 use super::amount::{format_amount, parse_amount};
+
+const CONCURRENT_PROOFS: usize = 256;
 
 /// The chain's assets and markets.
 pub struct Catalog {
@@ -43,8 +46,13 @@ fn select_item<'a, T>(
 
 impl Catalog {
     pub async fn read(client: &Client) -> anyhow::Result<Self> {
+        Self::read_with(client, ReadOptions::CONFIRMED).await
+    }
+
+    /// Reads a catalog that is at least as recent as `options` requires.
+    pub async fn read_with(client: &Client, options: ReadOptions) -> anyhow::Result<Self> {
         // Markets first, so that their assets are listed too.
-        let markets = client.read(&GetMarkets {}, ReadOptions::CONFIRMED).await?;
+        let markets = client.read(&GetMarkets {}, options).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(markets.context.slot);
         Ok(Self {
             chain_id: client.get_genesis().chain_id,
@@ -71,6 +79,12 @@ impl Catalog {
     pub fn format_market_name(&self, market: &MarketInfo) -> String {
         let get_symbol = |id| self.get_asset(id).map_or("?", |asset| &asset.symbol);
         format!("{}/{}", get_symbol(market.base_asset), get_symbol(market.quote_asset))
+    }
+
+    /// Formats the symbol of `asset`, with its id if another asset has that symbol too.
+    pub fn format_symbol(&self, asset: &AssetInfo) -> String {
+        let is_shared = self.assets.iter().any(|other| other.id != asset.id && other.symbol == asset.symbol);
+        if is_shared { format!("{} (id:{})", asset.symbol, asset.id) } else { asset.symbol.clone() }
     }
 
     pub fn resolve_wallet(&self, name: WalletName) -> Result<WalletId, AddressError> {
@@ -111,7 +125,9 @@ impl Catalog {
     /// Formats minor units of `asset` with its symbol.
     pub fn format_funds(&self, asset: AssetId, minor_units: impl Into<i128>) -> String {
         match self.get_asset(asset) {
-            Ok(asset) => format!("{} {}", format_amount(minor_units, asset.decimals), asset.symbol),
+            Ok(asset) => {
+                format!("{} {}", format_amount(minor_units, asset.decimals), self.format_symbol(asset))
+            }
             Err(_) => format!("{} minor units of asset {asset}", minor_units.into()),
         }
     }
@@ -151,6 +167,47 @@ pub async fn find_account(
 ) -> anyhow::Result<AccountInfo> {
     let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
     info.find_account(asset.id).copied().with_context(|| describe_missing_account(wallet, asset))
+}
+
+/// Like [`find_account`], with a proof that the account is theirs, so that a validator cannot redirect a payment.
+pub async fn find_verified_account(
+    client: &Client,
+    wallet: WalletId,
+    asset: &AssetInfo,
+) -> anyhow::Result<AccountInfo> {
+    let account = find_account(client, wallet, asset).await?;
+    verify_owners(client, [(account.id, wallet, asset.id)]).await.map(|()| account)
+}
+
+/// Proves that each of `accounts` has the wallet and the asset that are given with it, which never change.
+pub async fn verify_owners(
+    client: &Client,
+    accounts: impl IntoIterator<Item = (AccountId, WalletId, AssetId)>,
+) -> anyhow::Result<()> {
+    let verify_owner = async |(id, wallet, asset)| {
+        let proven = client.get_verified_balance(id, ReadOptions::CONFIRMED).await;
+        let proven = proven.with_context(|| format!("no validator proves the owner of account {id}"))?.value;
+        ensure!(
+            (proven.wallet, proven.asset) == (wallet, asset),
+            "account {id} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
+            proven.wallet,
+            proven.asset
+        );
+        Ok(())
+    };
+    let accounts = futures_util::stream::iter(BTreeSet::from_iter(accounts));
+    accounts.map(verify_owner).buffer_unordered(CONCURRENT_PROOFS).try_collect().await
+}
+
+/// Like [`read_accounts`], with a proof of each account's wallet and asset.
+pub async fn read_verified_accounts(
+    client: &Client,
+    ids: impl IntoIterator<Item = AccountId>,
+    min_slot: Slot,
+) -> anyhow::Result<HashMap<AccountId, AccountInfo>> {
+    let accounts = read_accounts(client, ids, min_slot).await?;
+    verify_owners(client, accounts.iter().map(|(id, account)| (*id, account.wallet, account.asset))).await?;
+    Ok(accounts)
 }
 
 pub fn describe_missing_account(wallet: WalletId, asset: &AssetInfo) -> String {
@@ -195,4 +252,32 @@ pub async fn read_accounts(
         }
     }
     Ok(accounts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn funds_name_the_id_of_an_asset_whose_symbol_is_shared() {
+        let build_asset = |(id, symbol): (u32, &str)| AssetInfo {
+            id: AssetId(id),
+            symbol: symbol.into(),
+            decimals: 2,
+            issuer: WalletId(0),
+            supply: 0,
+            is_freezable: false,
+        };
+        let assets = (0..).zip(["USD", "EUR", "EUR"]).map(build_asset).collect();
+        let catalog = Catalog {
+            chain_id: ChainId::ZERO,
+            inherited_addresses: Default::default(),
+            assets,
+            markets: Vec::new(),
+        };
+        assert_eq!(
+            [0, 1, 2].map(|id| catalog.format_funds(AssetId(id), 100)),
+            ["1.00 USD", "1.00 EUR (id:1)", "1.00 EUR (id:2)"]
+        );
+    }
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
 use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
@@ -12,7 +13,7 @@ use mesa_types::{AccountId, Code, Envelope, Instruction, Reference, Transaction,
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
 use super::journal::{Journal, StateDirectory};
-use super::keys::{WalletArgument, read_cosigner, read_wallet_key};
+use super::keys::{IdPolicy, WalletArgument, read_cosigner, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
 use super::terms::create_draft_file;
 use crate::output::OutputFormat;
@@ -55,6 +56,7 @@ pub struct Sender {
     pub catalog: Catalog,
     pub commitment: Commitment,
     pub state: StateDirectory,
+    pub id_policy: IdPolicy,
     /// The file that receives the transaction instead of a validator, and the transaction's lifetime.
     pub draft: Option<(PathBuf, Duration)>,
 }
@@ -86,7 +88,8 @@ impl KeyArguments {
             let (cosigner, key) = read_cosigner(text, &client).await?;
             wallet.add_cosigner(cosigner, key)?;
         }
-        Ok(Sender { state, wallet, catalog, commitment: self.commitment.into(), draft: None })
+        let id_policy = IdPolicy::new(network.allow_wallet_ids, Some(&self.key));
+        Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })
     }
 }
 
@@ -321,7 +324,9 @@ impl Sender {
                 | Instruction::ScheduleCancel { .. }
         );
         if !is_idempotent {
-            self.state.check_repetition(self.wallet.get_id(), &instruction, None)?;
+            self.state
+                .check_repetition(self.get_client(), self.wallet.get_id(), &instruction, None, None)
+                .await?;
             self.state.end_interrupted(&self.wallet).await?;
         }
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
@@ -330,6 +335,18 @@ impl Sender {
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
         ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
+            .await
+    }
+
+    /// Submits `instructions` at the same time, with consecutive nonces. Repeating them must be harmless.
+    pub async fn submit_together(
+        &self,
+        instructions: Vec<Instruction>,
+    ) -> anyhow::Result<Vec<ExecutionReport>> {
+        let submit_transaction = |transaction| {
+            ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
+        };
+        try_join_all(self.wallet.sign_instructions(instructions).await?.into_iter().map(submit_transaction))
             .await
     }
 

@@ -39,22 +39,31 @@ pub fn format_table<const N: usize>(
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
-/// Escapes the control characters in another user's text, which a terminal would interpret.
-pub fn escape_for_terminal(text: &str) -> String {
-    text.chars()
-        .map(
-            |character| {
-                if character.is_control() { character.escape_default().to_string() } else { character.into() }
-            },
-        )
-        .collect()
+/// Whether a terminal would interpret `character`, as a control or as a change of the text's direction.
+pub fn is_terminal_control(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
-/// Prefixes text that a spreadsheet would evaluate as a formula.
+/// Escapes the characters in another user's text that a terminal would interpret.
+pub fn escape_for_terminal(text: &str) -> String {
+    let escape = |character: char| match is_terminal_control(character) {
+        true => character.escape_default().to_string(),
+        false => character.into(),
+    };
+    text.chars().map(escape).collect()
+}
+
+/// Prefixes each part of `text` that a spreadsheet would evaluate as a formula. A spreadsheet that expects another
+/// delimiter ignores the quotes around the cell, and splits it at that delimiter and at line ends.
 pub fn escape_for_spreadsheet(text: &str) -> String {
-    let is_formula =
-        text.trim_start().starts_with(['=', '+', '-', '@']) || text.starts_with(['\t', '\r', '\'']);
-    if is_formula { format!("'{text}") } else { text.to_owned() }
+    let escape_part = |(index, part): (usize, &str)| {
+        let start = part.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
+        let needs_prefix =
+            start.starts_with(['=', '+', '-', '@']) || index == 0 && part.starts_with(['\t', '\r', '\'']);
+        if needs_prefix { format!("'{part}") } else { part.to_owned() }
+    };
+    text.split_inclusive([',', ';', '\t', '|', '\r', '\n']).enumerate().map(escape_part).collect()
 }
 
 /// Like [`escape_for_spreadsheet`], and also prefixes text that a spreadsheet would turn into another number or a date.
@@ -63,7 +72,8 @@ pub fn escape_for_display_in_spreadsheet(text: &str) -> String {
         && !text.contains(|character: char| character.is_alphabetic() && !"eE".contains(character));
     // From 12 digits, a number is shown in scientific notation.
     let is_preserved = text.len() < 12 && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
-    if is_numeric && !is_preserved { format!("'{text}") } else { escape_for_spreadsheet(text) }
+    let escaped = escape_for_spreadsheet(text);
+    if is_numeric && !is_preserved && !escaped.starts_with('\'') { format!("'{escaped}") } else { escaped }
 }
 
 /// Returns the specification's name of the record's instruction, `end_of_block` for a block receipt, or `unknown`.
@@ -198,6 +208,20 @@ pub async fn format_events(
 mod tests {
     use super::*;
     use crate::user::account_history::parse_time;
+
+    #[test]
+    fn no_part_of_a_cell_is_a_formula() {
+        for (text, expected) in [
+            ("=1+1", "'=1+1"),
+            ("INV-1;=1+1;", "INV-1;'=1+1;"),
+            ("1,+1\t @A1|-1\n\"=1", "1,'+1\t' @A1|'-1\n'\"=1"),
+            ("INV-1; INV-2, a=b", "INV-1; INV-2, a=b"),
+        ] {
+            assert_eq!(escape_for_spreadsheet(text), expected);
+            assert_eq!(escape_for_display_in_spreadsheet(text), expected);
+        }
+        assert_eq!(escape_for_display_in_spreadsheet("1;=1+1"), "'1;'=1+1");
+    }
 
     #[test]
     fn times_survive_a_round_trip() {

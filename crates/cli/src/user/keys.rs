@@ -1,5 +1,6 @@
 //! Finds key files and wallet ids from what the user typed.
 
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -7,6 +8,7 @@ use mesa_api::methods::GetWallet;
 use mesa_api::{AddressError, ReadOptions, WalletName};
 use mesa_client::Client;
 use mesa_crypto::{KeyFile, SigningKey};
+use mesa_testnet::DEMO_WALLET_NAMES;
 use mesa_types::{PublicKey, WalletId};
 
 use super::network::LOCAL_DIRECTORY;
@@ -15,6 +17,45 @@ use super::network::LOCAL_DIRECTORY;
 fn resolve_key_path(name: &Path) -> PathBuf {
     let demo_path = Path::new(LOCAL_DIRECTORY).join("wallets").join(name).with_added_extension("json");
     if !name.is_file() && demo_path.is_file() { demo_path } else { name.to_owned() }
+}
+
+/// Decides which wallets may be paid or trusted by their id, which has no checksum.
+pub struct IdPolicy {
+    allows_all: bool,
+    /// Where the demo wallets' key files may be. Their holder is no stranger to these wallets.
+    demo_directories: Vec<PathBuf>,
+    demo_wallets: OnceCell<Vec<WalletId>>,
+}
+
+impl IdPolicy {
+    pub fn new(allows_all: bool, sender_key: Option<&Path>) -> Self {
+        let key_directory = sender_key.and_then(Path::parent).map(Path::to_owned);
+        let demo_directories =
+            key_directory.into_iter().chain([Path::new(LOCAL_DIRECTORY).join("wallets")]).collect();
+        Self { allows_all, demo_directories, demo_wallets: OnceCell::new() }
+    }
+
+    pub fn check_id(&self, wallet: WalletId) -> anyhow::Result<()> {
+        let list_demo_wallets = || {
+            let list_paths =
+                |directory: &PathBuf| DEMO_WALLET_NAMES.map(|name| directory.join(format!("{name}.json")));
+            let paths = self.demo_directories.iter().flat_map(list_paths);
+            paths.filter_map(|path| KeyFile::read(&path).ok()?.wallet).collect()
+        };
+        ensure!(
+            self.allows_all || self.demo_wallets.get_or_init(list_demo_wallets).contains(&wallet),
+            "wallet id {wallet} has no checksum, so a mistyped one names a stranger; ask its owner for the address, \
+             or pass --allow-wallet-ids"
+        );
+        Ok(())
+    }
+
+    pub fn check_argument(&self, argument: WalletArgument) -> anyhow::Result<()> {
+        match argument {
+            WalletArgument::Name(WalletName::Id(wallet)) => self.check_id(wallet),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Reads a key that is linked to a wallet.

@@ -11,7 +11,7 @@ use mesa_client::{Client, Draft};
 use mesa_types::{AssetId, Envelope, Instruction, Leg, Slot};
 use serde_json::json;
 
-use super::catalog::{Catalog, read_accounts};
+use super::catalog::{Catalog, read_verified_accounts};
 use super::format::{escape_for_terminal, format_table};
 use crate::output::OutputFormat;
 
@@ -38,7 +38,8 @@ pub async fn describe_terms(client: &Client, draft: &Draft) -> anyhow::Result<(s
     let slot = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value;
     let action = describe_instruction(client, &catalog, &body.instruction, slot).await?;
     let legs = list_legs(&body.instruction);
-    let accounts = read_accounts(client, legs.iter().flat_map(|leg| [leg.from, leg.to]), slot).await?;
+    let accounts =
+        read_verified_accounts(client, legs.iter().flat_map(|leg| [leg.from, leg.to]), slot).await?;
     let (mut rows, mut leg_objects) = (Vec::new(), Vec::new());
     for leg in legs {
         let [from, to] = [leg.from, leg.to].map(|account| accounts[&account].wallet);
@@ -96,9 +97,11 @@ async fn describe_instruction(
 ) -> anyhow::Result<String> {
     use Instruction::*;
     let read_owner = async |account| {
-        anyhow::Ok(catalog.format_wallet(read_accounts(client, [account], slot).await?[&account].wallet))
+        anyhow::Ok(
+            catalog.format_wallet(read_verified_accounts(client, [account], slot).await?[&account].wallet),
+        )
     };
-    let get_symbol = |asset| catalog.get_asset(asset).map(|asset| &asset.symbol);
+    let get_symbol = |asset| catalog.get_asset(asset).map(|asset| catalog.format_symbol(asset));
     let get_verb = |is_frozen| if is_frozen { "freeze" } else { "unfreeze" };
     Ok(match *instruction {
         Transfer { .. } => "transfer".into(),

@@ -27,7 +27,7 @@ fn sponsor_pays_only_the_fees_of_a_customer_without_funds() {
         &format!(
             "hold place --key dave.json --sponsor 3 --draft hold.json --to bob --amount 7 --asset EUR --expires-in 1h --reference {UUID}"
         ),
-        "settle create theft.json --leg carol,4,5,EUR --sender 4 --sponsor carol",
+        "settle create theft.json --leg carol,dave.json,5,EUR --sender 4 --sponsor carol",
         "hold place --key dave.json --sponsor 3 --draft costly.json --to bob --amount 1 --asset EUR --expires-in 1h --fee 9",
     ] {
         shell.run_text(command);

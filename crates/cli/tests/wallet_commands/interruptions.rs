@@ -79,6 +79,24 @@ fn running_command_fails_resolve_and_blocks_its_repetition() {
 }
 
 #[test]
+fn expired_draft_is_replaced_with_its_nonce_and_without_a_noop() {
+    let shell = Shell::start(1);
+    shell.run_text("wallet set-guardians bob --require-approval --key alice --cosigner bob");
+    let write_draft = |name: &str, lifetime: &str| {
+        shell.run_text(&format!("{TRANSFER} --cosigner 2 --draft {name} --draft-expires-in {lifetime}"));
+        shell.run_json(&format!("draft sign {name} --key bob --yes"))["expiry_slot"].as_u64()
+    };
+    let expiry_slot = write_draft("first.json", "0s");
+    interrupt_command(&shell, "draft submit first.json");
+    while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= expiry_slot {}
+    write_draft("second.json", "1h");
+    shell.run_text("draft submit second.json");
+    shell.assert_failure(&format!("{TRANSFER} --cosigner bob"), "could pay twice");
+    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "superseded");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
 fn every_signing_command_applies_once_after_an_interruption() {
     let shell = Shell::start(1);
     for name in ["dave", "trade", "next"] {

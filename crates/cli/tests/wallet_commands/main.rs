@@ -3,9 +3,12 @@
 mod addresses;
 mod ambiguous_input;
 mod banks;
+mod exports;
 mod failover;
+mod freezes;
 mod interruptions;
 mod later_versions;
+mod payees;
 mod payouts;
 mod proxy;
 mod shell;

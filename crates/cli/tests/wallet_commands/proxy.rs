@@ -31,6 +31,7 @@ pub struct Faults {
 pub struct Proxy {
     pub address: String,
     faults: Arc<Mutex<Faults>>,
+    requests: Arc<Mutex<Vec<Value>>>,
     _runtime: Runtime,
 }
 
@@ -41,19 +42,34 @@ impl Proxy {
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let (address, faults) = (listener.local_addr().unwrap().to_string(), Arc::<Mutex<Faults>>::default());
         let (upstream, shared_faults) = (upstream.to_owned(), faults.clone());
+        let requests = Arc::<Mutex<Vec<Value>>>::default();
+        let shared_requests = requests.clone();
         runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
                 let (upstream, faults, tls) = (upstream.clone(), shared_faults.clone(), tls.clone());
+                let requests = shared_requests.clone();
                 tokio::spawn(async move {
                     socket.set_nodelay(true)?;
                     match tls {
-                        Some(tls) => relay_messages(tls.accept(socket).await?, &upstream, &faults).await,
-                        None => relay_messages(socket, &upstream, &faults).await,
+                        Some(tls) => {
+                            relay_messages(tls.accept(socket).await?, &upstream, &faults, &requests).await
+                        }
+                        None => relay_messages(socket, &upstream, &faults, &requests).await,
                     }
                 });
             }
         });
-        Self { address, faults, _runtime: runtime }
+        Self { address, faults, requests, _runtime: runtime }
+    }
+
+    /// Lists the parameters of the requests for `method`, oldest first.
+    pub fn list_parameters(&self, method: &str) -> Vec<Value> {
+        let requests = self.requests.lock().unwrap();
+        requests
+            .iter()
+            .filter(|request| request["method"] == method)
+            .map(|request| request["params"].clone())
+            .collect()
     }
 
     pub fn set_faults(&self, faults: Faults) {
@@ -69,6 +85,7 @@ async fn relay_messages(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     upstream: &str,
     faults: &Mutex<Faults>,
+    requests: &Mutex<Vec<Value>>,
 ) -> anyhow::Result<()> {
     let mut client = tokio_tungstenite::accept_async(socket).await?;
     let upstream_socket = TcpStream::connect(upstream).await?;
@@ -82,6 +99,7 @@ async fn relay_messages(
             request = client.next() => {
                 let Some(Ok(Message::Text(text))) = request else { return Ok(()) };
                 let request: Value = serde_json::from_str(&text)?;
+                requests.lock().unwrap().push(request.clone());
                 methods.insert(request["id"].as_u64(), request["method"].clone());
                 if get_faults().dropped_method != request["method"].as_str() {
                     server.send(Message::Text(text)).await?;

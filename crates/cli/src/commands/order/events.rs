@@ -41,18 +41,35 @@ impl super::Arguments {
         let mut subscription =
             client.subscribe(Topic::Orders { wallet }, commitment, arguments.after_height).await?;
         let mut height = arguments.after_height.unwrap_or(0);
-        while arguments.follow || height < last_height {
-            let mut notification = subscription.receive_notification().await?;
-            height = notification.context.height;
-            if let Some(highest_market) = retain_market(&mut notification.update, market) {
-                if highest_market.to_index() >= catalog.markets.len() {
-                    catalog = Catalog::read(&client).await?;
+        let print_notifications = async {
+            let mut is_interrupted = false;
+            while arguments.follow || height < last_height {
+                let mut notification = match subscription.receive_notification().await {
+                    Err(error) if arguments.follow && error.is_retryable() && !error.is_contradiction() => {
+                        if !std::mem::replace(&mut is_interrupted, true) {
+                            eprintln!("warning: waiting for a validator: {error}");
+                        }
+                        continue;
+                    }
+                    result => result?,
+                };
+                is_interrupted = false;
+                if let Some(highest_market) = retain_market(&mut notification.update, market) {
+                    if highest_market.to_index() >= catalog.markets.len() {
+                        // Without it, the events show the market's id and minor units.
+                        catalog = Catalog::read(&client).await.unwrap_or(catalog);
+                    }
+                    output.print_result(&notification, || format_notification(&catalog, &notification))?;
                 }
-                output.print_result(&notification, || format_notification(&catalog, &notification))?;
+                height = notification.context.height;
             }
+            Ok(())
+        };
+        let result = print_notifications.await;
+        if height > 0 || arguments.after_height.is_some() {
+            eprintln!("To continue, pass --after-height {height}");
         }
-        eprintln!("To continue, pass --after-height {height}");
-        Ok(())
+        result
     }
 }
 

@@ -1,18 +1,44 @@
 //! Finds the blocks of a statement's period, and fails where block times cannot delimit it (`journal/block-time.md`).
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{GetBlock, GetRawBlocks};
-use mesa_api::{Page, TransactionRecord};
-use mesa_client::ClientError;
+use mesa_api::methods::{FindHeight, GetBlock, GetRawBlocks};
+use mesa_api::{Page, ReadOptions, TransactionRecord};
+use mesa_client::{Client, ClientError};
+use mesa_types::Slot;
 
 use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
 use crate::user::format::format_time;
 
 /// A smaller difference between a block's time and its leader's clock counts as clock error.
 const MIN_OUTAGE_MS: u64 = 10_000;
+/// The longest wait for block times to pass the end of a period, and the interval of its checks.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns a finalized slot at which a block has reached `end_ms`, or `None` if that time is in the future. Block times
+/// lag the clock, so a payment can still be dated in a period that has just ended.
+pub async fn wait_until_closed(client: &Client, end_ms: u64) -> anyhow::Result<Option<Slot>> {
+    let deadline = Instant::now() + CLOSING_TIMEOUT;
+    loop {
+        let response = client.read(&FindHeight { timestamp_ms: end_ms }, ReadOptions::FINALIZED).await?;
+        if response.value.is_some() {
+            return Ok(Some(response.context.slot));
+        }
+        if i128::from(end_ms) > jiff::Timestamp::now().as_millisecond().into() {
+            return Ok(None);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the period ends at {}, which no finalized block has reached, so it can still get postings",
+            format_time(end_ms)
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
 
 /// Returns heights that include the account's transactions from the time `from` until before `to`. If block times
 /// are disordered, they may include others too, which the caller must refuse.

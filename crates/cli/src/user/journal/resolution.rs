@@ -3,8 +3,8 @@
 use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, ReadOptions};
-use mesa_client::{Resolution, SignedTransaction, Wallet};
-use mesa_types::{Code, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
+use mesa_client::{Client, Resolution, SignedTransaction, Wallet};
+use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
 use super::{Contents, Ending, Journal, PENDING_EXTENSION, Record, StateDirectory};
 use crate::user::format::format_name;
@@ -44,6 +44,18 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
 }
 
 impl Contents {
+    /// Tells the user what an interrupted command has left undone besides its transactions.
+    pub fn describe_remaining_work(&self) -> Option<String> {
+        if let Some(id) = &self.payout_id {
+            return Some(format!("Payout {id} was interrupted; run it again to pay its other rows"));
+        }
+        let instruction =
+            Transaction::decode(&self.attempts.first()?.transaction.bytes).ok()?.body.instruction;
+        matches!(instruction, Instruction::FreezeAccount { .. } | Instruction::FreezeSeat { .. }).then(|| {
+            "A freeze or an unfreeze was interrupted; run it again, so that it covers every deposit".into()
+        })
+    }
+
     /// Names the journal's command. It must have a payout id or a transaction.
     pub(super) fn describe_command(&self) -> String {
         match &self.payout_id {
@@ -94,26 +106,41 @@ impl Journal {
 
 impl StateDirectory {
     /// Refuses `instruction` if an interrupted command of `wallet` may have applied it, on this chain or before a
-    /// restore. `own_id` is the transaction that holds it, if it is signed already.
-    pub fn check_repetition(
+    /// restore. If it is signed already, `own_id` is the transaction that holds it. Without `own_nonce`, it will get the
+    /// chain's nonce.
+    pub async fn check_repetition(
         &self,
+        client: &Client,
         wallet: WalletId,
         instruction: &Instruction,
         own_id: Option<TransactionId>,
+        own_nonce: Option<u64>,
     ) -> anyhow::Result<()> {
-        for predecessor in &self.predecessors {
-            predecessor.check_repetition(wallet, instruction, own_id)?;
-        }
         let instruction = clear_generated_fields(instruction.clone());
-        let (_lock, journals) = self.open_interrupted(wallet)?;
-        for journal in journals {
-            for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
-                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body.instruction;
-                ensure!(
-                    Some(attempt.transaction.id) == own_id || clear_generated_fields(earlier) != instruction,
-                    "nothing was sent, because this could pay twice: {}",
-                    journal.describe_interruption()
-                );
+        // At most one transaction per nonce applies, even if the expiry is false. Resolving it instead takes a `noop`,
+        // whose fee or signers may be unavailable.
+        let is_replaced = async |earlier: &Envelope| {
+            let state = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+            anyhow::Ok(
+                [state.value.nonce, own_nonce.unwrap_or(state.value.nonce)] == [earlier.nonce; 2]
+                    && earlier.expiry_slot <= state.context.slot,
+            )
+        };
+        for directory in self.predecessors.iter().chain([self]) {
+            let (_lock, journals) = directory.open_interrupted(wallet)?;
+            for journal in journals {
+                let is_replaceable =
+                    directory.chain_id == self.chain_id && journal.contents.payout_id.is_none();
+                for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+                    let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
+                    ensure!(
+                        Some(attempt.transaction.id) == own_id
+                            || clear_generated_fields(earlier.instruction) != instruction
+                            || is_replaceable && is_replaced(&earlier.envelope).await.unwrap_or(false),
+                        "nothing was sent, because this could pay twice: {}",
+                        journal.describe_interruption()
+                    );
+                }
             }
         }
         Ok(())

@@ -56,7 +56,7 @@ impl StateDirectory {
             }
         }
         // A concurrent command may have reopened a journal before the listing above.
-        self.check_repetition(wallet, &body.instruction, own_id)?;
+        self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
         self.check_running(body)
     }
 

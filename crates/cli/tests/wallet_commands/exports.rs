@@ -1,0 +1,71 @@
+//! Exports and event streams are complete, and another party's text stays text.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use crate::proxy::Proxy;
+use crate::shell::Shell;
+
+#[test]
+fn reference_reaches_no_terminal_as_a_control_sequence() {
+    let shell = Shell::start(1);
+    let (reference, controls) =
+        ("\u{1b}]52;c;A\u{7}\u{9b}\u{202e}", ['\u{1b}', '\u{7}', '\u{9b}', '\u{202e}']);
+    shell.run_text(&format!("transfer --key alice --to bob --amount 1 --reference {reference}"));
+    for arguments in ["statement bob", "history bob", "statement bob --output json"] {
+        let (program, rpc) = (env!("CARGO_BIN_EXE_mesa"), shell.cluster.get_rpc_address(0));
+        // `script` provides a pseudoterminal.
+        let mut command = Command::new("script");
+        command.args(["-qec", &format!("'{program}' {arguments} --rpc {rpc}"), "/dev/null"]);
+        let text = String::from_utf8(command.current_dir(&shell.directory).output().unwrap().stdout).unwrap();
+        assert!(text.contains("]52;c;A") && !text.contains(controls), "{arguments}: {text:?}");
+    }
+    assert_eq!(shell.run_json("statement bob")["rows"][1]["reference"], reference);
+    assert!(shell.run_text("statement bob").contains(reference));
+}
+
+#[test]
+fn statement_of_a_past_period_needs_a_block_after_it() {
+    let shell = Shell::start(1);
+    let output = shell.build_command("statement bob --to 2999-01-01").output().unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("still open"));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("findHeight", |height| *height = Value::Null);
+    let command = format!("statement bob --to {} --rpc {}", jiff::Timestamp::now(), proxy.address);
+    shell.assert_failure(&command, "which no finalized block has reached");
+}
+
+#[test]
+fn balances_read_the_assets_from_the_slot_of_the_export() {
+    let shell = Shell::start(1);
+    let slot = shell.run_json("asset create GOLD --decimals 0 --key operator")["record"]["slot"].take();
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    shell.run_text(&format!("balances --rpc {}", proxy.address));
+    // The assets are read from the slot of the markets.
+    assert!(proxy.list_parameters("getMarkets")[0]["minContextSlot"].as_u64() >= slot.as_u64());
+}
+
+#[test]
+fn following_order_events_outlasts_an_outage() {
+    let mut shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    let place_order = |shell: &Shell, id: u32| {
+        shell.run_text(&format!("order place --key alice --side buy --quantity 1 --price 10 --id {id}"))
+    };
+    let mut command = shell.build_command("order events alice --follow --after-height 0");
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut events = BufReader::new(child.stdout.take().unwrap()).lines();
+    place_order(&shell, 1);
+    assert!(events.next().unwrap().unwrap().contains("order 1 "));
+    shell.cluster.kill_validator(0).unwrap();
+    let mut messages = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().contains("waiting for a validator"));
+    shell.cluster.start_stopped().unwrap();
+    shell.cluster.wait_until_ready().unwrap();
+    place_order(&shell, 2);
+    assert!(events.next().unwrap().unwrap().contains("order 2 "));
+    child.kill().unwrap();
+    child.wait().unwrap();
+}

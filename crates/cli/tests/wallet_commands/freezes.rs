@@ -1,0 +1,55 @@
+//! A freeze reaches every deposit, despite an interruption or a lagging validator.
+
+use serde_json::Value;
+
+use crate::proxy::{Faults, Proxy};
+use crate::shell::Shell;
+
+const FREEZE: &str = "asset freeze bob --asset CHF --key operator";
+
+fn start_with_deposit() -> (Shell, Proxy) {
+    let shell = Shell::start(1);
+    for command in [
+        "asset create CHF --decimals 2 --freezable --key operator",
+        "market create CHF/USD --lot-size 1 --tick-size 0.01 --key operator",
+        "wallet open-account CHF --key bob",
+        "asset mint --asset CHF --amount 10 --to bob --key operator",
+        "order deposit --amount 4 --asset CHF --market CHF/USD --key bob",
+    ] {
+        shell.run_text(&format!("{command} --commitment confirmed"));
+    }
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    shell.run_text("wallet skip-nonce --key bob");
+    (shell, proxy)
+}
+
+fn is_deposit_frozen(shell: &Shell) -> bool {
+    shell.run_text("order list bob --market CHF/USD").contains("has frozen this deposit")
+}
+
+#[test]
+fn deposit_is_frozen_no_later_than_the_account() {
+    let (shell, proxy) = start_with_deposit();
+    proxy.set_faults(Faults { dropped_method: Some("getReceiptProof"), ..Faults::default() });
+    let mut child = shell.build_command(&format!("{FREEZE} --rpc {}", proxy.address)).spawn().unwrap();
+    while shell.run_json("balance bob --asset CHF")["accounts"][0]["frozen"] != true {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(is_deposit_frozen(&shell));
+    shell.run_text(FREEZE);
+    assert!(
+        shell.run_text("resolve --key operator").contains("run it again, so that it covers every deposit")
+    );
+}
+
+#[test]
+fn deposits_are_read_again_from_the_slot_of_the_freeze() {
+    let (shell, proxy) = start_with_deposit();
+    let output = shell.run_text(&format!("{FREEZE} --rpc {} --output json", proxy.address));
+    let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    for method in ["getMarkets", "getOrders"] {
+        assert_eq!(proxy.list_parameters(method).last().unwrap()["minContextSlot"], report["record"]["slot"]);
+    }
+}

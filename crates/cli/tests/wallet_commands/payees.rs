@@ -1,0 +1,67 @@
+//! Neither a typing error nor one validator's answer selects the payee.
+
+use serde_json::json;
+
+use crate::proxy::Proxy;
+use crate::shell::Shell;
+
+#[test]
+fn wallet_id_of_a_stranger_is_paid_only_on_request() {
+    let shell = Shell::start(1);
+    let key = shell.run_json("keygen dave.json")["key"].take();
+    let report = shell.run_json(&format!("wallet open --key carol --public-key {}", key.as_str().unwrap()));
+    let address = report["address"].as_str().unwrap();
+    shell.write_file("pay.csv", "wallet,amount,asset\n4,7,USD\n");
+    for command in [
+        "transfer --key alice --to 4 --amount 1",
+        "hold place --key alice --to 4 --amount 2 --expires-in 1h",
+        "asset mint --key operator --to 4 --amount 3",
+        "asset create GOLD --decimals 0 --issuer 4 --key operator",
+        "settle create deal.json --leg alice,4,1,USD",
+        "payout pay.csv --key alice",
+        "wallet set-guardians 4 --key bob",
+    ] {
+        shell.assert_failure(command, "wallet id 4 has no checksum");
+        shell.run_text(&format!("{command} --allow-wallet-ids"));
+    }
+    shell.write_file(
+        "addresses.csv",
+        format!("wallet,address,amount,asset\n4,{address},20,USD\n{address},,30,USD\n"),
+    );
+    shell.run_text("payout addresses.csv --key alice");
+    let mut command = shell.build_command("transfer --key alice --to 4 --amount 100");
+    assert!(command.env("MESA_ALLOW_WALLET_IDS", "1").output().unwrap().status.success());
+    assert_eq!(shell.read_balance("4", "USD"), "161.00");
+}
+
+#[test]
+fn forged_account_redirects_no_payment() {
+    const CAROL_USD: u32 = 9;
+    let shell = Shell::start(1);
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,7,USD\n");
+    shell.run_text("settle create carol.json --leg alice,carol,1,USD");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let assert_refused = |command: &str| {
+        shell.assert_failure(&format!("{command} --rpc {}", proxy.address), "account 9 belongs to wallet 3")
+    };
+    proxy.alter_values("getWallet", |wallet| {
+        if wallet["id"] == 2 {
+            wallet["accounts"][0]["id"] = json!(CAROL_USD);
+        }
+    });
+    for command in [
+        "transfer --key alice --to bob --amount 1",
+        "hold place --key alice --to bob --amount 1 --expires-in 1h",
+        "asset mint --key operator --to bob --amount 1",
+        "settle create deal.json --leg alice,bob,1,USD",
+        "payout pay.csv --key alice",
+    ] {
+        assert_refused(command);
+    }
+    proxy.alter_values("getBalances", |accounts| {
+        let accounts = accounts.as_array_mut().unwrap().iter_mut();
+        accounts.filter(|account| account["id"] == CAROL_USD).for_each(|account| account["wallet"] = json!(2))
+    });
+    assert_refused("settle sign carol.json --key alice --yes");
+    assert_eq!(shell.read_balance("carol", "USD"), "1000000.00");
+}
