@@ -14,6 +14,7 @@ mod block_log;
 mod config;
 mod execution;
 mod follower;
+mod fork_check;
 mod freshness;
 mod monitor;
 mod node;

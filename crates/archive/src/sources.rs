@@ -10,8 +10,10 @@ use mesa_client::{ClientError, Connection};
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, StoredBlock};
 use mesa_types::{ChainId, Slot, ValidatorId};
-use mesa_validator::node_parts::{BatchBlock, verify_batch};
+use mesa_validator::node_parts::{BatchBlock, verify_batch, verify_batch_without_receipts};
 
+use crate::ArchiveConfig;
+use crate::fork_check::ForkCheck;
 use crate::sets::StoredSets;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,6 +87,11 @@ impl Endpoint {
 pub(crate) struct Sources {
     pub sets: Arc<StoredSets>,
     endpoints: Vec<Endpoint>,
+    /// The first this many endpoints are validators.
+    validator_count: usize,
+    fork_check: ForkCheck,
+    /// A caller that executes the blocks must not depend on the receipts that the sources have stored.
+    omits_receipts: bool,
     index: usize,
     turn_start_time: Instant,
     /// Whether the current source had no further blocks when it last answered.
@@ -94,11 +101,16 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    /// `addresses` must not be empty.
-    pub fn new(sets: Arc<StoredSets>, addresses: &[&String]) -> Self {
+    /// `config` must have a validator's address.
+    pub fn new(sets: Arc<StoredSets>, config: &ArchiveConfig, omits_receipts: bool) -> Self {
+        let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
+        let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));
         Self {
+            validator_count: config.validator_addresses.iter().filter(|address| !address.is_empty()).count(),
+            fork_check: ForkCheck::new(sets.history.get_latest().get_chain_id(), &config.validator_addresses),
             sets,
             endpoints: addresses.iter().map(|address| Endpoint::new(address, None)).collect(),
+            omits_receipts,
             index: rand::random_range(0..addresses.len()),
             turn_start_time: Instant::now(),
             is_at_tip: false,
@@ -155,7 +167,8 @@ impl Sources {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let next_height = first_height + blocks.len() as u64;
-            let method = GetRawBlocks { first_height: next_height, limit: None, omit_receipts: false };
+            let method =
+                GetRawBlocks { first_height: next_height, limit: None, omit_receipts: self.omits_receipts };
             // A minimum slot makes a stale node answer too. Its blocks are as good as any.
             let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
             let Response { context, value: page } = self.endpoints[self.index].read(&method, options).await?;
@@ -167,7 +180,13 @@ impl Sources {
             if let Some(last_index) = blocks.iter().rposition(|block| block.confirmation.is_some()) {
                 blocks.truncate(last_index + 1);
                 self.poll_sets(blocks[last_index].header.slot).await?;
-                return verify_blocks(&self.sets.history, first_height, blocks);
+                let mut blocks =
+                    verify_blocks(&self.sets.history, first_height, blocks, self.omits_receipts)?;
+                if self.index >= self.validator_count {
+                    self.fork_check.remove_abandoned_blocks(&mut blocks).await;
+                    ensure!(!blocks.is_empty(), "a validator has another block at height {first_height}");
+                }
+                return Ok(blocks);
             }
             ensure!(
                 start_time.elapsed() < timeout
@@ -185,6 +204,7 @@ fn verify_blocks(
     sets: &SetHistory,
     first_height: u64,
     blocks: Vec<RawBlock>,
+    omits_receipts: bool,
 ) -> anyhow::Result<Vec<StoredBlock>> {
     let convert_block = |RawBlock { header, payload, receipts, result, confirmation }| BatchBlock {
         summary: BlockSummary { header, result },
@@ -195,5 +215,6 @@ fn verify_blocks(
     let blocks: Vec<_> = blocks.into_iter().map(convert_block).collect();
     let confirmation =
         blocks.last().and_then(|block| block.confirmation.clone()).expect("the last block is confirmed");
-    verify_batch(sets, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
+    let verify = if omits_receipts { verify_batch_without_receipts } else { verify_batch };
+    verify(sets, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
 }

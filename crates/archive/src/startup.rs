@@ -100,9 +100,8 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     runtime.spawn(server.clone().serve_connections(listener));
     freshness.start_polling(chain_id, &config.validator_addresses, &store, &handle);
 
-    let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
-    let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));
-    let [sources, repair_sources] = [(); 2].map(|()| Sources::new(sets.clone(), &addresses));
+    let [sources, repair_sources] =
+        [true, false].map(|omits_receipts| Sources::new(sets.clone(), config, omits_receipts));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
     let repair_freshness = freshness.clone();

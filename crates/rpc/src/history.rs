@@ -254,17 +254,17 @@ impl HistoryRead for GetRawBlocks {
         let limit = resolve_page_size("limit", self.limit.or(Some(MAX_PAGE_ITEMS as u32)))?;
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for height in (self.first_height..=context.height).take(limit) {
-            let stored = match backend.store.read_block(height) {
+            let stored = match self.omit_receipts {
+                true => backend.store.read_block_without_receipts(height),
+                false => backend.store.read_block(height),
+            };
+            let stored = match stored {
                 Ok(Some(stored)) => stored,
                 // The next call starts at the unreadable block and reports it.
                 Err(error) if blocks.is_empty() => return Err(backend.convert_storage_error(error)),
                 _ => break,
             };
-            let receipts = if self.omit_receipts {
-                Bytes::new()
-            } else {
-                Bytes::copy_from_slice(stored.receipts.as_bytes())
-            };
+            let receipts = Bytes::copy_from_slice(stored.receipts.as_bytes());
             byte_count += stored.block.get_payload().len() + receipts.len();
             blocks.push(RawBlock {
                 header: *stored.block.get_header(),

@@ -3,7 +3,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use mesa_types::{Hash, ReceiptList};
+
 use crate::{BlockTimeRule, StorageError};
+
+pub(crate) type ReceiptsHasher = fn(&ReceiptList) -> Hash;
 
 /// The settings of a [`crate::ChainStore`].
 #[derive(Clone, Debug)]
@@ -28,6 +32,8 @@ pub struct StoreConfig {
     pub prunes_only_archived: bool,
     /// Gives the time that [`crate::ChainStore::get_pruned_time`] returns.
     pub block_time_rule: BlockTimeRule,
+    /// Computes a result's `receipts_hash`. With it, receipts that have another hash count as damage.
+    pub compute_receipts_hash: Option<ReceiptsHasher>,
     /// The history keeps the confirmation of an empty block only once per this many heights.
     pub empty_confirmation_interval: u64,
     /// A shorter log segment is not compacted. A full one has 128 MiB.
@@ -52,6 +58,7 @@ impl Default for StoreConfig {
             history_retention_blocks: None,
             prunes_only_archived: false,
             block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },
+            compute_receipts_hash: None,
             empty_confirmation_interval: 128,
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,
@@ -71,6 +78,8 @@ pub enum StorageEvent {
     SnapshotRejected { height: u64, reason: String },
     /// The verifier could not run on the snapshot at `height`. It was not published.
     SnapshotUnverified { height: u64, error: StorageError },
+    /// The receipts that were stored at `height` are not those of its result, so its index entries may be wrong too.
+    WrongReceipts { height: u64 },
     /// A write failed. The store accepts no more blocks, and the validator must stop signing.
     Failed(StorageError),
 }

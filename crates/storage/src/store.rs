@@ -101,7 +101,7 @@ impl ChainStore {
             Ok(())
         })?;
         store.spawn_thread("storage-copy", move |shared| {
-            shared.run_snapshot_thread(captures, history, write_rate)
+            shared.run_snapshot_thread(captures, history, header.height + 1, write_rate)
         })?;
         store.spawn_thread("storage-history", move |shared| {
             shared.run_history_thread(history_queue, config.empty_confirmation_interval);
@@ -259,6 +259,22 @@ impl ChainStore {
         self.shared.history.set_archived_height(height);
     }
 
+    /// Spares the backfill of the blocks up to `height` that are beyond the retention. The limit may fall.
+    pub fn set_archive_tip_height(&self, height: u64) {
+        self.shared.history.set_archive_tip_height(height);
+    }
+
+    /// Returns the next consecutive heights from `first_height` whose pruning waits only for [`Self::set_archived_height`].
+    pub fn find_expired_heights(&self, first_height: u64) -> Result<Option<Range<u64>>> {
+        self.shared.history.find_expired_heights(first_height, self.shared.get_history_height())
+    }
+
+    /// Spares the backfill of `heights`, which a quorum lacks, until the next start. That applies only to the lowest
+    /// of [`Self::list_backfill_heights`], and only beyond the retention. Returns whether it applied.
+    pub fn record_pruned_heights(&self, heights: Range<u64>) -> bool {
+        self.shared.history.record_pruned_heights(heights, self.shared.get_history_height())
+    }
+
     /// Returns what is known to be missing or damaged. It does not read the disk.
     pub fn get_health(&self) -> StorageHealth {
         self.shared.history.get_health(self.shared.get_history_height())
@@ -269,7 +285,7 @@ impl ChainStore {
         self.shared.history.find_first_proposal_height(self.shared.get_history_height())
     }
 
-    /// Returns the retained heights to fetch from peers for [`Self::backfill_blocks`], as disjoint ranges: the damaged
+    /// Returns the heights to fetch from peers for [`Self::backfill_blocks`], as disjoint ranges: the damaged
     /// and the missing ones, ascending.
     pub fn list_backfill_heights(&self) -> Vec<Range<u64>> {
         let mut ranges = self.shared.history.list_defects(self.shared.get_history_height()).concat();

@@ -184,11 +184,18 @@ impl Shared {
         &self,
         captures: Receiver<SnapshotCapture>,
         history_queue: Sender<Task>,
+        mut next_unverified_height: u64,
         bytes_per_second: u64,
     ) -> Result<()> {
         for capture in captures {
             let file = NamedFile::create_temporary(&self.directory.get_snapshot_path(capture.header.height))?;
-            let result = self.write_snapshot(capture, &file, &history_queue, bytes_per_second);
+            let result = self.write_snapshot(
+                capture,
+                &file,
+                &history_queue,
+                &mut next_unverified_height,
+                bytes_per_second,
+            );
             files::remove_file(&file.path)?;
             let event = result?;
             self.is_snapshot_running.store(false, Ordering::Release);
@@ -202,6 +209,7 @@ impl Shared {
         capture: SnapshotCapture,
         file: &NamedFile,
         history_queue: &Sender<Task>,
+        next_unverified_height: &mut u64,
         bytes_per_second: u64,
     ) -> Result<StorageEvent> {
         // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
@@ -222,6 +230,23 @@ impl Shared {
         wait_for_queue(history_queue);
         self.stop.check_signal()?;
         self.history.write_checkpoint(&self.stop)?;
+        let unverified_heights = *next_unverified_height..height + 1;
+        let find_wrong_height = || self.history.find_wrong_receipts(&unverified_heights, &self.stop);
+        match run_at_low_priority("storage-verify", find_wrong_height)
+            .add_context("verify", &file.path)
+            .flatten()
+        {
+            Ok(None) => *next_unverified_height = height + 1,
+            Ok(Some(wrong_height)) => {
+                *next_unverified_height = wrong_height;
+                let reason = format!("the stored receipts of block {wrong_height} are wrong");
+                return Ok(StorageEvent::SnapshotRejected { height, reason });
+            }
+            Err(error) => {
+                self.stop.check_signal()?;
+                return Ok(StorageEvent::SnapshotUnverified { height, error });
+            }
+        }
         self.directory.publish_snapshot(&file.path, capture.sidecar)?;
         let older_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
         self.older_snapshot_height.store(older_height, Ordering::Relaxed);

@@ -1,78 +1,170 @@
-//! Asks the listed archives what they have stored, and limits pruning to that (`docs/archive.md`).
+//! Reads expired history back from the listed archives, and limits pruning to that (`docs/archive.md`).
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use mesa_api::ReadOptions;
 use mesa_api::methods::{GetRawBlocks, GetStatus};
+use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::Slot;
+use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 
 use crate::Tuning;
+use crate::state_sync::LocalChain;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What an archive is known to store of this chain.
+#[derive(Clone, Copy, Default)]
+struct ArchiveHeights {
+    /// The height of the finalized block that it served last. It reports no damage below it.
+    tip: u64,
+    /// Up to this height, it has served every block that this validator is about to delete.
+    verified: u64,
+}
 
 pub(crate) struct ArchiveWatch {
     addresses: Vec<String>,
-    /// By archive, the height up to which its last answer showed that it stores this chain.
-    stored_heights: Mutex<Vec<u64>>,
+    /// By archive, the result of its last poll.
+    heights: Mutex<Vec<ArchiveHeights>>,
 }
 
 impl ArchiveWatch {
     pub fn new(tuning: &Tuning) -> Arc<Self> {
         let addresses = tuning.archive_addresses.clone();
         if let Some(block_count) = tuning.history_retention_blocks.filter(|_| addresses.is_empty()) {
+            let effect = match tuning.prunes_without_archive {
+                true => "older history is deleted even if no other node has it",
+                false => {
+                    "no history is deleted; list an archive, or set prunes_without_archive = true to give it up"
+                }
+            };
             tracing::warn!(
-                "history_retention_blocks is {block_count} and archive_addresses is empty, so older history is \
-                 deleted even if no other node has it"
+                "history_retention_blocks is {block_count} and archive_addresses is empty, so {effect}"
             );
         }
-        Arc::new(Self { stored_heights: Mutex::new(vec![0; addresses.len()]), addresses })
+        Arc::new(Self { heights: Mutex::new(vec![ArchiveHeights::default(); addresses.len()]), addresses })
     }
 
     /// Returns the height that every listed archive has stored, or `None` if none is listed.
     pub fn get_archived_height(&self) -> Option<u64> {
-        self.stored_heights.lock().iter().min().copied()
+        self.heights.lock().iter().map(|heights| heights.tip).min()
     }
 
     /// Starts one task per archive on `runtime`.
-    pub fn start_polling(self: &Arc<Self>, store: &Arc<ChainStore>, runtime: &Handle) {
+    pub fn start_polling(self: &Arc<Self>, chain_id: ChainId, store: &Arc<ChainStore>, runtime: &Handle) {
         for index in 0..self.addresses.len() {
-            runtime.spawn(self.clone().poll_archive(index, store.clone()));
+            runtime.spawn(self.clone().poll_archive(index, chain_id, store.clone()));
         }
     }
 
-    async fn poll_archive(self: Arc<Self>, index: usize, store: Arc<ChainStore>) {
+    async fn poll_archive(self: Arc<Self>, index: usize, chain_id: ChainId, store: Arc<ChainStore>) {
         let (address, mut has_failed) = (&self.addresses[index], false);
+        let mut reader = ArchiveReader { address, chain_id, store: &store, verified_height: 0 };
         loop {
-            let result = tokio::time::timeout(POLL_TIMEOUT, fetch_stored_height(address, &store)).await;
-            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            let next_poll_time = Instant::now() + POLL_INTERVAL;
+            let result = reader.fetch_heights(next_poll_time).await;
             match (&result, std::mem::replace(&mut has_failed, result.is_err())) {
                 (Err(error), false) => tracing::warn!(address, "an archive suspends pruning: {error:#}"),
-                (Ok(height), true) => tracing::info!(address, height, "an archive permits pruning again"),
+                (Ok(heights), true) => {
+                    tracing::info!(address, height = heights.tip, "an archive permits pruning again")
+                }
                 _ => {}
             }
             // An archive that does not answer may have lost its disk, so its earlier reports no longer count.
-            self.record_height(index, result.unwrap_or(0), &store);
-            tokio::time::sleep(POLL_INTERVAL).await;
+            self.record_heights(index, result.unwrap_or_default(), &store);
+            tokio::time::sleep_until(next_poll_time.into()).await;
         }
     }
 
-    fn record_height(&self, index: usize, height: u64, store: &ChainStore) {
+    fn record_heights(&self, index: usize, latest: ArchiveHeights, store: &ChainStore) {
         // The lock orders the updates of the store.
-        let mut heights = self.stored_heights.lock();
-        heights[index] = height;
-        store.set_archived_height(heights.iter().copied().fold(height, u64::min));
+        let mut heights = self.heights.lock();
+        heights[index] = latest;
+        store.set_archive_tip_height(heights.iter().map(|heights| heights.tip).fold(latest.tip, u64::min));
+        store.set_archived_height(
+            heights.iter().map(|heights| heights.verified).fold(latest.verified, u64::min),
+        );
     }
 }
 
-/// Returns a height up to which the archive at `address` durably stores the chain of `store`.
-async fn fetch_stored_height(address: &str, store: &Arc<ChainStore>) -> anyhow::Result<u64> {
+struct ArchiveReader<'a> {
+    address: &'a str,
+    chain_id: ChainId,
+    store: &'a Arc<ChainStore>,
+    /// It outlasts a failed poll, because a volume can take hours to read.
+    verified_height: u64,
+}
+
+impl ArchiveReader<'_> {
+    /// Compares the archive's tip with the stored chain, and then reads expired blocks back until `deadline`.
+    async fn fetch_heights(&mut self, deadline: Instant) -> anyhow::Result<ArchiveHeights> {
+        let (connection, tip) =
+            timeout(REQUEST_TIMEOUT, fetch_tip_height(self.address, self.store)).await??;
+        self.verified_height = self.verified_height.min(tip);
+        loop {
+            let (store, first_height) = (self.store.clone(), self.verified_height + 1);
+            let expired =
+                tokio::task::spawn_blocking(move || store.find_expired_heights(first_height)).await??;
+            let Some(heights) = expired.filter(|heights| heights.end <= tip + 1) else { break };
+            let limit = (heights.end - heights.start).min(mesa_api::limits::MAX_PAGE_ITEMS as u64) as u32;
+            let method =
+                GetRawBlocks { first_height: heights.start, limit: Some(limit), omit_receipts: false };
+            let blocks = timeout(REQUEST_TIMEOUT, fetch_blocks(&connection, method)).await??;
+            let (chain_id, store) = (self.chain_id, self.store.clone());
+            let verify_blocks = move || {
+                heights.zip(blocks).try_fold(0, |_, (height, block)| {
+                    verify_block(&chain_id, &store, height, block)
+                        .with_context(|| format!("its block at height {height} is wrong"))
+                        .map(|()| height)
+                })
+            };
+            self.verified_height = tokio::task::spawn_blocking(verify_blocks).await??;
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Ok(ArchiveHeights { tip, verified: self.verified_height })
+    }
+}
+
+/// Returns at least one block.
+async fn fetch_blocks(connection: &Connection, method: GetRawBlocks) -> anyhow::Result<Vec<RawBlock>> {
+    let blocks = connection.read(&method, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS)).await?.value;
+    ensure!(!blocks.is_empty(), "it served no block at height {}", method.first_height);
+    Ok(blocks)
+}
+
+/// Checks that `raw` is whole, and has the stored result unless the local copy is unreadable.
+fn verify_block(
+    chain_id: &ChainId,
+    store: &Arc<ChainStore>,
+    height: u64,
+    raw: RawBlock,
+) -> anyhow::Result<()> {
+    let RawBlock { header, payload, receipts, result, .. } = raw;
+    let block = Block::new(chain_id, header, payload.0)?;
+    ensure!((header.height, block.get_id()) == (height, result.block_id), "its result is of another block");
+    let receipts_hash = mesa_ledger::compute_receipts_hash(&ReceiptList::decode(receipts.0.into())?);
+    ensure!(
+        receipts_hash == result.receipts_hash,
+        "its receipts have hash {receipts_hash}, expected {}",
+        result.receipts_hash
+    );
+    ensure!(
+        store.find_summary(height).is_none_or(|stored| stored.result == result),
+        "its result is not the stored one"
+    );
+    Ok(())
+}
+
+/// Connects to the archive at `address`, and returns a height up to which it reports to store the chain of `store`.
+async fn fetch_tip_height(address: &str, store: &Arc<ChainStore>) -> anyhow::Result<(Connection, u64)> {
     let connection = Connection::connect(address).await?;
     let status = connection.call(&GetStatus {}).await?.value;
     ensure!(status.node.is_archive, "it is a validator, expected an archive");
@@ -80,16 +172,11 @@ async fn fetch_stored_height(address: &str, store: &Arc<ChainStore>) -> anyhow::
     // An archive syncs each block to its log before it executes it.
     let height = status.finalized_height.min(store.get_position(ReadLevel::Finalized).height);
     if height == 0 {
-        return Ok(0);
+        return Ok((connection, 0));
     }
     let method = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: true };
-    let blocks = connection.read(&method, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS)).await?.value;
     // A result's hash covers the chain id and every earlier block.
-    let actual = blocks
-        .first()
-        .with_context(|| format!("it served no block at height {height}"))?
-        .result
-        .compute_hash();
+    let actual = fetch_blocks(&connection, method).await?[0].result.compute_hash();
     let store = store.clone();
     let summary = tokio::task::spawn_blocking(move || store.read_summary(height)).await??;
     let expected = summary
@@ -97,5 +184,5 @@ async fn fetch_stored_height(address: &str, store: &Arc<ChainStore>) -> anyhow::
         .result
         .compute_hash();
     ensure!(actual == expected, "its result at height {height} is {actual}, expected {expected}");
-    Ok(height)
+    Ok((connection, height))
 }

@@ -14,7 +14,9 @@ pub use crate::restore::{
     build_store_config, build_store_hooks, load_newest_snapshot, open_genesis_snapshot,
 };
 pub use crate::served_check::ServedCheck;
-pub use crate::state_sync::{BatchBlock, LocalChain, check_adjacent_blocks, verify_batch};
+pub use crate::state_sync::{
+    BatchBlock, LocalChain, check_adjacent_blocks, verify_batch, verify_batch_without_receipts,
+};
 pub use crate::status::collect_process_status;
 pub use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 

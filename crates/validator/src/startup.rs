@@ -133,7 +133,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         config.tuning.mempool_capacity,
     );
     let runtime = start_client_services(config, &server, monitor)?;
-    node.archive_watch.start_polling(&store, runtime.handle());
+    node.archive_watch.start_polling(chain_id, &store, runtime.handle());
     let read_barriers = node.read_barriers.clone();
     let count_barriers = Box::new(move || read_barriers.count_passed());
     node.served_check.start_checker(
@@ -203,6 +203,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         directory: directory.clone(),
         store: store.clone(),
         sets: identity.sets.clone(),
+        validator,
         protocol,
         network: peer_sender.network.clone(),
         health: node.health.clone(),

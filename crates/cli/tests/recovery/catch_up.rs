@@ -22,6 +22,7 @@ fn catch_up_with_one_peer(seed: u64) {
     let tuning = Tuning {
         snapshot_interval_blocks: [150, 400, 100_000][seed as usize % 3],
         history_retention_blocks: [None, Some(100)][seed as usize % 2],
+        prunes_without_archive: true,
         ..build_tuning()
     };
     let mut network = PaymentCluster::start(tuning);

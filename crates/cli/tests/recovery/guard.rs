@@ -24,7 +24,7 @@ fn start_cluster() -> PaymentCluster {
 }
 
 /// Activates `kind` at once. The chain is idle, so it first affects the same block on each validator.
-fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Range<usize>) {
+pub fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Range<usize>) {
     let request =
         AdminRequest::InjectFault { kind: kind.into(), slot: Slot(0), repeat_interval_transactions: None };
     indexes.for_each(|index| network.cluster.send_admin_request(index, &request).unwrap());

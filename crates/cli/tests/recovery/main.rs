@@ -48,7 +48,8 @@ fn a_wiped_validator_syncs_a_snapshot_when_peers_have_pruned() {
     let program_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let program = program_directory.path().join("mesa");
     std::fs::hard_link(PROGRAM, &program).unwrap();
-    let tuning = Tuning { history_retention_blocks: Some(400), ..build_tuning() };
+    let tuning =
+        Tuning { history_retention_blocks: Some(400), prunes_without_archive: true, ..build_tuning() };
     let cluster =
         LocalCluster::create(&program, TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) });
     let mut network = PaymentCluster::resume(cluster.unwrap(), Vec::new());

@@ -40,7 +40,7 @@ pub(crate) struct BlockParts<'a> {
 pub(crate) struct BlockMetadata {
     pub summary: BlockSummary,
     pub confirmation: Option<Confirmation>,
-    receipts_checksum: u32,
+    pub receipts_checksum: u32,
 }
 
 impl Metadata for BlockMetadata {
@@ -264,14 +264,19 @@ impl BlockFiles {
     }
 
     pub fn read_block(&self, row: &Row) -> Result<StoredBlock> {
-        let (BlockMetadata { summary, confirmation, .. }, receipts) = self.read_receipts(row)?;
+        let (metadata, receipts) = self.read_receipts(row)?;
+        Ok(StoredBlock { receipts, ..self.read_block_without_receipts(row, metadata)? })
+    }
+
+    pub fn read_block_without_receipts(&self, row: &Row, metadata: BlockMetadata) -> Result<StoredBlock> {
+        let BlockMetadata { summary, confirmation, .. } = metadata;
         let payload = match row.payload_bytes {
             0 => Bytes::new(),
             length => self.read_payload(row, 0, length as usize)?.into(),
         };
         let block = Block::new(&self.chain_id, summary.header, payload)
             .map_err(|error| self.describe_damage(&summary, error))?;
-        Ok(StoredBlock { block, result: summary.result, receipts, confirmation })
+        Ok(StoredBlock { block, result: summary.result, receipts: ReceiptList::default(), confirmation })
     }
 
     fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {

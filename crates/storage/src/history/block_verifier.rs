@@ -2,6 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use mesa_types::ReceiptList;
+
+use super::Context;
 use super::block_file::{BlockFiles, BlockMetadata, DATA_FILE};
 use super::row::{Chunk, Extent, ROW_BYTES, ROWS_FILE, Row};
 use super::volume::Volume;
@@ -15,6 +18,7 @@ const ROWS_READ_AHEAD_BYTES: usize = 128 << 10;
 
 pub(super) struct BlockVerifier<'a> {
     files: &'a BlockFiles,
+    context: &'a Context,
     path: PathBuf,
     rows: DirectReader,
     data: DirectReader,
@@ -26,6 +30,7 @@ impl<'a> BlockVerifier<'a> {
         Ok(Self {
             path: volume.path.clone(),
             files: &volume.files,
+            context: &volume.context,
             rows: DirectReader::open(&volume.path.join(ROWS_FILE))?,
             data: DirectReader::open(&volume.path.join(DATA_FILE))?,
             log: SequentialLogReader::new(volume.context.log.clone()),
@@ -54,12 +59,15 @@ impl<'a> BlockVerifier<'a> {
         let (metadata, data) = data.split_at(row.metadata_bytes as usize);
         let (chunks, data) = data.split_at((row.get_receipts_offset() - row.get_chunks_offset()) as usize);
         let (receipts, mut payload) = data.split_at(row.receipts_bytes as usize);
-        BlockMetadata::decode(metadata, &row, &self.path)?;
+        let summary = BlockMetadata::decode(metadata, &row, &self.path)?.summary;
         if let Some(record) = record.filter(|_| row.is_payload_in_log) {
             payload = &record[record.len().saturating_sub(row.payload_bytes as usize)..];
         }
         let chunks: Vec<Chunk> = bytemuck::pod_collect_to_vec(chunks);
         verify_section(&self.path, height, "receipts", receipts, chunks.iter().map(|chunk| chunk.receipts))?;
+        let receipts = ReceiptList::decode(receipts.to_vec())
+            .map_err(|error| self.files.describe_damage(&summary, error))?;
+        self.context.verify_receipts(&summary, &receipts)?;
         verify_section(&self.path, height, "entries", payload, chunks.iter().map(|chunk| chunk.entries))
     }
 }

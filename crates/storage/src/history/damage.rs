@@ -190,9 +190,9 @@ impl History {
             .collect()
     }
 
-    /// Returns the damaged and the missing ranges among the retained heights up to `last_height`.
+    /// Returns the damaged and the missing ranges among the retained and the unarchived heights up to `last_height`.
     pub fn list_defects(&self, last_height: u64) -> [Vec<Range<u64>>; 2] {
-        let retained = self.get_first_retained_height(last_height)..last_height + 1;
+        let retained = self.get_first_required_height(last_height)..last_height + 1;
         let gaps = self.list_gaps(last_height).into_iter().map(|gap| intersect_ranges(&gap, &retained));
         [self.list_damaged_heights(&retained), gaps.filter(|gap| !gap.is_empty()).collect()]
     }

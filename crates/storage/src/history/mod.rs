@@ -15,6 +15,8 @@ mod manifest;
 pub(crate) mod memory;
 mod pruned_time;
 pub(crate) mod query;
+mod receipt_check;
+mod retention;
 mod row;
 pub(crate) mod run;
 pub(crate) mod scrub;
@@ -24,7 +26,6 @@ mod volume;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
@@ -35,9 +36,11 @@ use self::chunk_cache::ChunkCache;
 use self::damage::{HealthCounters, ScrubRecord};
 use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
+use self::retention::RetentionHeights;
 use self::row::Row;
 use self::volume::Volume;
 use crate::background::{StopSignal, remove_file_gradually};
+use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata};
 use crate::{DataDirectory, LogReader, StoreConfig};
@@ -70,6 +73,9 @@ struct Context {
     counters: HealthCounters,
     /// A height at or before which damage was just found. The scrub continues there.
     probe_height: Mutex<Option<u64>>,
+    compute_receipts_hash: Option<ReceiptsHasher>,
+    /// A height at which wrong receipts were just found. The scrub reports it.
+    wrong_receipts_height: Mutex<Option<u64>>,
 }
 
 pub(crate) struct History {
@@ -77,8 +83,7 @@ pub(crate) struct History {
     config: StoreConfig,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
-    /// No block above this height is pruned.
-    archived_height: AtomicU64,
+    retention: RetentionHeights,
     /// The highest time of a pruned block, or `None` if its file is damaged.
     pub pruned_time_ms: Mutex<Option<u64>>,
     /// The record that is on the disk.
@@ -124,6 +129,8 @@ impl History {
             chunk_cache: ChunkCache::default(),
             counters: HealthCounters::default(),
             probe_height: Mutex::default(),
+            compute_receipts_hash: config.compute_receipts_hash,
+            wrong_receipts_height: Mutex::default(),
         });
         let (history_path, mut volumes) = (directory.get_history_path(), Vec::new());
         for name in files::list_names(&history_path)? {
@@ -135,12 +142,12 @@ impl History {
             }
         }
         let (config, volumes) = (config.clone(), RwLock::new(volumes));
-        let archived_height = AtomicU64::new(if config.prunes_only_archived { 0 } else { u64::MAX });
+        let retention = RetentionHeights::open(directory, &config)?;
         let history = Self {
             context,
             config,
             volumes,
-            archived_height,
+            retention,
             pruned_time_ms: Mutex::new(pruned_time::read_pruned_time(directory)?),
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
@@ -218,6 +225,7 @@ impl History {
                 if let Some(expected) = stored_id.ok().filter(|expected| *expected != actual) {
                     return Err(StorageError::Conflict { height, expected, actual });
                 }
+                volume.compare_receipts(parts)?;
             }
             volume.repair_blocks(stored_blocks)?;
             if volume.count_damaged_runs() > 0 {
@@ -258,7 +266,7 @@ impl History {
         let Some(retention_blocks) = self.config.history_retention_blocks else { return u64::MAX };
         let first_stored_height =
             self.volumes.read().first().map_or(height, |volume| volume.files.first_height);
-        let archived_height = self.archived_height.load(Ordering::Relaxed).max(first_stored_height);
+        let archived_height = self.retention.get_archive_height().max(first_stored_height);
         retention_blocks.max(height.saturating_sub(archived_height)) / RETAINED_VOLUME_COUNT
     }
 
@@ -323,24 +331,10 @@ impl History {
         let _ = self.maintenance_sender.try_send(());
     }
 
-    /// Returns the lowest height that the retention setting keeps.
-    pub fn get_first_retained_height(&self, finalized_height: u64) -> u64 {
-        self.config
-            .history_retention_blocks
-            .map_or(0, |block_count| finalized_height.saturating_sub(block_count))
-            + 1
-    }
-
-    pub fn set_archived_height(&self, height: u64) {
-        if self.archived_height.swap(height, Ordering::Relaxed) < height {
-            self.request_maintenance();
-        }
-    }
-
     /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
         if self.config.history_retention_blocks.is_some() {
-            let first_unarchived_height = self.archived_height.load(Ordering::Relaxed).saturating_add(1);
+            let first_unarchived_height = self.get_first_unarchived_height();
             self.prune_volumes(
                 self.get_first_retained_height(finalized_height).min(first_unarchived_height),
                 stop,
@@ -392,6 +386,7 @@ impl History {
         }
         if end_height > 0 {
             self.record_pruned_time(end_height, stop)?;
+            self.store_pruned_height(end_height - 1)?;
         }
         let backfill_guard = self.backfill_lock.lock();
         let mut volumes = self.volumes.write();

@@ -114,6 +114,15 @@ impl Source<'_> {
     }
 }
 
+fn copy_block_without_receipts(entry: &ChainEntry) -> StoredBlock {
+    StoredBlock {
+        block: entry.executed.block.clone(),
+        result: entry.executed.result,
+        receipts: ReceiptList::default(),
+        confirmation: entry.confirmation.get().cloned(),
+    }
+}
+
 fn copy_record(entry: &ChainEntry, index: u32, transaction: Option<&[u8]>) -> Option<TransactionRecord> {
     let executed = &entry.executed;
     Some(TransactionRecord {
@@ -128,15 +137,25 @@ fn copy_record(entry: &ChainEntry, index: u32, transaction: Option<&[u8]>) -> Op
 /// absence; if the answer depends on heights that this validator lacks or has damaged, the error is
 /// [`StorageError::HistoryUnavailable`].
 impl ChainStore {
-    /// Reads a block with its receipts.
+    /// Reads a block with its receipts, which are verified against its result.
     pub fn read_block(&self, height: u64) -> Result<Option<StoredBlock>> {
-        let copy_block = |entry: &ChainEntry| StoredBlock {
-            block: entry.executed.block.clone(),
-            result: entry.executed.result,
-            receipts: entry.executed.receipts.clone(),
-            confirmation: entry.confirmation.get().cloned(),
+        let read_recent = |entry: &ChainEntry| {
+            self.shared.history.verify_receipts(&entry.get_summary(), &entry.executed.receipts)?;
+            Ok(StoredBlock {
+                receipts: entry.executed.receipts.clone(),
+                ..copy_block_without_receipts(entry)
+            })
         };
-        self.read_height(height, |entry| Ok(copy_block(entry)), |volume, row| volume.files.read_block(row))
+        self.read_height(height, read_recent, |volume, row| volume.read_verified_block(row))
+    }
+
+    /// Like [`Self::read_block`], but `receipts` is empty. It succeeds even if they are wrong or damaged.
+    pub fn read_block_without_receipts(&self, height: u64) -> Result<Option<StoredBlock>> {
+        self.read_height(
+            height,
+            |entry| Ok(copy_block_without_receipts(entry)),
+            |volume, row| volume.files.read_block_without_receipts(row, volume.files.read_metadata(row)?),
+        )
     }
 
     /// Reads a block's header, result and receipts, which spares its payload.

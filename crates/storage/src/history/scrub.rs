@@ -9,10 +9,10 @@ use super::damage::ALL_HEIGHTS;
 use super::height_set::intersect_ranges;
 use super::run::Cursor;
 use super::volume::Volume;
-use crate::Snapshot;
 use crate::background::run_at_low_priority;
 use crate::error::{IoContext, Result, StorageError};
 use crate::workers::Shared;
+use crate::{Snapshot, StorageEvent};
 
 const STEP_BLOCKS: u64 = 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -60,6 +60,10 @@ impl<'a> Scrub<'a> {
 
     fn run_step(&mut self) -> Result<()> {
         let (history, now) = (&self.shared.history, Instant::now());
+        let wrong_receipts_height = history.context.wrong_receipts_height.lock().take();
+        if let Some(height) = wrong_receipts_height {
+            (self.shared.hooks.handle_event)(StorageEvent::WrongReceipts { height });
+        }
         let probe_height = *history.context.probe_height.lock();
         match (probe_height, self.remaining_heights.clone()) {
             // Damage tends to be contiguous, so the blocks after it are verified first and without a rate limit.

@@ -241,7 +241,8 @@ impl Volume {
         let (mut runs, mut entries, mut start) = (Vec::new(), Vec::new(), heights.start);
         for height in heights.clone() {
             stop.check_signal()?;
-            let (row, stored) = self.read_with_row(height, |row| Ok((*row, self.files.read_block(row)?)))?;
+            let (row, stored) =
+                self.read_with_row(height, |row| Ok((*row, self.read_verified_block(row)?)))?;
             let block_entries = compute_index_entries(&stored.block, &stored.receipts);
             entries.extend(block_entries.iter().map(|entry| entry + u64::from(row.first_ordinal)));
             if entries.len() >= memory_entry_limit || height + 1 == heights.end {

@@ -39,16 +39,34 @@ pub(super) trait BackfillTarget {
     /// Returns the heights to fetch, as ascending disjoint ranges.
     fn list_heights(&self) -> Vec<Range<u64>>;
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
+    /// Reports that no connected peer supplied `heights`, and that `lacking_peers` denied having them. Returns whether
+    /// they count as pruned from now on.
+    fn record_unavailable_heights(&self, heights: Range<u64>, lacking_peers: &[ValidatorId]) -> bool;
 }
 
-impl BackfillTarget for std::sync::Arc<ChainStore> {
+/// The history of `validator`.
+pub(super) struct LocalHistory<'a> {
+    pub store: &'a std::sync::Arc<ChainStore>,
+    pub sets: &'a SetHistory,
+    pub validator: ValidatorId,
+}
+
+impl BackfillTarget for LocalHistory<'_> {
     fn list_heights(&self) -> Vec<Range<u64>> {
-        self.list_backfill_heights()
+        self.store.list_backfill_heights()
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
-        check_adjacent_blocks(self, blocks)?;
-        Ok(self.backfill_blocks(blocks)?)
+        check_adjacent_blocks(self.store, blocks)?;
+        Ok(self.store.backfill_blocks(blocks)?)
+    }
+
+    fn record_unavailable_heights(&self, heights: Range<u64>, lacking_peers: &[ValidatorId]) -> bool {
+        // Every ready validator has the blocks that await an archive, so a quorum never lacks them.
+        let committee = self.sets.get_latest();
+        let lacking = BTreeSet::from_iter(lacking_peers.iter().chain([&self.validator]));
+        let stake: u64 = lacking.into_iter().map(|validator| committee.get_stake(*validator)).sum();
+        stake >= committee.get_quorum_stake() && self.store.record_pruned_heights(heights)
     }
 }
 
@@ -61,6 +79,8 @@ struct Task {
     failed_peers: BTreeSet<ValidatorId>,
     /// Where the histories of some of the failed peers resume.
     resume_heights: Vec<u64>,
+    /// Those peers.
+    lacking_peers: Vec<ValidatorId>,
 }
 
 /// The tasks of a step, by first height.
@@ -108,6 +128,11 @@ impl Backfill {
         peers: &[ValidatorId],
     ) -> anyhow::Result<Duration> {
         let mut tasks = self.plan_tasks(target.list_heights());
+        if peers.is_empty()
+            && let Some(&first_height) = tasks.keys().next()
+        {
+            target.record_unavailable_heights(first_height..u64::MAX, &[]);
+        }
         if tasks.is_empty() || peers.is_empty() {
             return Ok(self.end_pass(tasks.is_empty()));
         }
@@ -121,6 +146,11 @@ impl Backfill {
         {
             if peers.iter().all(|peer| first.get().failed_peers.contains(peer)) {
                 let (first_height, task) = first.remove_entry();
+                if let Some(&end_height) = task.resume_heights.iter().min()
+                    && target.record_unavailable_heights(first_height..end_height, &task.lacking_peers)
+                {
+                    break;
+                }
                 // The choice is random, because a faulty peer could name the lowest or the highest height.
                 let next_height =
                     task.resume_heights.choose(&mut rand::rng()).copied().unwrap_or(task.end_height);
@@ -245,6 +275,7 @@ impl Backfill {
             }
             BlockBatch::Gap { next_height } => {
                 task.resume_heights.push(next_height.max(heights.start + 1));
+                task.lacking_peers.push(peer);
                 anyhow::bail!("the peer's history resumes at height {next_height}")
             }
         });

@@ -23,8 +23,8 @@ use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_types::ValidatorId;
 use rand::seq::IteratorRandom;
 
-use self::backfill::Backfill;
-pub use self::backfill::verification::verify_batch;
+pub use self::backfill::verification::{verify_batch, verify_batch_without_receipts};
+use self::backfill::{Backfill, LocalHistory};
 use self::chain_conflict::{ChainConflict, check_peer_chains};
 pub use self::chain_conflict::{LocalChain, check_adjacent_blocks};
 use self::fetcher::Fetcher;
@@ -80,6 +80,7 @@ pub(crate) struct StateSync {
     pub directory: DataDirectory,
     pub store: Arc<ChainStore>,
     pub sets: SetHistory,
+    pub validator: ValidatorId,
     pub protocol: Arc<Protocol>,
     pub network: NetworkHandle,
     pub health: Arc<Health>,
@@ -103,6 +104,7 @@ impl StateSync {
 
     fn run_client(self, mut fetcher: Fetcher, lag_reports: Receiver<()>) -> anyhow::Result<()> {
         let mut backfill = Backfill::new();
+        let target = LocalHistory { store: &self.store, sets: &self.sets, validator: self.validator };
         let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
         let (mut confirmed_height, mut progress_time) = (0, Instant::now());
         loop {
@@ -136,7 +138,7 @@ impl StateSync {
                 let delay = match status.is_catching_up {
                     true => POLL_INTERVAL,
                     false => backfill
-                        .run_step(&self.store, &mut fetcher, &self.sets, &self.list_peers())
+                        .run_step(&target, &mut fetcher, &self.sets, &self.list_peers())
                         .or_else(|error| self.halt_on_conflict(error).map(|()| POLL_INTERVAL))?,
                 };
                 next_backfill = Instant::now() + delay;

@@ -373,6 +373,10 @@ impl BackfillTarget for MissingHeights {
         }
         Ok(())
     }
+
+    fn record_unavailable_heights(&self, _: std::ops::Range<u64>, _: &[ValidatorId]) -> bool {
+        false
+    }
 }
 
 #[test]

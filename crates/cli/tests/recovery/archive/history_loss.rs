@@ -1,5 +1,8 @@
 //! Faults and procedures after which a finalized block could be stored nowhere.
 
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
 use super::*;
 
 /// Returns the error of `mesa recover from-archive`, if it fails.
@@ -37,4 +40,202 @@ fn a_restore_refuses_a_damaged_log_until_the_archive_has_caught_up() {
     }
     archive.kill_process();
     assert_eq!(find_restore_error(&archive, "restored"), None);
+}
+
+fn start_pruning_cluster(archive: &Archive, block_count: u64) -> PaymentCluster {
+    let archive_addresses = vec![archive.get_address()];
+    PaymentCluster::start(Tuning {
+        history_retention_blocks: Some(block_count),
+        archive_addresses,
+        ..build_tuning()
+    })
+}
+
+/// Returns the first height of the oldest volume in the data directory at `path`.
+fn read_first_stored_height(path: &Path) -> u64 {
+    let names = std::fs::read_dir(path.join("history")).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter_map(|name| name.to_str()?.parse().ok()).min().unwrap_or(0)
+}
+
+fn wait_until_pruned(network: &mut PaymentCluster, height: u64) {
+    for index in 0..VALIDATOR_COUNT {
+        let path = network.get_data_path(index);
+        network.cluster.wait_until_status(index, |_| read_first_stored_height(&path) > height).unwrap();
+    }
+}
+
+#[test]
+fn a_replaced_disk_gets_the_blocks_that_await_an_archive() {
+    let mut archive = Archive::new();
+    let mut network = start_pruning_cluster(&archive, 100);
+    archive.start_process(&network.cluster, &[]);
+    // The peers cannot supply a replay from the genesis, so a new disk starts from a snapshot.
+    wait_until_pruned(&mut network, 1);
+    archive.kill_process();
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 600);
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.wipe_validator(index).unwrap();
+        network.cluster.restart_validator(index).unwrap();
+        network.wait_for_log_line(index, "a restart is required");
+        network
+            .cluster
+            .wait_until_status(index, |status| {
+                status.node.readiness == Readiness::Ready && !status.is_repairing
+            })
+            .unwrap();
+        network.assert_has_payments(index);
+    }
+    archive.start_process(&network.cluster, &[]);
+    archive.assert_has_payments(&network);
+}
+
+#[test]
+fn validators_keep_a_block_until_a_damaged_archive_has_repaired_it() {
+    let mut archive = Archive::new();
+    archive.extra_tuning = "served_check_cpu_percent = 0\n";
+    // The validators get their retention only after the damage.
+    let mut network =
+        PaymentCluster::start(Tuning { archive_addresses: vec![archive.get_address()], ..build_tuning() });
+    archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    archive.assert_has_payments(&network);
+    // The next pass of the scrub is minutes away, and no sampled check reads the payment.
+    let segment_path = list_files(&archive.get_path("data/log"), "segment").remove(0);
+    let (bytes, transaction) = (std::fs::read(&segment_path).unwrap(), network.get_last_transaction());
+    let signature = &transaction[transaction.len() - 32..];
+    let offset = bytes.windows(signature.len()).position(|window| window == signature).unwrap();
+    network.wait_for_blocks(0, 100);
+    let height = network.get_last_payment_height();
+    archive.wait_until_status(&network, |status| status.finalized_height > height + 100);
+    File::options()
+        .write(true)
+        .open(segment_path)
+        .unwrap()
+        .write_all_at(&[!bytes[offset]], offset as u64)
+        .unwrap();
+
+    network.cluster.kill_all().unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        let path = network.cluster.get_directory().get_config_path(index);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, text.replace("[tuning]\n", "[tuning]\nhistory_retention_blocks = 100\n"))
+            .unwrap();
+    }
+    network.cluster.start_stopped().unwrap();
+    wait_until_pruned(&mut network, height);
+    archive.assert_has_payments(&network);
+    let method = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: false };
+    archive.read_value(&network, &method, ReadOptions::CONFIRMED).unwrap();
+}
+
+#[test]
+fn a_retention_without_an_archive_deletes_nothing() {
+    let mut network = PaymentCluster::start(Tuning { history_retention_blocks: Some(8), ..build_tuning() });
+    network.confirm_payments(0);
+    let (height, snapshot_path) =
+        (network.get_last_payment_height(), network.get_data_path(0).join("snapshots"));
+    // Both snapshots pass the payments twice, so the maintenance after the first time has run.
+    for distance in [100, 400] {
+        let has_passed = |_: &_| {
+            let oldest = list_files(&snapshot_path, "snapshot").into_iter().next();
+            oldest
+                .and_then(|path| mesa_storage::SnapshotHeader::read(&path).ok())
+                .is_some_and(|header| header.height > height + distance)
+        };
+        network.cluster.wait_until_status(0, has_passed).unwrap();
+    }
+    assert_eq!(read_first_stored_height(&network.get_data_path(0)), 1);
+    network.assert_has_payments(0);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn receipts_that_every_validator_stored_wrongly_are_never_sent_and_are_recomputed() {
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    crate::guard::inject_fault(&network, "store:unhashed-code", 0..VALIDATOR_COUNT);
+    // The archive computes its own receipts, so it also shows the outcome that the validators refuse.
+    archive.start_process(&network.cluster, &[]);
+    let id = network.runtime.block_on(async {
+        let key_file = network.cluster.get_directory().read_wallet("carol").unwrap();
+        let address = network.cluster.get_rpc_address(0);
+        let client = mesa_client::Client::connect(&[address], Default::default()).await.unwrap();
+        let wallet =
+            mesa_client::Wallet::open(client.clone(), key_file.wallet.unwrap(), key_file.key).await.unwrap();
+        let transaction =
+            wallet.sign_instructions(vec![mesa_types::Instruction::Noop]).await.unwrap().remove(0);
+        client.call(&Submit { transactions: vec![Base64(transaction.bytes.clone())] }).await.unwrap();
+        transaction.id
+    });
+    let read_record = |network: &PaymentCluster, address: &str| {
+        let method = mesa_api::methods::GetTransaction { id };
+        let read = async { Connection::connect(address).await?.read(&method, ReadOptions::FINALIZED).await };
+        network.runtime.block_on(read).ok().and_then(|response| response.value)
+    };
+    let (start_time, archive_address) = (Instant::now(), archive.get_address());
+    let expected = loop {
+        if let Some(record) = read_record(&network, &archive_address) {
+            break record;
+        }
+        assert!(start_time.elapsed() < WAIT_TIMEOUT);
+        std::thread::sleep(Duration::from_millis(25));
+    };
+    let read_block = |network: &PaymentCluster, index| {
+        let method = GetRawBlocks { first_height: expected.height, limit: Some(1), omit_receipts: false };
+        let address = network.cluster.get_rpc_address(index);
+        network.runtime.block_on(async {
+            Connection::connect(&address).await?.read(&method, ReadOptions::CONFIRMED).await
+        })
+    };
+    for index in 0..VALIDATOR_COUNT {
+        network.wait_for_log_line(index, "the stored receipts of block");
+        assert!(read_block(&network, index).is_err());
+    }
+
+    // The fault ends with its process, and no peer has the right receipts before the replay.
+    network.cluster.kill_all().unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        network.wait_for_blocks(index, 100);
+        network.cluster.wait_until_status(index, |status| !status.is_repairing).unwrap();
+        assert_eq!(read_record(&network, &network.cluster.get_rpc_address(index)).as_ref(), Some(&expected));
+        read_block(&network, index).unwrap();
+    }
+}
+
+#[test]
+fn a_new_archive_takes_pruned_blocks_but_no_abandoned_ones_from_a_halted_archive() {
+    let mut old_archive = Archive::new();
+    let archive_addresses = vec![old_archive.get_address()];
+    let tuning = Tuning { history_retention_blocks: Some(100), archive_addresses, ..build_tuning() };
+    let cluster = LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(1) });
+    let mut network = PaymentCluster::resume(cluster.unwrap(), Vec::new());
+    old_archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    let (data_path, backup_path) = (network.get_data_path(0), old_archive.get_path("validator"));
+    let height = network.get_last_payment_height();
+    network.cluster.wait_until_status(0, |_| read_first_stored_height(&data_path) > height).unwrap();
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &backup_path);
+
+    // The only validator returns to its backup, which abandons these blocks as a restart would.
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.wait_for_blocks(0, 100);
+    let abandoned_height = network.cluster.wait_until_status(0, |_| true).unwrap().confirmed_height;
+    old_archive.wait_until_status(&network, |status| status.confirmed_height >= abandoned_height);
+    network.cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    copy_directory(&backup_path, &data_path);
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    old_archive.wait_until_status(&network, |status| status.node.readiness == Readiness::Halted);
+
+    let mut new_archive = Archive::new();
+    new_archive.start_process(&network.cluster, &[old_archive.get_address()]);
+    let status =
+        new_archive.wait_until_status(&network, |status| status.node.readiness != Readiness::CatchingUp);
+    assert_eq!(status.node.halt_reason, None);
+    new_archive.assert_has_payments(&network);
 }

@@ -13,6 +13,28 @@ use crate::state_sync::protocol::BatchBlock;
 pub fn verify_batch(
     sets: &SetHistory,
     heights: &Range<u64>,
+    mut blocks: Vec<BatchBlock>,
+    results: &[BlockResult],
+    confirmation: &Confirmation,
+) -> anyhow::Result<Vec<StoredBlock>> {
+    let receipt_bytes = Vec::from_iter(blocks.iter_mut().map(|block| std::mem::take(&mut block.receipts)));
+    let blocks = verify_batch_without_receipts(sets, heights, blocks, results, confirmation)?;
+    let add_receipts = |(stored, bytes): (StoredBlock, Vec<u8>)| {
+        let receipts = ReceiptList::decode(bytes)?;
+        ensure!(
+            mesa_ledger::compute_receipts_hash(&receipts) == stored.result.receipts_hash,
+            "the receipts at height {} are not the confirmed ones",
+            stored.block.get_header().height
+        );
+        Ok(StoredBlock { receipts, ..stored })
+    };
+    blocks.into_iter().zip(receipt_bytes).map(add_receipts).collect()
+}
+
+/// Like [`verify_batch`], for a caller that computes the receipts. Those of the result are empty.
+pub fn verify_batch_without_receipts(
+    sets: &SetHistory,
+    heights: &Range<u64>,
     blocks: Vec<BatchBlock>,
     results: &[BlockResult],
     confirmation: &Confirmation,
@@ -34,16 +56,11 @@ pub fn verify_batch(
         result_hash = result.parent_result_hash;
     }
     let verify_block = |(height, block): (u64, BatchBlock)| {
-        let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
+        let BatchBlock { summary: BlockSummary { header, result }, payload, confirmation, .. } = block;
         let block = Block::new(&sets.get_latest().get_chain_id(), header, payload.into())?;
         ensure!(
             (header.height, block.get_id()) == (height, result.block_id),
             "the block at height {height} is not the confirmed one"
-        );
-        let receipts = ReceiptList::decode(receipts)?;
-        ensure!(
-            mesa_ledger::compute_receipts_hash(&receipts) == result.receipts_hash,
-            "the receipts at height {height} are not the confirmed ones"
         );
         if let Some(confirmation) = &confirmation {
             ensure!(
@@ -52,7 +69,7 @@ pub fn verify_batch(
             );
             sets.verify_confirmation(confirmation).context("a block's own confirmation is invalid")?;
         }
-        Ok(StoredBlock { block, result, receipts, confirmation })
+        Ok(StoredBlock { block, result, receipts: ReceiptList::default(), confirmation })
     };
     heights.clone().zip(blocks).map(verify_block).collect()
 }

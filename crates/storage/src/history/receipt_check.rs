@@ -1,0 +1,89 @@
+//! Compares receipts with the `receipts_hash` of their result.
+//!
+//! Checksums do not show a bug that precedes them, and every validator can share such a bug. Only a replay recomputes
+//! receipts, and it starts at a snapshot, so no snapshot is published above wrong receipts.
+
+use std::ops::Range;
+
+use mesa_types::ReceiptList;
+
+use super::block_file::BlockParts;
+use super::height_set::intersect_ranges;
+use super::volume::Volume;
+use super::{Context, History};
+use crate::background::StopSignal;
+use crate::checksum::compute_checksum;
+use crate::error::{Result, StorageError};
+use crate::{BlockSummary, StoredBlock};
+
+impl Context {
+    /// Fails with damage unless `receipts` are those of `summary`.
+    pub(super) fn verify_receipts(&self, summary: &BlockSummary, receipts: &ReceiptList) -> Result<()> {
+        let (height, expected) = (summary.header.height, summary.result.receipts_hash);
+        match self.compute_receipts_hash.map(|compute_hash| compute_hash(receipts)) {
+            Some(actual) if actual != expected => {
+                *self.wrong_receipts_height.lock() = Some(height);
+                Err(StorageError::from_corruption(
+                    &self.directory.get_history_path(),
+                    format!("the receipts of block {height} have hash {actual}, expected {expected}"),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Volume {
+    /// Reads the block of `row`. Wrong receipts are damage.
+    pub(super) fn read_verified_block(&self, row: &super::Row) -> Result<StoredBlock> {
+        let stored = self.files.read_block(row)?;
+        let summary = BlockSummary { header: *stored.block.get_header(), result: stored.result };
+        self.context.verify_receipts(&summary, &stored.receipts).map(|()| stored)
+    }
+
+    /// Returns whether the receipts at `height` are readable and wrong. It marks those and unreadable ones for repair.
+    pub(super) fn has_wrong_receipts(&self, height: u64) -> Result<bool> {
+        let read_receipts = |row: &_| self.files.read_receipts(row);
+        let (metadata, receipts) = match self.read_with_row(height, read_receipts) {
+            Err(StorageError::HistoryUnavailable { .. }) => return Ok(false),
+            result => result?,
+        };
+        let result = self.context.verify_receipts(&metadata.summary, &receipts);
+        Ok(self.note_damage(height, result).is_err())
+    }
+
+    /// Marks the stored receipts of `parts` for repair if they differ from the recomputed ones and are wrong.
+    pub(super) fn compare_receipts(&self, parts: &BlockParts<'_>) -> Result<()> {
+        let height = parts.block.get_header().height;
+        let read_checksum = |row: &super::Row| match row.derivation {
+            Some(_) => Ok(None),
+            None => Ok(Some(self.files.read_metadata(row)?.receipts_checksum)),
+        };
+        if let Ok(Some(stored)) = self.read_with_row(height, read_checksum)
+            && stored != compute_checksum(parts.receipts.as_bytes())
+        {
+            self.has_wrong_receipts(height)?;
+        }
+        Ok(())
+    }
+}
+
+impl History {
+    /// Fails with damage unless `receipts` are those of `summary`.
+    pub fn verify_receipts(&self, summary: &BlockSummary, receipts: &ReceiptList) -> Result<()> {
+        self.context.verify_receipts(summary, receipts)
+    }
+
+    /// Reads the stored receipts of `heights`, and returns the first height whose receipts are wrong.
+    pub fn find_wrong_receipts(&self, heights: &Range<u64>, stop: &StopSignal) -> Result<Option<u64>> {
+        for volume in self.list_volumes().iter().filter(|_| self.context.compute_receipts_hash.is_some()) {
+            for height in intersect_ranges(heights, &volume.get_heights()) {
+                stop.check_signal()?;
+                if volume.has_wrong_receipts(height)? {
+                    return Ok(Some(height));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

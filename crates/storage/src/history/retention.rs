@@ -1,0 +1,119 @@
+//! Which heights the history may delete, and which it must have.
+//!
+//! Beyond the retention, it must have the blocks that an archive may lack, except for those that were already pruned.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::History;
+use crate::error::Result;
+use crate::files::Metadata;
+use crate::{DataDirectory, StoreConfig};
+
+const PRUNED_HEIGHT_FILE: &str = "pruned-height";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PrunedHeight {
+    height: u64,
+}
+
+impl Metadata for PrunedHeight {
+    const MAGIC: &'static [u8; 8] = b"MESAPRHT";
+}
+
+pub(super) struct RetentionHeights {
+    /// No block above this height is pruned.
+    archived: AtomicU64,
+    /// The height that every archive reports to store.
+    archive_tip: AtomicU64,
+    /// The highest height that this node or a quorum has pruned.
+    pruned: AtomicU64,
+}
+
+impl RetentionHeights {
+    pub fn open(directory: &DataDirectory, config: &StoreConfig) -> Result<Self> {
+        let pruned_height =
+            match PrunedHeight::read_file(&directory.get_history_path().join(PRUNED_HEIGHT_FILE)) {
+                // The backfill learns it again from the peers.
+                Err(error) if error.is_damage() => 0,
+                result => result?.height,
+            };
+        let archived_height = if config.prunes_only_archived { 0 } else { u64::MAX };
+        Ok(Self { archived: archived_height.into(), archive_tip: 0.into(), pruned: pruned_height.into() })
+    }
+
+    /// Returns the highest height that the archives are known or reported to store.
+    pub fn get_archive_height(&self) -> u64 {
+        self.archived.load(Ordering::Relaxed).max(self.archive_tip.load(Ordering::Relaxed))
+    }
+}
+
+impl History {
+    /// Returns the lowest height that the retention setting keeps.
+    pub fn get_first_retained_height(&self, finalized_height: u64) -> u64 {
+        self.config
+            .history_retention_blocks
+            .map_or(0, |block_count| finalized_height.saturating_sub(block_count))
+            + 1
+    }
+
+    /// Returns the lowest height that is repaired or backfilled.
+    pub(super) fn get_first_required_height(&self, finalized_height: u64) -> u64 {
+        let height = self.retention.get_archive_height().max(self.retention.pruned.load(Ordering::Relaxed));
+        self.get_first_retained_height(finalized_height).min(height.saturating_add(1))
+    }
+
+    pub(super) fn get_first_unarchived_height(&self) -> u64 {
+        self.retention.archived.load(Ordering::Relaxed).saturating_add(1)
+    }
+
+    pub fn set_archived_height(&self, height: u64) {
+        if self.retention.archived.swap(height, Ordering::Relaxed) < height {
+            self.request_maintenance();
+        }
+    }
+
+    pub fn set_archive_tip_height(&self, height: u64) {
+        self.retention.archive_tip.store(height, Ordering::Relaxed);
+    }
+
+    /// Returns the heights from `first_height` that the archives must store before the next volume is pruned, if it
+    /// waits for nothing else.
+    pub fn find_expired_heights(
+        &self,
+        first_height: u64,
+        finalized_height: u64,
+    ) -> Result<Option<Range<u64>>> {
+        let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        let first_kept_height = self.get_first_retained_height(finalized_height).min(snapshot_height + 1);
+        let volumes = self.list_volumes();
+        // The pruning of a volume needs the block after it too.
+        let heights =
+            volumes.iter().map(|volume| volume.get_heights()).find(|heights| heights.end >= first_height);
+        Ok(heights
+            .filter(|heights| heights.end < first_kept_height)
+            .map(|heights| heights.start.max(first_height)..heights.end + 1))
+    }
+
+    /// Stops requiring the lowest defect up to the end of `heights` or the retention, if it starts with `heights`.
+    /// Returns whether it did.
+    pub fn record_pruned_heights(&self, heights: Range<u64>, finalized_height: u64) -> bool {
+        let defects = self.list_defects(finalized_height).concat();
+        let Some(lowest) = defects.into_iter().min_by_key(|defect| defect.start) else { return false };
+        let end_height = heights.end.min(lowest.end).min(self.get_first_retained_height(finalized_height));
+        let is_pruned = heights.start == lowest.start && heights.start < end_height;
+        if is_pruned {
+            self.retention.pruned.fetch_max(end_height - 1, Ordering::Relaxed);
+        }
+        is_pruned
+    }
+
+    /// Call it before the blocks up to `height` are deleted, so that no backfill fetches them again.
+    pub(super) fn store_pruned_height(&self, height: u64) -> Result<()> {
+        self.retention.pruned.fetch_max(height, Ordering::Relaxed);
+        PrunedHeight { height }
+            .write_file(&self.context.directory.get_history_path().join(PRUNED_HEIGHT_FILE))
+    }
+}
