@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{Hash, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
 use super::Core;
@@ -18,6 +18,10 @@ use crate::window::{Window, get_window, is_last_slot};
 const PENALTY_TIMEOUTS: u32 = 16;
 /// A peer that is silent for this many window timeouts, more than the longest timer, is asked last.
 const DEAD_PEER_TIMEOUTS: u32 = 20;
+/// After this many failed range requests in a row, an overlay asks a validator that need not be a neighbor.
+const MAX_NEIGHBOR_FAILURES: u32 = 4;
+/// It keeps that validator for this many window timeouts, unless a request fails.
+const DISTANT_PEER_TIMEOUTS: u32 = 64;
 
 /// A peer is sent one maximum-size block from memory per this many slots, after a burst of `SERVING_BURST_BLOCKS`.
 const SERVING_SLOTS_PER_BLOCK: u32 = 2;
@@ -49,6 +53,10 @@ pub(super) struct Peers {
     records: FxHashMap<ValidatorId, Peer>,
     /// The position in `Config::repair_peers` of the last peer that was asked.
     cursor: usize,
+    /// The failed range requests since any peer last served a useful block.
+    consecutive_failure_count: u32,
+    /// The validator that replaces `Config::repair_peers`, and until when.
+    distant_peer: Option<(ValidatorId, Duration)>,
 }
 
 impl Peers {
@@ -61,7 +69,12 @@ impl Peers {
     }
 
     pub fn new(config: &Config) -> Self {
-        Self { records: FxHashMap::default(), cursor: config.validator.to_index() }
+        Self {
+            records: FxHashMap::default(),
+            cursor: config.validator.to_index(),
+            consecutive_failure_count: 0,
+            distant_peer: None,
+        }
     }
 
     pub fn forget_peer(&mut self, peer: ValidatorId) {
@@ -268,6 +281,9 @@ impl Core {
 
     /// Returns the next peer to ask for blocks, preferring those that are sending and have failed the fewest requests.
     pub(super) fn choose_repair_peer(&mut self) -> Option<ValidatorId> {
+        if let Some(peer) = self.choose_distant_peer() {
+            return Some(peer);
+        }
         let candidates = &self.config.repair_peers;
         let windows = [get_window(self.tree.get_base().slot), self.state.get_window()];
         let rank_peer = |offset: &usize| {
@@ -287,7 +303,29 @@ impl Core {
         Some(candidates[self.peers.cursor])
     }
 
+    /// Returns any member of an overlay once the neighbors keep failing, because all of them may be down.
+    fn choose_distant_peer(&mut self) -> Option<ValidatorId> {
+        self.peers.distant_peer.take_if(|(_, expiry_time)| *expiry_time <= self.now);
+        let failure_count = self.peers.consecutive_failure_count;
+        if self.peers.distant_peer.is_none()
+            && self.config.restart_peers.is_some()
+            && failure_count >= MAX_NEIGHBOR_FAILURES
+        {
+            let window = self.state.get_window();
+            let members = self.get_current_stakes().iter_validators();
+            let seed = self.config.nonce_seed ^ self.counters.repair_request_count;
+            let peer = members
+                .filter(|peer| self.is_peer(*peer) && self.has_stake(*peer, window))
+                .min_by_key(|peer| Hash::digest(&[&seed.to_le_bytes(), &peer.0.to_le_bytes()]))?;
+            self.peers.distant_peer =
+                Some((peer, self.now + self.protocol.window_timeout * DISTANT_PEER_TIMEOUTS));
+        }
+        self.peers.distant_peer.map(|(peer, _)| peer)
+    }
+
     pub(super) fn avoid_repair_peer(&mut self, peer: ValidatorId) {
+        self.peers.consecutive_failure_count = self.peers.consecutive_failure_count.saturating_add(1);
+        self.peers.distant_peer.take_if(|(distant_peer, _)| *distant_peer == peer);
         let until = self.now + self.protocol.window_timeout * PENALTY_TIMEOUTS;
         let record = self.peers.records.entry(peer).or_default();
         record.failure_count =
@@ -298,5 +336,6 @@ impl Core {
     /// Forgets the failures of `peer`. An honest one is blamed too when its blocks do not extend a Byzantine peer's fork.
     pub(super) fn reward_repair_peer(&mut self, peer: ValidatorId) {
         self.peers.records.entry(peer).or_default().failure_count = 0;
+        self.peers.consecutive_failure_count = 0;
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Recovery {
     pub phase: RecoveryPhase,
     pub is_replayed: bool,
     replied: BTreeSet<ValidatorId>,
+    /// A neighbor has answered that it is in R3 itself.
+    has_recovering_neighbor: bool,
     pub request_count: u32,
     next_request_at: Duration,
     /// When the wait for the remaining peers ends, once a quorum has replied.
@@ -52,6 +54,7 @@ impl Recovery {
             },
             is_replayed: false,
             replied: BTreeSet::new(),
+            has_recovering_neighbor: false,
             request_count: 0,
             next_request_at: now,
             grace_deadline: None,
@@ -83,11 +86,12 @@ impl Core {
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
         self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
-        if self.state.is_recovering {
+        if self.state.is_recovering && !self.is_restart_peer(from) {
             return; // R3
         }
         let reply = RestartReply {
-            nonce,
+            // R3: with the inverted nonce, a reply shows only that this neighbor accepts the requesting process.
+            nonce: if self.state.is_recovering { !nonce } else { nonce },
             certificate: self.state.highest_certificate.clone(),
             timeout_certificate: self.state.get_entry_timeout_certificate().cloned(),
             history: self.peers.get_history(from),
@@ -96,6 +100,8 @@ impl Core {
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
+        self.recovery.has_recovering_neighbor |=
+            reply.nonce == !self.config.nonce_seed && self.is_restart_peer(from);
         if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
             return;
         }
@@ -173,8 +179,9 @@ impl Core {
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
         // With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us.
-        let has_neighbor_reply = (self.config.restart_peers.as_ref())
-            .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(peer)));
+        let has_neighbor_reply = self.recovery.has_recovering_neighbor
+            || (self.config.restart_peers.as_ref())
+                .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(peer)));
         if self.recovery.phase == RecoveryPhase::CollectingReplies && has_neighbor_reply {
             self.set_fence();
         }
@@ -198,6 +205,10 @@ impl Core {
         let request_deadline =
             (self.recovery.is_collecting() && needs_replies).then(|| self.request_replies());
         grace_deadline.into_iter().chain(request_deadline).min()
+    }
+
+    fn is_restart_peer(&self, peer: ValidatorId) -> bool {
+        self.config.restart_peers.as_ref().is_some_and(|neighbors| neighbors.contains(&peer))
     }
 
     /// Returns the peers whose replies suffice in place of a quorum's.

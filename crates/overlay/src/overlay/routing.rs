@@ -69,7 +69,11 @@ impl Overlay {
     pub(super) fn send_message(&mut self, to: ValidatorId, message: Message) {
         let is_reply = matches!(message, Message::RestartReply(_) | Message::RootReply { .. });
         let return_route = if is_reply { self.routes.return_routes.remove(&to) } else { None };
-        if return_route.as_ref().map_or(self.grid.are_neighbors(to, self.config.own_id), Vec::is_empty) {
+        // The blocks come back directly anyway, and the requester may have no running neighbor to relay for it.
+        let is_block_request = matches!(message, Message::BlockRequest(_) | Message::RangeRequest(_));
+        if is_block_request
+            || return_route.as_ref().map_or(self.grid.are_neighbors(to, self.config.own_id), Vec::is_empty)
+        {
             let mut peers = vec![to];
             if matches!(message, Message::BlockRequest(_)) && self.shortcuts.is_in_use(self.now) {
                 peers.extend(self.shortcuts.list_peers());

@@ -153,6 +153,43 @@ fn exact_quorum_starts_although_many_lack_two_thirds_of_their_neighbors() {
     });
 }
 
+/// Of 67 validators, validator 66 has only the neighbors 0 to 5. Without validators 0 to 21, every quorum needs it.
+fn start_with_isolated_validator() -> Network {
+    assert!(Grid::new(67).list_neighbors(ValidatorId(66)).into_iter().eq((0..6).map(ValidatorId)));
+    let mut network = Network::start(Scenario::new_large(1, 67));
+    network.run_slots(20);
+    network
+}
+
+#[test]
+fn a_validator_whose_neighbors_all_lost_their_disks_completes_the_quorum() {
+    let mut network = start_with_isolated_validator();
+    network.inject_fault(Fault::Kill((0..67).collect()));
+    network.inject_fault(Fault::Wipe((0..22).collect()));
+    network.inject_fault(Fault::Start((0..67).collect()));
+    network.run_until(3_000, |network| network.get_confirmed_height() >= 40);
+}
+
+#[test]
+fn a_validator_without_a_running_neighbor_catches_up_and_completes_the_quorum() {
+    let mut network = start_with_isolated_validator();
+    network.inject_fault(Fault::Kill((0..6).collect()));
+    network.run_slots(30);
+    network.inject_fault(Fault::Kill((6..22).collect()));
+    network.run_until(3_000, |network| network.get_confirmed_height() >= 70);
+}
+
+#[test]
+#[should_panic(expected = "validator 66 waits for a neighbor's reply")]
+fn known_issue_a_validator_without_a_running_neighbor_cannot_restart() {
+    let mut network = start_with_isolated_validator();
+    network.inject_fault(Fault::Kill((0..6).chain([66]).collect()));
+    network.inject_fault(Fault::Start(vec![66]));
+    network.run_slots(600);
+    let phase = network.simulation.get_status(66).unwrap().recovery;
+    assert_ne!(phase, RecoveryPhase::Starting, "validator 66 waits for a neighbor's reply");
+}
+
 #[test]
 fn corrupted_frames_neither_stop_the_network_nor_grow_its_state() {
     let mut network =
