@@ -182,8 +182,9 @@ fn a_long_executor_stall_before_a_change_is_finalized_causes_no_deadlock() {
 
 #[test]
 fn changes_during_random_faults_keep_every_property() {
-    (1..7).into_par_iter().for_each(|seed| {
-        let (scenario, faults) = generate_changing_scenario(seed, Size::Small);
+    (0..16).into_par_iter().for_each(|seed| {
+        let size = if seed == 0 { Size::Overlay(13) } else { Size::Small };
+        let (scenario, faults) = generate_changing_scenario(seed, size);
         let outcome = Simulation::new(scenario).run_across_changes(&faults);
         outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
