@@ -150,6 +150,11 @@ fn a_block_that_is_damaged_on_every_peer_hides_no_later_block_from_a_backfill() 
         })
     };
     network.cluster.wait_until_status(3, has_block).unwrap();
+
+    // A replay from the genesis ends just below the damage, where no peer can prove a block.
+    network.cluster.wipe_validator(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
+    network.cluster.wait_until_ready().unwrap();
 }
 
 /// Waits until validator `index` fails with `expected` in its log.

@@ -163,10 +163,13 @@ impl SyncServer {
         }
         // The blocks just below a gap or damage may have no covering confirmation.
         while let Some(last) = blocks.last() {
-            if let Ok(Some(ConfirmationProof { results, confirmation })) =
-                self.store.read_confirmation_proof(last.summary.header.height)
-            {
-                return Ok(BlockBatch::Blocks { blocks, results, confirmation });
+            let height = last.summary.header.height;
+            match self.store.read_confirmation_proof(height) {
+                Ok(Some(ConfirmationProof { results, confirmation })) => {
+                    return Ok(BlockBatch::Blocks { blocks, results, confirmation });
+                }
+                Ok(None) => {}
+                Err(_) => resume_height = resume_height.or(Some(height + 1)),
             }
             blocks.pop();
         }
