@@ -30,6 +30,15 @@ pub enum DirectoryOwner {
     Archive,
 }
 
+impl DirectoryOwner {
+    fn format_name(self) -> String {
+        match self {
+            Self::Validator(validator) => format!("validator-{validator}"),
+            Self::Archive => "archive".to_owned(),
+        }
+    }
+}
+
 /// A data directory that this process has locked. The lock is released when the last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct DataDirectory {
@@ -96,11 +105,7 @@ impl DataDirectory {
     /// Fails if the log belongs to another node, and otherwise records that it belongs to `owner`. Call it once the log is
     /// open, which checks its chain.
     pub fn bind_owner(&self, owner: DirectoryOwner) -> Result<()> {
-        let expected = match owner {
-            DirectoryOwner::Validator(validator) => format!("validator-{validator}"),
-            DirectoryOwner::Archive => "archive".to_owned(),
-        };
-        let log_path = self.get_log_path();
+        let (expected, log_path) = (owner.format_name(), self.get_log_path());
         for name in files::list_names(&log_path)? {
             if let Some(actual) = name.strip_prefix(OWNER_PREFIX).filter(|actual| *actual != expected) {
                 return Err(StorageError::WrongOwner {
@@ -110,8 +115,27 @@ impl DataDirectory {
                 });
             }
         }
-        NamedFile::open_writable(&log_path.join(format!("{OWNER_PREFIX}{expected}")))?.sync_data()?;
+        NamedFile::open_writable(&self.get_owner_path(owner))?.sync_data()?;
         files::sync_directory(&log_path)
+    }
+
+    fn get_owner_path(&self, owner: DirectoryOwner) -> PathBuf {
+        self.get_log_path().join(format!("{OWNER_PREFIX}{}", owner.format_name()))
+    }
+
+    /// Whether [`Self::bind_owner`] has recorded any owner.
+    pub fn has_owner(&self) -> Result<bool> {
+        Ok(files::list_names(&self.get_log_path())?.iter().any(|name| name.starts_with(OWNER_PREFIX)))
+    }
+
+    /// Records that the log belongs to `new_owner`, if it belongs to `old_owner`.
+    pub fn rename_owner(&self, old_owner: DirectoryOwner, new_owner: DirectoryOwner) -> Result<()> {
+        let old_path = self.get_owner_path(old_owner);
+        if old_path.exists() {
+            files::rename_durably(&old_path, &self.get_owner_path(new_owner))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns when damage was last found in the directory, by any process.

@@ -1,5 +1,6 @@
 //! Loads the files that say which network this is and which of its validators we are.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,9 +11,9 @@ use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
 use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
-use crate::Config;
 use crate::membership::{Discovery, Retired};
 use crate::node_parts::NodeSettings;
+use crate::{Config, RestartRequired};
 
 /// The network and our place in its stake table.
 pub(crate) struct Identity {
@@ -69,30 +70,51 @@ impl Identity {
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
-        if !sets
-            .get_latest()
-            .get_set()
-            .members
-            .iter()
-            .any(|member| member.info.key == key && member.info.stake > 0)
-        {
-            let goal = format!("a validator set with key {key} of {}", config.key_file.display());
-            discovery.wait_for_sets(sets, &directory, &goal, || {
-                sets.get_committee(Slot(0)).find_validator(&key).is_some()
-                    || sets.list_proofs(1).iter().any(|proof| proof.set.find_validator(&key).is_some())
-            })?;
+        let goal = format!("a validator set with key {key} of {}", config.key_file.display());
+        let has_stake = |committee: &Committee| {
+            committee.find_validator(&key).is_some_and(|id| committee.get_stake(id) > 0)
+        };
+        let is_member = || has_stake(&sets.get_latest());
+        let list_ids = || {
+            let proofs = sets.list_proofs(1);
+            let ids = proofs.iter().filter_map(|proof| proof.set.find_validator(&key));
+            BTreeSet::from_iter(ids.chain(sets.get_committee(Slot(0)).find_validator(&key)))
+        };
+        if !directory.has_owner()? {
+            // An empty directory has no history to hand over, so a former key waits for its readmission.
+            let may_vote = || is_member() || has_stake(&identity.get_previous_committee());
+            let round = discovery.wait_for_sets(sets, &directory, &goal, may_vote)?;
+            if !is_member()
+                && round
+                    .confirmations
+                    .iter()
+                    .any(|(_, proof)| sets.get_latest().verify_confirmation(proof).is_ok())
+            {
+                discovery.wait_for_sets(sets, &directory, &goal, is_member)?;
+            }
+        } else if !is_member() {
+            discovery.wait_for_sets(sets, &directory, &goal, || !list_ids().is_empty())?;
         }
+        let former_ids = list_ids();
         let validator = sets.get_latest().find_validator(&key).unwrap_or_default();
         let identity = Self { validator, ..identity };
         identity.check_key()?;
+        // The signer state belongs to the key, so it stays valid under a new id.
+        for id in former_ids.into_iter().filter(|id| *id != validator) {
+            directory.rename_owner(DirectoryOwner::Validator(id), DirectoryOwner::Validator(validator))?;
+        }
         Ok((identity, directory, discovery))
     }
 
-    /// Fails if the latest set has given our id to another key.
-    pub fn check_key(&self) -> Result<(), Retired> {
+    /// Fails if the latest set has given our id to another key: with [`RestartRequired`] if our key has a new id, and
+    /// otherwise with [`Retired`].
+    pub fn check_key(&self) -> anyhow::Result<()> {
         let latest = self.sets.get_latest();
-        let has_key = latest.get_key(self.validator) == Some(self.keys.get_public_key());
-        has_key.then_some(()).ok_or(Retired { set_number: latest.get_set().number, pending_count: 0 })
+        match latest.find_validator(&self.keys.get_public_key()) {
+            Some(validator) if validator == self.validator => Ok(()),
+            Some(validator) => Err(RestartRequired::NewId { validator }.into()),
+            None => Err(Retired { set_number: latest.get_set().number, pending_count: 0 }.into()),
+        }
     }
 
     /// The caller sets `validator`.

@@ -17,7 +17,7 @@ mod socket;
 mod tls;
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -178,8 +178,8 @@ impl Transport {
         NetworkHandle(self.shared.clone())
     }
 
-    /// Answers [`query_peer`] with `handler`, which must not block. Only the first call has an effect.
-    pub fn serve_queries(&self, handler: impl Fn(u64) -> Vec<u8> + Send + Sync + 'static) {
+    /// Answers [`query_peer`] with `handler`, which gets the sender's address and must not block. Only the first call has an effect.
+    pub fn serve_queries(&self, handler: impl Fn(u64, IpAddr) -> Vec<u8> + Send + Sync + 'static) {
         self.shared.query_handler.get_or_init(|| Box::new(handler));
     }
 

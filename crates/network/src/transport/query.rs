@@ -4,6 +4,7 @@
 //! [`QUERY_PROTOCOL`], the client sends `request:u64` and the server sends `length:u32 || reply`, in little endian.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ pub(super) const QUERY_PROTOCOL: &[u8] = b"mesa-query/1";
 const MAX_QUERY_REPLY_BYTES: usize = 16 << 20;
 
 /// Returns the reply to a request. It runs on the connector thread, and must not block.
-pub(super) type QueryHandler = Box<dyn Fn(u64) -> Vec<u8> + Send + Sync>;
+pub(super) type QueryHandler = Box<dyn Fn(u64, IpAddr) -> Vec<u8> + Send + Sync>;
 
 /// Sends `request` to whichever validator listens at `address`.
 pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::Result<Vec<u8>> {
@@ -48,7 +49,7 @@ pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::R
 }
 
 pub(super) async fn answer_query(mut stream: TlsStream<TcpStream>, handler: &QueryHandler) -> io::Result<()> {
-    let reply = handler(stream.read_u64_le().await?);
+    let reply = handler(stream.read_u64_le().await?, stream.get_ref().0.peer_addr()?.ip());
     stream.write_u32_le(reply.len() as u32).await?;
     stream.write_all(&reply).await?;
     stream.flush().await

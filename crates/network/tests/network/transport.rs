@@ -63,7 +63,7 @@ struct Node {
 impl Node {
     fn start((config, listener): (TransportConfig, TcpListener)) -> Self {
         let transport = Transport::new(config, listener).unwrap();
-        transport.serve_queries(|request| vec![0; request as usize]);
+        transport.serve_queries(|request, _| vec![0; request as usize]);
         let (handle, (sender, frames)) = (transport.get_handle(), crossbeam_channel::unbounded());
         let handler = move |peer, channel, frame| drop(sender.send((peer, channel, frame)));
         Self { handle, frames, _transport: transport.start(handler).unwrap() }

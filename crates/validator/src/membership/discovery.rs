@@ -1,6 +1,7 @@
 //! Exchanges set proofs with peers whose keys need not be known, because the proofs verify from the genesis.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A waiting validator logs its reason once in this many rounds.
 const LOG_INTERVAL_ROUNDS: usize = 240;
+/// Marks a request that announces the sender's peer port in its low 16 bits. As a set number, it yields no proof.
+const ANNOUNCEMENT_FLAG: u64 = 1 << 63;
 
 /// The answer to a query for the proofs from a set number on. The transport's query protocol carries its version.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,18 +38,29 @@ struct Reply {
 pub(crate) struct SetServer {
     sets: SetHistory,
     confirmation: Arc<Mutex<Option<Confirmation>>>,
+    /// The last addresses that peers have announced, newest first. Each has the IP address of its sender.
+    announced_addresses: Arc<Mutex<VecDeque<SocketAddr>>>,
 }
 
 impl SetServer {
     pub fn new(sets: SetHistory) -> Self {
-        Self { sets, confirmation: Arc::default() }
+        Self { sets, confirmation: Arc::default(), announced_addresses: Arc::default() }
     }
 
     pub(super) fn set_confirmation(&self, confirmation: Option<Confirmation>) {
         *self.confirmation.lock() = confirmation;
     }
 
-    pub fn answer_query(&self, first_number: u64) -> Vec<u8> {
+    pub(super) fn take_announced_addresses(&self) -> Vec<String> {
+        self.announced_addresses.lock().drain(..).map(|address| address.to_string()).collect()
+    }
+
+    pub fn answer_query(&self, first_number: u64, sender: IpAddr) -> Vec<u8> {
+        if first_number & ANNOUNCEMENT_FLAG != 0 {
+            let mut addresses = self.announced_addresses.lock();
+            addresses.push_front(SocketAddr::new(sender.to_canonical(), first_number as u16));
+            addresses.truncate(QUERIED_PEER_COUNT);
+        }
         let (mut proofs, mut byte_count) = (Vec::new(), 0);
         for proof in self.sets.list_proofs(first_number.try_into().unwrap_or(u32::MAX)) {
             byte_count += proof.encode().len();
@@ -62,7 +76,7 @@ impl SetServer {
 
 /// What the peers of one round sent besides proofs.
 #[derive(Default)]
-pub(super) struct Round {
+pub(crate) struct Round {
     /// Unverified confirmations, each with the member of the latest set whose address sent it.
     pub confirmations: Vec<(ValidatorId, Confirmation)>,
     errors: Vec<String>,
@@ -74,38 +88,53 @@ pub(crate) struct Discovery {
     bootstrap_peers: Vec<String>,
     /// The addresses of `peers_file`.
     configured_addresses: Vec<String>,
+    /// Further addresses to ask, from peers whose keys may be unknown.
+    pub(super) announced_addresses: Vec<String>,
 }
 
 impl Discovery {
     pub fn new(bootstrap_peers: Vec<String>, configured_addresses: Vec<String>) -> std::io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { runtime, bootstrap_peers, configured_addresses })
+        Ok(Self { runtime, bootstrap_peers, configured_addresses, announced_addresses: Vec::new() })
     }
 
     /// Fetches and stores set proofs at least once, and until `is_complete` returns true. `goal` describes that for the log.
+    /// Returns the last round.
     pub fn wait_for_sets(
         &self,
         sets: &SetHistory,
         directory: &DataDirectory,
         goal: &str,
         is_complete: impl Fn() -> bool,
-    ) -> anyhow::Result<()> {
-        for round_index in 0.. {
+    ) -> anyhow::Result<Round> {
+        let mut round_index = 0;
+        loop {
             let known_number = sets.get_latest().get_set().number;
-            let Round { errors, .. } = self.fetch_sets(sets, |proof| Ok(sets.append_proof(proof)?))?;
+            let round = self.fetch_sets(sets, |proof| Ok(sets.append_proof(proof)?))?;
             let set_number = sets.get_latest().get_set().number;
             if set_number > known_number {
                 mesa_storage::write_set_proofs(directory.get_path(), &sets.list_proofs(1))?;
             }
             if is_complete() {
-                break;
+                return Ok(round);
             }
             if round_index % LOG_INTERVAL_ROUNDS == 0 {
-                tracing::info!(set_number, failed_queries = ?errors, "waiting for {goal}");
+                tracing::info!(set_number, failed_queries = ?round.errors, "waiting for {goal}");
             }
+            round_index += 1;
             std::thread::sleep(RETRY_INTERVAL);
         }
-        Ok(())
+    }
+
+    /// Tells some of `peers` the port of `own_id`, so that one that has missed every current member can ask it for proofs.
+    pub(super) fn announce_port(&self, sets: &SetHistory, own_id: ValidatorId, peers: Vec<ValidatorId>) {
+        let list_addresses = |id| super::peers::list_addresses(sets, id, &self.configured_addresses);
+        let parse_port = |address: &String| address.rsplit_once(':')?.1.parse::<u16>().ok();
+        let Some(port) = list_addresses(own_id).first().and_then(parse_port) else { return };
+        let peers = peers.into_iter().choose_multiple(&mut rand::rng(), QUERIED_PEER_COUNT);
+        self.runtime.block_on(join_all(peers.into_iter().flat_map(list_addresses).map(async |address| {
+            mesa_network::query_peer(&address, ANNOUNCEMENT_FLAG | u64::from(port), QUERY_TIMEOUT).await
+        })));
     }
 
     /// Passes peers' proofs to `adopt_set`, which appends them to `sets`, until a round brings no new one.
@@ -154,8 +183,11 @@ impl Discovery {
         let (latest, random) = (sets.get_latest(), &mut rand::rng());
         let bootstrap_peers =
             self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
-        let mut targets: BTreeMap<_, _> =
-            bootstrap_peers.into_iter().map(|address| (address, None)).collect();
+        let mut targets: BTreeMap<_, _> = bootstrap_peers
+            .into_iter()
+            .chain(self.announced_addresses.clone())
+            .map(|address| (address, None))
+            .collect();
         for id in super::list_members(&latest).into_iter().choose_multiple(random, QUERIED_PEER_COUNT) {
             let addresses = super::peers::list_addresses(sets, id, &self.configured_addresses);
             targets.extend(addresses.into_iter().map(|address| (address, Some(id))));

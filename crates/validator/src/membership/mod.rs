@@ -34,6 +34,8 @@ const DRAIN_SLOTS: u64 = 128;
 const HANDOVER_SLOTS: u64 = 256;
 /// Peers are asked for set proofs after this many window timeouts without a confirmed block.
 const QUERY_WINDOW_TIMEOUTS: u32 = 5;
+/// At this interval, unconnected peers are told where to ask for set proofs. They may know none of the current members.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Ends [`crate::run_validator`] because the validator's work is over. It is not a failure.
 #[derive(Debug)]
@@ -123,7 +125,7 @@ impl Membership {
     /// Disconnects removed validators, and looks for unknown sets while no block is confirmed. Fails with [`Retired`].
     pub fn follow_sets(
         &self,
-        discovery: Discovery,
+        mut discovery: Discovery,
         server: &SetServer,
         store: &ChainStore,
         inbox: &Inbox,
@@ -132,6 +134,7 @@ impl Membership {
         let window_timeout = Duration::from_millis(self.identity.genesis.window_timeout_ms);
         let (mut last_slot, mut progress_time) = (Slot(0), Instant::now());
         let (evidence, mut checked_number) = (EvidenceStore::new(&self.data_directory), 0);
+        let mut announcement_time = Instant::now();
         let (mut releasing_members, mut is_wait_logged) = (BTreeSet::new(), false);
         loop {
             let set_number = self.identity.sets.get_latest().get_set().number;
@@ -145,6 +148,13 @@ impl Membership {
             discard_abandoned_sets(&self.identity.sets, store, &self.data_directory)?;
             self.check_key_is_exclusive(store, health)?;
             self.update_handover(server, store);
+            if set_number > 0 && announcement_time.elapsed() >= ANNOUNCEMENT_INTERVAL {
+                let network = &self.peer_sender.network;
+                let mut peers = network.list_neighbors();
+                peers.retain(|peer| !network.is_connected(*peer));
+                discovery.announce_port(&self.identity.sets, self.identity.validator, peers);
+                announcement_time = Instant::now();
+            }
             let slot = store.get_position(ReadLevel::Confirmed).slot;
             if std::mem::replace(&mut last_slot, slot) != slot {
                 progress_time = Instant::now();
@@ -158,6 +168,7 @@ impl Membership {
             if discovery.has_conflicting_proof(&self.identity.sets, unfinalized_number) {
                 discard_sets(&self.identity.sets, unfinalized_number, &self.data_directory)?;
             }
+            discovery.announced_addresses = server.take_announced_addresses();
             let round = discovery.fetch_sets(&self.identity.sets, |proof| {
                 let is_new = !is_abandoned(store, &proof) && self.adopt_set(proof.clone())?;
                 if is_new {
@@ -211,15 +222,14 @@ impl Membership {
     }
 
     /// Fails with [`Retired`] once `releasing_members` hold over 1/3 of the stake, or no peer can accept our id any more.
-    fn check_retirement(&self, releasing_members: &BTreeSet<ValidatorId>) -> Result<(), Retired> {
+    fn check_retirement(&self, releasing_members: &BTreeSet<ValidatorId>) -> anyhow::Result<()> {
+        self.identity.check_key()?;
         let latest = self.identity.sets.get_latest();
-        if self.identity.check_key().is_ok()
-            && !holds_over_one_third(&latest, releasing_members.iter().copied())
-        {
+        if !holds_over_one_third(&latest, releasing_members.iter().copied()) {
             return Ok(());
         }
         let pending_count = self.mempool.outbox.lock().get_occupancy();
-        Err(Retired { set_number: latest.get_set().number, pending_count })
+        Err(Retired { set_number: latest.get_set().number, pending_count }.into())
     }
 
     /// Releases and disconnects removed validators, unless this validator may still need their history.

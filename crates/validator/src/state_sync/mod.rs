@@ -56,6 +56,11 @@ pub enum RestartRequired {
         /// The set's number.
         number: u32,
     },
+    /// A later validator set has readmitted the key under another id.
+    NewId {
+        /// That id.
+        validator: ValidatorId,
+    },
 }
 
 impl std::fmt::Display for RestartRequired {
@@ -63,6 +68,9 @@ impl std::fmt::Display for RestartRequired {
         match self {
             Self::Snapshot { height } => {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
+            }
+            Self::NewId { validator } => {
+                write!(formatter, "a restart is required to run as validator {validator}")
             }
             Self::AbandonedSet { number } => {
                 write!(

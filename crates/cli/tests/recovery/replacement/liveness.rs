@@ -211,3 +211,60 @@ fn a_process_exits_when_its_peers_have_accepted_another_with_its_key() {
     network.cluster.restart_validator(0).unwrap();
     network.confirm_payments(second);
 }
+
+#[test]
+fn a_genesis_key_is_readmitted_under_another_id_with_its_disk_or_without() {
+    let mut network = start_network(2);
+    let cluster = &mut network.cluster;
+    schedule_change(cluster, "removal", "--remove 1", &[0, 1]);
+    wait_for_retirement(cluster, 1);
+    let successor = cluster.add_validator().unwrap();
+    cluster.start_stopped().unwrap();
+    schedule_change(cluster, "successor", &write_member(cluster, successor, 100), &[0]);
+    wait_for_set_start(cluster, successor, 2);
+    schedule_change(cluster, "readmission", &write_member(cluster, 1, 100), &[0]);
+    wait_for_set_start(cluster, 0, 3);
+    for is_wiped in [false, true] {
+        if is_wiped {
+            network.cluster.wipe_validator(1).unwrap();
+        }
+        network.cluster.restart_validator(1).unwrap();
+        wait_for_set_start(&mut network.cluster, 1, 3);
+        network.cluster.wait_until_ready().unwrap();
+        assert_eq!(network.cluster.fetch_status(1).unwrap().node.validator, ValidatorId(2));
+        network.confirm_payments(1);
+    }
+}
+
+#[test]
+fn a_removed_key_with_an_empty_directory_waits_for_its_readmission() {
+    let mut network = start_network(2);
+    let cluster = &mut network.cluster;
+    schedule_change(cluster, "removal", "--remove 1", &[0, 1]);
+    wait_for_retirement(cluster, 1);
+    cluster.wipe_validator(1).unwrap();
+    cluster.restart_validator(1).unwrap();
+    let log_path = cluster.get_log_path(1);
+    let is_waiting =
+        |_: &_| std::fs::read_to_string(&log_path).unwrap().contains("waiting for a validator set");
+    cluster.wait_until_status(0, is_waiting).unwrap();
+    schedule_change(cluster, "readmission", &write_member(cluster, 1, 100), &[0]);
+    wait_for_set_start(cluster, 1, 2);
+}
+
+#[test]
+fn a_validator_that_was_paused_while_all_its_peers_were_replaced_catches_up() {
+    let mut network = start_network(2);
+    let cluster = &mut network.cluster;
+    schedule_change(cluster, "stake", "--stake 1=10", &[0, 1]);
+    wait_for_set_start(cluster, 1, 1);
+    cluster.pause_validator(1).unwrap();
+    let successor = cluster.add_validator().unwrap();
+    cluster.start_stopped().unwrap();
+    schedule_change(cluster, "addition", &write_member(cluster, successor, 400), &[0]);
+    wait_for_set_start(cluster, successor, 2);
+    schedule_change(cluster, "removal", "--remove 0", &[0]);
+    wait_for_retirement(cluster, 0);
+    cluster.resume_validator(1).unwrap();
+    wait_for_set_start(cluster, 1, 3);
+}
