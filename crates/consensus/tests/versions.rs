@@ -143,3 +143,14 @@ fn another_forks_leader_does_not_displace_the_block_of_a_slot() {
     });
     assert_eq!(are_stored, [true, true, true, true, false, true]);
 }
+
+#[test]
+#[should_panic(expected = "a first block below the build's rules version was acked")]
+fn known_issue_the_first_leader_of_a_chain_chooses_its_rules_version() {
+    let mut harness = start(4);
+    let block = harness.sign_block(&BlockTemplate { rules_version: 1, ..harness.build_template(4, None) }, 0);
+    assert!(
+        !has_ack(&harness.receive_proposal(&block)),
+        "a first block below the build's rules version was acked"
+    );
+}

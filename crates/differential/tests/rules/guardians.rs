@@ -6,7 +6,7 @@ use mesa_types::{AssetId, Code, Instruction, PublicKey, ShortList, WalletId};
 
 use crate::support::*;
 
-fn build_guardians(wallets: &[u32], threshold: u8, requires_approval: bool) -> Instruction {
+pub fn build_guardians(wallets: &[u32], threshold: u8, requires_approval: bool) -> Instruction {
     let guardians = ShortList::try_from_iter(wallets.iter().copied().map(WalletId)).unwrap();
     Instruction::SetGuardians { guardians, threshold, requires_approval }
 }

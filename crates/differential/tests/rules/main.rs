@@ -4,6 +4,7 @@ mod fees;
 mod freezing;
 mod guardians;
 mod holds;
+mod known_issues;
 mod limits;
 mod markets;
 mod orders;

@@ -9,7 +9,7 @@ fn build_fill_or_kill(quantity: u64) -> Instruction {
     build_placement(build_quote(0, Side::Buy, ASK_PRICE, quantity), TimeInForce::Fok)
 }
 
-fn build_expiring_ask(client_order_id: u64, expiry_slot: u64) -> Instruction {
+pub fn build_expiring_ask(client_order_id: u64, expiry_slot: u64) -> Instruction {
     Instruction::PlaceExpiringOrder {
         market: MARKET,
         quote: build_quote(client_order_id, Side::Sell, ASK_PRICE, 1),
