@@ -1,11 +1,16 @@
 # One validator could redirect a payment
 
-**Found** by a model tester of the clients. A proxy named carol's account as bob's in `getWallet`. `transfer` and `payout` paid carol, and reported bob.
+**Found** by a model tester of the clients. A proxy named carol's account as bob's in `getWallet`. `transfer` and `payout` paid carol, and reported bob. With six decimals in `getAssets`, 12.50 became 125,000.00.
 
 **Cause.** Transactions and receipts name accounts, and the lookup from a wallet had no proof.
 
 **Fix.** An account proof holds the wallet and the asset, which never change. Payees, and the accounts in a draft's terms, are checked against one.
 
-**Cost.** One proof per distinct payee, which waits for the next confirmation.
+Decimals are compared with a second listed validator. The first plan was to rebuild the asset table's root from `getAssets`, and compare it with the state commitment of an account proof.
+That fails after any validator change, because the root then also covers approvals that no method returns.
 
-**Test.** `forged_account_redirects_no_payment`.
+**Not fixed.** The only listed validator can still set the decimals (`known_issue_only_listed_validator_sets_the_decimals`), and any one can misreport a market's lot size. That needs a proof method for those tables.
+
+**Cost.** One proof per distinct payee, which waits for the next confirmation, and a second connection.
+
+**Tests.** `forged_account_redirects_no_payment`, `false_decimals_are_found_by_a_second_validator`.

@@ -9,6 +9,7 @@
 //!
 //! `examples/` holds a wallet and a market maker.
 
+mod assets;
 mod book;
 mod checks;
 mod client;

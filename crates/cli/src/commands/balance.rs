@@ -70,7 +70,11 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     let wallet = arguments.owner.resolve_wallet(&client).await?;
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
-    let catalog = Catalog::read(&client).await?;
+    let catalog = if arguments.verify {
+        Catalog::read_compared(&client).await?
+    } else {
+        Catalog::read(&client).await?
+    };
     if let Some(name) = &arguments.asset {
         let asset = catalog.find_asset(Some(name))?;
         info.accounts =

@@ -137,7 +137,8 @@ pub async fn run_subcommand(
             let (catalog, state) = (Catalog::read(&client).await?, network.open_state_directory(&client)?);
             state.check_unproven(&client, draft.get_body(), Some(transaction.id)).await?;
             let report =
-                ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into()).await?;
+                ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into(), true)
+                    .await?;
             return report.print_outcome(&client, &catalog, &state, output).await;
         }
     };

@@ -83,7 +83,7 @@ async fn build_draft(
     arguments: &CreateArguments,
     id_policy: &IdPolicy,
 ) -> anyhow::Result<Draft> {
-    let catalog = Catalog::read(client).await?;
+    let catalog = Catalog::read_compared(client).await?;
     let (mut legs, mut payers) = (Vec::new(), Vec::new());
     for text in &arguments.leg {
         let resolve_leg = async {

@@ -1,8 +1,9 @@
 //! `mesa statement`: exports an account's finalized postings as CSV, reconciled from opening to closing balance.
 
 mod period;
+mod reconciliation;
 
-use std::io::{IsTerminal, Write};
+use std::io::{IsTerminal, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
@@ -11,6 +12,7 @@ use mesa_api::{AssetInfo, Commitment, ReadOptions};
 use mesa_client::Client;
 use mesa_types::{Slot, WalletId};
 
+use self::reconciliation::Reconciliation;
 use crate::output::OutputFormat;
 use crate::user::account_history::{AccountHistory, parse_time};
 use crate::user::amount::{format_amount, parse_decimal};
@@ -68,6 +70,13 @@ struct Summary {
     rows: Option<Vec<PostingRow>>,
 }
 
+impl Summary {
+    fn check_totals(&self, reconciliation: &Reconciliation) -> anyhow::Result<()> {
+        let amounts = [&self.opening_balance, &self.credits, &self.debits, &self.closing_balance];
+        reconciliation.check_totals(amounts.map(String::as_str), self.row_count)
+    }
+}
+
 /// An account's history up to one finalized block.
 struct Ledger<'a> {
     history: AccountHistory<'a>,
@@ -77,7 +86,7 @@ struct Ledger<'a> {
 }
 
 impl Ledger<'_> {
-    /// Passes each row to `write_row`. The postings must lead from the opening balance, which comes from before
+    /// Passes each row to `write_row`. The rows' text must lead from the opening balance, which comes from before
     /// the period, to the closing balance, which comes from after it.
     async fn export_rows(
         &self,
@@ -85,6 +94,11 @@ impl Ledger<'_> {
         mut write_row: impl FnMut(PostingRow) -> anyhow::Result<()>,
     ) -> anyhow::Result<Summary> {
         let (history, decimals) = (&self.history, self.asset.decimals);
+        let mut reconciliation = Reconciliation::new(decimals);
+        let mut write_row = |row: PostingRow| {
+            reconciliation.check_row(row.kind, row.amount.as_deref().unwrap_or_default(), &row.balance)?;
+            write_row(row)
+        };
         let heights = period::find_period_heights(history, arguments.from, arguments.to).await?;
         let period = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(u64::MAX);
         let format = |amount: i128| format_amount(amount, decimals);
@@ -118,7 +132,7 @@ impl Ledger<'_> {
             [opening, credits, debits, closing].map(format);
         let (wallet, asset, finalized_slot) =
             (history.latest.value.wallet, self.asset_name.clone(), self.finalized_slot);
-        Ok(Summary {
+        let summary = Summary {
             wallet,
             address: history.client.get_wallet_address(wallet),
             asset,
@@ -129,7 +143,8 @@ impl Ledger<'_> {
             closing_balance,
             row_count,
             rows: None,
-        })
+        };
+        summary.check_totals(&reconciliation).map(|()| summary)
     }
 
     async fn export_csv(
@@ -230,6 +245,12 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             (Some(path), _) => {
                 let mut file = PendingFile::create(path)?;
                 let summary = ledger.export_csv(&arguments, file.get_writer()).await?;
+                file.get_writer().rewind()?;
+                summary.check_totals(&Reconciliation::read_csv(
+                    file.get_writer(),
+                    asset.decimals,
+                    arguments.decimal_comma,
+                )?)?;
                 file.commit_file().map(|()| summary)?
             }
             (None, OutputFormat::Json) => {

@@ -62,6 +62,13 @@ impl Catalog {
         })
     }
 
+    /// Like [`Self::read`], and compares the assets with a second validator's. Use it to sign or to verify an amount.
+    pub async fn read_compared(client: &Client) -> anyhow::Result<Self> {
+        let catalog = Self::read(client).await?;
+        let assets = client.read_compared_assets(ReadOptions::CONFIRMED).await?;
+        Ok(Self { assets, ..catalog })
+    }
+
     pub fn get_asset(&self, id: AssetId) -> anyhow::Result<&AssetInfo> {
         self.assets.get(id.to_index()).with_context(|| format!("asset {id} does not exist"))
     }

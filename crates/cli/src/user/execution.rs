@@ -8,7 +8,9 @@ use futures_util::future::try_join_all;
 use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Code, Envelope, Instruction, Reference, Transaction, TransactionId, WalletId};
+use mesa_types::{
+    AccountId, Code, Envelope, Instruction, Reference, Slot, Transaction, TransactionId, WalletId,
+};
 
 use super::catalog::{Catalog, find_account};
 use super::format::format_events;
@@ -20,6 +22,8 @@ use crate::output::OutputFormat;
 
 /// The longest wait for a lagging validator to reach the wallet's last transaction.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Twice the usual distance from the finalized slot to the confirmed one.
+const MAX_UNFINALIZED_SLOTS: u64 = 64;
 
 #[derive(clap::Args)]
 pub struct SignerArguments {
@@ -72,7 +76,7 @@ impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
-        let catalog = Catalog::read(&client).await?;
+        let catalog = Catalog::read_compared(&client).await?;
         let state = network.open_state_directory(&client)?;
         if let Some(slot) = state.read_last_slot(id) {
             // After a timeout the nonce may be stale, and the transaction is then superseded without an effect.
@@ -166,17 +170,19 @@ pub async fn check_against_proof(client: &Client, record: &TransactionRecord) ->
 }
 
 impl ExecutionReport {
-    /// Records `transaction` durably, submits it and times both commitments.
+    /// Records `transaction` durably, submits it and times both commitments. Anyone may have submitted a draft.
     pub async fn submit_transaction(
         client: &Client,
         state: &StateDirectory,
         transaction: SignedTransaction,
         commitment: Commitment,
+        is_draft: bool,
     ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
-        let report = Self::wait_for_outcome(client, state, transaction, commitment, is_retry, journal).await;
+        let report =
+            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, is_draft, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
@@ -192,6 +198,7 @@ impl ExecutionReport {
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
+        is_draft: bool,
         journal: Journal,
     ) -> anyhow::Result<Self> {
         let (id, transactions) = (transaction.id, [transaction]);
@@ -203,6 +210,14 @@ impl ExecutionReport {
             client.submit_transactions(&transactions, Commitment::Confirmed).await
         };
         let mut outcome = outcomes?.remove(0);
+        if is_draft && matches!(outcome, Outcome::Refused(_)) {
+            // A lagging validator may refuse a transaction that has applied. The quorum round shows how far it lags.
+            let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+            client
+                .read(&GetSlot {}, ReadOptions::CONFIRMED.with_min_slot(Slot(slot.0 + MAX_UNFINALIZED_SLOTS)))
+                .await?;
+            outcome = client.submit_transactions(&transactions, Commitment::Confirmed).await?.remove(0);
+        }
         let (mut confirm_ms, mut finalize_ms) = (None, None);
         if matches!(outcome, Outcome::Executed(_)) {
             confirm_ms = get_elapsed_ms();
@@ -334,8 +349,14 @@ impl Sender {
             let body = Transaction::decode(&transaction.bytes)?.body;
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
-        ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
-            .await
+        ExecutionReport::submit_transaction(
+            self.get_client(),
+            &self.state,
+            transaction,
+            self.commitment,
+            false,
+        )
+        .await
     }
 
     /// Submits `instructions` at the same time, with consecutive nonces. Repeating them must be harmless.
@@ -344,7 +365,13 @@ impl Sender {
         instructions: Vec<Instruction>,
     ) -> anyhow::Result<Vec<ExecutionReport>> {
         let submit_transaction = |transaction| {
-            ExecutionReport::submit_transaction(self.get_client(), &self.state, transaction, self.commitment)
+            ExecutionReport::submit_transaction(
+                self.get_client(),
+                &self.state,
+                transaction,
+                self.commitment,
+                false,
+            )
         };
         try_join_all(self.wallet.sign_instructions(instructions).await?.into_iter().map(submit_transaction))
             .await

@@ -34,7 +34,7 @@ pub async fn print_terms(client: &Client, draft: &Draft, output: OutputFormat) -
 
 /// Returns the terms as JSON and as text.
 pub async fn describe_terms(client: &Client, draft: &Draft) -> anyhow::Result<(serde_json::Value, String)> {
-    let (id, body, catalog) = (draft.compute_id(), draft.get_body(), Catalog::read(client).await?);
+    let (id, body, catalog) = (draft.compute_id(), draft.get_body(), Catalog::read_compared(client).await?);
     let slot = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value;
     let action = describe_instruction(client, &catalog, &body.instruction, slot).await?;
     let legs = list_legs(&body.instruction);

@@ -2,8 +2,9 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
@@ -94,6 +95,25 @@ fn expired_draft_is_replaced_with_its_nonce_and_without_a_noop() {
     shell.assert_failure(&format!("{TRANSFER} --cosigner bob"), "could pay twice");
     assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "superseded");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
+fn applied_draft_is_not_reported_as_refused_by_a_lagging_validator() {
+    static IS_LAGGING: AtomicBool = AtomicBool::new(true);
+    let shell = Shell::start(1);
+    shell.run_text(&format!("{TRANSFER} --draft payment.json"));
+    shell.run_text("draft submit payment.json");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("submitAndWait", |results| {
+        if IS_LAGGING.swap(false, Ordering::Relaxed) {
+            let error = mesa_api::RpcError::new(mesa_api::ErrorCode::FeeUnaffordable, "no funds");
+            results[0] = json!({ "id": results[0]["id"], "status": "refused", "error": error });
+        }
+    });
+    assert_eq!(
+        shell.run_json(&format!("draft submit payment.json --rpc {}", proxy.address))["status"],
+        "applied"
+    );
 }
 
 #[test]

@@ -65,3 +65,32 @@ fn forged_account_redirects_no_payment() {
     assert_refused("settle sign carol.json --key alice --yes");
     assert_eq!(shell.read_balance("carol", "USD"), "1000000.00");
 }
+
+fn start_with_false_decimals() -> (Shell, Proxy) {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getAssets", |assets| assets[0]["decimals"] = json!(6));
+    (shell, proxy)
+}
+
+#[test]
+fn false_decimals_are_found_by_a_second_validator() {
+    let (shell, proxy) = start_with_false_decimals();
+    let rpc = format!("--rpc {},{}", proxy.address, shell.cluster.get_rpc_address(0));
+    for command in [
+        "transfer --key alice --to bob --amount 12.50",
+        "settle create deal.json --leg alice,bob,12.50,USD",
+        "balance bob --verify",
+    ] {
+        shell.assert_failure(&format!("{command} {rpc}"), "two validators disagree on an asset");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the only listed validator scaled the amount")]
+fn known_issue_only_listed_validator_sets_the_decimals() {
+    let (shell, proxy) = start_with_false_decimals();
+    let command = format!("transfer --key alice --to bob --amount 12.50 --rpc {}", proxy.address);
+    shell.build_command(&command).output().unwrap();
+    assert!(shell.read_balance("bob", "USD") != "1125000.00", "the only listed validator scaled the amount");
+}
