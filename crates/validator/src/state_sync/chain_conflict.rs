@@ -5,15 +5,17 @@
 
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::Context;
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, ChainStore, ReadLevel, SnapshotSidecar, StoredBlock};
-use mesa_types::{BlockId, ValidatorId};
+use mesa_types::{BlockId, Slot, ValidatorId};
 
 use super::backfill::verification::verify_batch;
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::Transfers;
 use super::protocol::{BlockBatch, Object};
+
+const REMEDY: &str = "see \"Conflicting chains\" in docs/storage.md";
 
 /// Two confirmed blocks at one height.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,7 +36,7 @@ impl std::fmt::Display for ChainConflict {
         let Self { height, expected, actual } = self;
         write!(
             formatter,
-            "a quorum confirmed block {actual} at height {height}, but the stored chain has {expected}; see \"Conflicting chains\" in docs/storage.md"
+            "a quorum confirmed block {actual} at height {height}, but the stored chain has {expected}; {REMEDY}"
         )
     }
 }
@@ -86,51 +88,103 @@ pub fn check_adjacent_blocks(chain: &dyn LocalChain, blocks: &[StoredBlock]) -> 
     expected.map_or(Ok(()), |expected| ChainConflict::compare_ids(last_height, expected, last.block.get_id()))
 }
 
+/// Who can contradict a snapshot whose sources cannot show its link to the local chain.
+pub(super) struct Witnesses {
+    pub own_id: ValidatorId,
+    pub peers: Vec<ValidatorId>,
+    /// The slot of the last ACK, or the end of the fence. After a restart, a quorum may lack the blocks below it.
+    pub last_acked_slot: Slot,
+}
+
+impl Witnesses {
+    /// Fails if a quorum lacks the block of `snapshot`. Over 1/3 of the stake holds any block that is not abandoned.
+    fn check_block_is_held(
+        &self,
+        fetcher: &mut Fetcher,
+        sets: &SetHistory,
+        snapshot: &BlockSummary,
+    ) -> anyhow::Result<()> {
+        let (height, committee) = (snapshot.header.height, sets.get_committee(snapshot.header.slot));
+        let stakes = self.peers.iter().chain([&self.own_id]).map(|validator| committee.get_stake(*validator));
+        let mut lacking_stake: u64 = stakes.sum();
+        let mut transfers = Transfers::new(fetcher);
+        let mut replies = request_block(&mut transfers, sets, &self.peers, height);
+        while snapshot.header.slot > self.last_acked_slot && lacking_stake >= committee.get_quorum_stake() {
+            let (peer, reply) = replies.next().with_context(|| {
+                format!(
+                    "a quorum lacks the block at height {height}, so a restart has abandoned it; {REMEDY}"
+                )
+            })?;
+            if reply.is_ok_and(|block| block.is_none_or(|stored| stored.result == snapshot.result)) {
+                lacking_stake -= committee.get_stake(peer);
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Checks that the snapshot of the verified `sidecar`, which `sources` have served, is on the local chain.
 pub(super) fn check_snapshot_chain(
     chain: &dyn LocalChain,
     fetcher: &mut Fetcher,
     sets: &SetHistory,
     sources: &[ValidatorId],
+    witnesses: &Witnesses,
     sidecar: &SnapshotSidecar,
 ) -> anyhow::Result<()> {
     let height = chain.get_confirmed_height();
-    match sidecar.ancestors.iter().rfind(|ancestor| ancestor.header.height <= height) {
-        Some(BlockSummary { header, result }) => match chain.find_block_id(header.height) {
-            Some(expected) => Ok(ChainConflict::compare_ids(header.height, expected, result.block_id)?),
-            None => Ok(()),
-        },
-        None => check_peer_chains(chain, fetcher, sets, sources),
+    let ancestor = sidecar.ancestors.iter().rfind(|ancestor| ancestor.header.height <= height);
+    if let Some(BlockSummary { header, result }) = ancestor
+        && let Some(expected) = chain.find_block_id(header.height)
+    {
+        return Ok(ChainConflict::compare_ids(header.height, expected, result.block_id)?);
     }
+    if check_peer_chains(chain, fetcher, sets, sources)? {
+        return Ok(());
+    }
+    witnesses.check_block_is_held(
+        fetcher,
+        sets,
+        sidecar.ancestors.last().context("the sidecar has no ancestors")?,
+    )
 }
 
-/// Compares the highest local block with the first verified one that `peers` supply for its height, and fails with a
-/// [`ChainConflict`] if they differ. Without such a block, it fails unless a peer reports that its history lacks it.
+/// Compares the highest local block with the first verified one that `peers` supply for its height. Returns false
+/// without one, because a correct peer's history may be pruned or damaged there.
 pub(super) fn check_peer_chains(
     chain: &dyn LocalChain,
     fetcher: &mut Fetcher,
     sets: &SetHistory,
     peers: &[ValidatorId],
-) -> anyhow::Result<()> {
-    let height = chain.get_confirmed_height();
+) -> Result<bool, ChainConflict> {
+    let (height, mut transfers) = (chain.get_confirmed_height(), Transfers::new(fetcher));
     if height == 0 {
-        return Ok(());
+        return Ok(true);
     }
-    let (heights, mut transfers) = (height..height + 1, Transfers::new(fetcher));
-    for peer in peers {
-        transfers.start_transfer(*peer, Object::Blocks { heights: heights.clone() });
-    }
-    let mut result = Err(anyhow!("no peer answered the request for the block at height {height}"));
-    while let Some(completion) = transfers.wait_for_completion(None) {
-        match completion.bytes.and_then(|bytes| Ok(borsh::from_slice(&bytes)?)) {
-            Ok(BlockBatch::Blocks { blocks, results, confirmation }) => {
-                if let Ok(blocks) = verify_batch(sets, &heights, blocks, &results, &confirmation) {
-                    return Ok(check_adjacent_blocks(chain, &blocks)?);
-                }
-            }
-            Ok(BlockBatch::Gap { .. }) => result = Ok(()),
-            Err(_) => {}
+    let block = request_block(&mut transfers, sets, peers, height).find_map(|(_, reply)| reply.ok()?);
+    check_adjacent_blocks(chain, block.as_slice()).map(|()| block.is_some())
+}
+
+/// Asks `peers` for the block at `height` on the first call of `next`. Yields each peer's verified block, or `None` if
+/// it reports a gap in its history.
+fn request_block(
+    transfers: &mut Transfers<'_>,
+    sets: &SetHistory,
+    peers: &[ValidatorId],
+    height: u64,
+) -> impl Iterator<Item = (ValidatorId, anyhow::Result<Option<StoredBlock>>)> {
+    let mut unasked_peers = peers.iter();
+    std::iter::from_fn(move || {
+        for peer in &mut unasked_peers {
+            transfers.start_transfer(*peer, Object::Blocks { heights: height..height + 1 });
         }
-    }
-    result
+        let completion = transfers.wait_for_completion(None)?;
+        let block = completion.bytes.and_then(|bytes| match borsh::from_slice(&bytes)? {
+            BlockBatch::Blocks { blocks, results, confirmation } => {
+                Ok(verify_batch(sets, &(height..height + 1), blocks, &results, &confirmation)?.pop())
+            }
+            BlockBatch::Gap { .. } => Ok(None),
+        });
+        Some((completion.peer, block))
+    })
 }

@@ -25,7 +25,7 @@ use rand::seq::IteratorRandom;
 
 pub use self::backfill::verification::{verify_batch, verify_batch_without_receipts};
 use self::backfill::{Backfill, LocalHistory};
-use self::chain_conflict::{ChainConflict, check_peer_chains};
+use self::chain_conflict::{ChainConflict, Witnesses, check_peer_chains};
 pub use self::chain_conflict::{LocalChain, check_adjacent_blocks};
 use self::fetcher::Fetcher;
 use self::link::SendFrame;
@@ -136,9 +136,10 @@ impl StateSync {
             } else if progress_time.elapsed() >= STALL_TIMEOUT && status.halt.is_none() {
                 // Consensus only drops the blocks of a chain that forks below its finalized block.
                 let peer = self.list_peers().into_iter().choose(&mut rand::rng());
-                match check_peer_chains(&self.store, &mut fetcher, &self.sets, peer.as_slice()) {
-                    Err(error) if error.is::<ChainConflict>() => self.halt_on_conflict(error)?,
-                    _ => {}
+                if let Err(conflict) =
+                    check_peer_chains(&self.store, &mut fetcher, &self.sets, peer.as_slice())
+                {
+                    self.halt_on_conflict(conflict.into())?;
                 }
                 progress_time = Instant::now();
             }
@@ -185,6 +186,11 @@ impl StateSync {
             fetcher,
             directory,
             chain: &self.store,
+            witnesses: Witnesses {
+                own_id: self.validator,
+                peers: self.list_peers(),
+                last_acked_slot: self.health.get_status().last_acked_slot,
+            },
             sets,
             protocol,
             verify_file: &verify_snapshot_file,

@@ -13,7 +13,7 @@ use mesa_storage::{DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError}
 use mesa_types::ValidatorId;
 use rand::seq::SliceRandom;
 
-use super::chain_conflict::{ChainConflict, LocalChain, check_snapshot_chain};
+use super::chain_conflict::{ChainConflict, LocalChain, Witnesses, check_snapshot_chain};
 use super::fetcher::transfer::Transfers;
 use super::fetcher::{Fetcher, SlowTransfer};
 use super::protocol::{Object, SnapshotOffer};
@@ -72,6 +72,7 @@ pub(super) struct SnapshotDownload<'a> {
     pub fetcher: &'a mut Fetcher,
     pub directory: &'a DataDirectory,
     pub chain: &'a dyn LocalChain,
+    pub witnesses: Witnesses,
     pub sets: &'a SetHistory,
     pub protocol: &'a Protocol,
     pub verify_file: &'a dyn Fn(&Path) -> Result<(), String>,
@@ -123,7 +124,7 @@ impl SnapshotDownload<'_> {
         )?;
         (self.verify_file)(&path).map_err(|reason| anyhow!("the auditor refuses the snapshot: {reason}"))?;
         // Replay continues during the download, so this comes last.
-        check_snapshot_chain(self.chain, self.fetcher, self.sets, sources, &sidecar)?;
+        check_snapshot_chain(self.chain, self.fetcher, self.sets, sources, &self.witnesses, &sidecar)?;
         // Publishing checks that the file's header, whose `state_hash` is now verified, is the finalized one.
         match self.directory.publish_snapshot(&path, sidecar) {
             Err(error @ StorageError::Io { .. }) => Err(error).context(LocalDiskError),

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use super::SyncHandle;
 use super::backfill::verification::verify_batch;
 use super::backfill::{Backfill, BackfillTarget};
-use super::chain_conflict::{ChainConflict, LocalChain, check_adjacent_blocks, check_snapshot_chain};
+use super::chain_conflict::{
+    ChainConflict, LocalChain, Witnesses, check_adjacent_blocks, check_snapshot_chain,
+};
 use super::fetcher::Fetcher;
 use super::protocol::*;
 use super::snapshot_download::{SnapshotDownload, collect_offers, plan_attempts};
@@ -203,6 +205,7 @@ fn download_onto_chain(local_chain: &Chain, behaviors: &[Behavior]) -> (anyhow::
         fetcher: &mut fetcher,
         directory: &directory,
         chain: local_chain,
+        witnesses: build_witnesses(&[], Slot(0)),
         sets,
         protocol,
         verify_file: &verify_file,
@@ -230,7 +233,7 @@ fn a_snapshot_of_another_chain_is_not_published() {
 }
 
 #[test]
-fn a_distant_snapshot_needs_its_source_to_have_the_local_block() {
+fn a_distant_snapshot_is_refused_if_its_source_proves_another_block() {
     let check_snapshot = |fork_height, build_batch: fn(&Chain) -> Option<BlockBatch>| {
         let (source, (handle, queues)) = (Chain::with_fork(10, fork_height), SyncHandle::new());
         let object = build_batch(&source).map(|batch| encode(&batch));
@@ -246,8 +249,15 @@ fn a_distant_snapshot_needs_its_source_to_have_the_local_block() {
         let ancestors = source.blocks[8..].iter().map(|block| block.summary).collect();
         let sidecar = SnapshotSidecar { finality: source.build_confirmation(), ancestors };
         let (local_chain, sets) = (Chain::with_height(4), source.build_sets());
-        check_snapshot_chain(&local_chain, &mut fetcher, &sets, &[ValidatorId(0)], &sidecar)
-            .map_err(|error| error.is::<ChainConflict>())
+        check_snapshot_chain(
+            &local_chain,
+            &mut fetcher,
+            &sets,
+            &[ValidatorId(0)],
+            &build_witnesses(&[], Slot(0)),
+            &sidecar,
+        )
+        .map_err(|error| error.is::<ChainConflict>())
     };
     fn build_blocks(chain: &Chain, confirmation: Confirmation) -> Option<BlockBatch> {
         let results = chain.blocks[3..].iter().map(|block| block.summary.result).collect();
@@ -260,9 +270,64 @@ fn a_distant_snapshot_needs_its_source_to_have_the_local_block() {
         );
     }
     let build_unconfirmed = |chain: &Chain| build_blocks(chain, Chain::new().build_confirmation());
-    assert_eq!(check_snapshot(1, build_unconfirmed), Err(false), "an unproven block halts nothing");
-    assert_eq!(check_snapshot(5, |_| None), Err(false));
+    assert_eq!(check_snapshot(1, build_unconfirmed), Ok(()), "an unproven block halts nothing");
+    assert_eq!(check_snapshot(5, |_| None), Ok(()), "damaged history prevents no state sync");
     assert_eq!(check_snapshot(5, |_| Some(BlockBatch::Gap { next_height: 9 })), Ok(()));
+}
+
+/// The local validator has no stake, and validator 0 has all of it.
+fn build_witnesses(peers: &[u16], last_acked_slot: Slot) -> Witnesses {
+    Witnesses {
+        own_id: ValidatorId(9),
+        peers: peers.iter().copied().map(ValidatorId).collect(),
+        last_acked_slot,
+    }
+}
+
+#[test]
+fn a_pruned_source_cannot_replace_the_chain_with_a_block_that_a_quorum_lacks() {
+    let is_accepted = |quorum_chain: Chain, last_acked_slot| {
+        let (source, (handle, queues)) = (Chain::with_height(10), SyncHandle::new());
+        let answer_request = move |peer, frame: bytes::Bytes| {
+            let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
+                panic!("expected a request")
+            };
+            let batch = match (peer, quorum_chain.blocks.get(9)) {
+                (ValidatorId(1), _) => Some(BlockBatch::Gap { next_height: 9 }),
+                (_, block) => block.map(|block| BlockBatch::Blocks {
+                    blocks: vec![block.clone()],
+                    results: Vec::new(),
+                    confirmation: quorum_chain.build_confirmation(),
+                }),
+            };
+            let chunk = batch
+                .map(|batch| encode(&batch))
+                .map(|bytes| Chunk { object_length: bytes.len() as u64, bytes });
+            handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+        };
+        let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(60));
+        let sidecar = SnapshotSidecar {
+            finality: source.build_confirmation(),
+            ancestors: vec![source.blocks[9].summary],
+        };
+        let (sets, witnesses) = (source.build_sets(), build_witnesses(&[0, 1], last_acked_slot));
+        check_snapshot_chain(
+            &Chain::with_fork(4, 3),
+            &mut fetcher,
+            &sets,
+            &[ValidatorId(1)],
+            &witnesses,
+            &sidecar,
+        )
+        .is_ok()
+    };
+    assert!(is_accepted(Chain::with_height(10), Slot(7)));
+    assert!(!is_accepted(Chain::with_fork(4, 3), Slot(7)));
+    assert!(!is_accepted(Chain::with_fork(10, 3), Slot(7)));
+    assert!(
+        is_accepted(Chain::with_height(4), Slot(15)),
+        "a restart resumes from blocks that one survivor holds"
+    );
 }
 
 #[test]

@@ -6,9 +6,10 @@ mod validator_sets;
 
 use std::path::Path;
 
-use mesa_client::Connection;
-use mesa_client::api::methods::{GetBalance, GetBlock, GetStatus};
+use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetStatus};
 use mesa_client::api::{ReadMethod, ReadOptions, Readiness, Status};
+use mesa_client::{ClientError, Connection};
+use mesa_storage::SnapshotHeader;
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::{BlockId, Slot};
 use mesa_validator::Tuning;
@@ -25,20 +26,25 @@ fn get_status(network: &mut PaymentCluster, index: usize) -> Status {
     network.cluster.wait_until_status(index, |_| true).unwrap()
 }
 
-/// Reads what validator `index` has confirmed, even if it is alone.
-fn read_value<M: ReadMethod>(network: &PaymentCluster, index: usize, method: &M) -> M::Output {
-    let (address, options) =
-        (network.cluster.get_rpc_address(index), ReadOptions::CONFIRMED.with_min_slot(Slot(0)));
-    let read = async { Connection::connect(&address).await?.read(method, options).await };
-    network.runtime.block_on(read).unwrap().value
+/// Reads what the validator at `address` has confirmed, even if it is alone.
+async fn read_value<M: ReadMethod>(address: &str, method: &M) -> Result<M::Output, ClientError> {
+    let options = ReadOptions::CONFIRMED.with_min_slot(Slot(0));
+    Ok(Connection::connect(address).await?.read(method, options).await?.value)
 }
 
 fn read_balance(network: &PaymentCluster, index: usize) -> u64 {
-    read_value(network, index, &GetBalance { account: BOB_USD }).balance
+    let address = network.cluster.get_rpc_address(index);
+    network.runtime.block_on(read_value(&address, &GetBalance { account: BOB_USD })).unwrap().balance
 }
 
-fn read_block_id(network: &PaymentCluster, index: usize, height: u64) -> BlockId {
-    read_value(network, index, &GetBlock { height: Some(height) }).id
+/// Waits until validator `index` has the block at `height`, which it may have to backfill.
+fn wait_for_block_id(network: &mut PaymentCluster, index: usize, height: u64) -> BlockId {
+    let address = network.cluster.get_rpc_address(index);
+    let method = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: true };
+    let read_id =
+        || Some(network.runtime.block_on(read_value(&address, &method)).ok()?.pop()?.result.block_id);
+    network.cluster.wait_until_status(index, |_| read_id().is_some()).unwrap();
+    read_id().unwrap()
 }
 
 /// Invalidates the batch at `fraction` of the last log segment of validator `index`. Its first batch has no block.
@@ -76,6 +82,30 @@ fn a_damaged_log_contributes_its_blocks_and_cannot_be_left_out() {
     network.cluster.start_stopped().unwrap();
     network.wait_for_blocks(2, 1);
     network.assert_votes(1);
+}
+
+#[test]
+fn the_only_snapshot_bridges_a_damaged_block_that_nobody_else_has() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_validator(0).unwrap();
+    network.confirm_payments(1);
+    let (height, path) = (network.get_last_payment_height(), network.get_data_path(1));
+    let has_later_snapshot = |_: &Status| {
+        let paths = list_files(&path.join("snapshots"), "snapshot");
+        paths.iter().flat_map(|path| SnapshotHeader::read(path)).any(|header| header.height > height)
+    };
+    network.cluster.wait_until_status(1, has_later_snapshot).unwrap();
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let payment = network.get_last_transaction();
+    corrupt_file(&list_files(&path.join("log"), "segment")[0], |bytes| {
+        bytes.windows(payment.len()).position(|window| window == payment).unwrap()
+    });
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(0);
+    assert_eq!(read_balance(&network, 0), INITIAL_BALANCE + 2 * PAYMENTS_PER_BATCH as u64);
 }
 
 #[test]

@@ -104,7 +104,7 @@ fn run_seed(seed: u64) {
                 .wait_until_status(index, |status| status.finalized_height >= height + 64)
                 .unwrap();
         }
-        finalized_blocks.push((height, read_block_id(&network, indexes[0], height)));
+        finalized_blocks.push((height, wait_for_block_id(&mut network, indexes[0], height)));
 
         network.cluster.kill_all().unwrap();
         for index in 0..VALIDATOR_COUNT {
@@ -116,9 +116,8 @@ fn run_seed(seed: u64) {
         network.cluster.start_stopped().unwrap();
         network.cluster.wait_until_ready().unwrap();
         for index in 0..VALIDATOR_COUNT {
-            network.cluster.wait_until_status(index, |status| !status.is_repairing).unwrap();
             for (height, expected) in &finalized_blocks {
-                assert_eq!(read_block_id(&network, index, *height), *expected);
+                assert_eq!(wait_for_block_id(&mut network, index, *height), *expected);
             }
         }
     }
