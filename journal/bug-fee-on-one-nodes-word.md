@@ -4,7 +4,7 @@
 
 **Cause.** The chain id does not cover `minFee`. Python checked `trusted_set` only for confirmations. Both clients looked at the last `transaction_lifetime` of a draft instead of its whole life.
 
-**Fix.** The first `estimate_slot_after` fetches the validator sets, and takes the fee from the global record in an account proof. Python connects only to a node whose sets reach the trusted one, as Rust does. The fee covers the time from the current slot to the expiry. A default fee limit was rejected, because it would break programs on expensive networks.
+**Fix.** The first `estimate_slot_after` fetches the validator sets, and takes the fee from the global record in an account proof. Python connects only to a node whose sets reach the trusted one, as Rust does. The fee covers the time from the current slot to the expiry. `mesa admin propose-change` took its default fee from one node too, and now uses the proven one. A default fee limit was rejected, because it would break programs on expensive networks.
 
 **Cost.** A client's first signing takes two more calls, waits for one confirmation, and so fails on a chain that has no confirmed block. A validator that withholds new sets can still make a client pay a fee that the chain really had earlier.
 

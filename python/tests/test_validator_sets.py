@@ -3,6 +3,7 @@
 import asyncio
 import os
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -87,3 +88,15 @@ async def test_draft_pays_the_current_fee_before_a_reduction(tmp_path: Path) -> 
             assert (await client.refresh_sets()).min_fee == 2
             alice = await Wallet.open(client, cluster.read_key("alice"))
             assert (await alice.prepare_draft(instructions.noop())).body.fee == 5
+
+
+async def test_abandoned_set_is_dropped_unless_it_has_signed(client: Client) -> None:
+    committee = client.verifier.committee
+    abandoned = replace(committee.sets[0], number=1, start_slot=1, min_fee=9, hash=bytes(32))
+    committee.sets.append(abandoned)
+    assert await client.read_min_fee() == 1
+    await client.get_verified_balance(3)
+    committee.sets.append(abandoned)
+    committee.settled_number = 1
+    with pytest.raises(InvalidProofError):
+        await client.get_verified_balance(3)

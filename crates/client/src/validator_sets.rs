@@ -46,6 +46,9 @@ pub(crate) struct KnownSets {
     pub history: SetHistory,
     /// The start of the trusted set. No earlier confirmation is accepted.
     first_trusted_slot: Slot,
+    /// The highest set that is trusted or has signed a verified proof. A later one may have been scheduled by a block
+    /// that the restart procedure then abandoned.
+    settled_number: Mutex<u32>,
     poll_time: Mutex<Option<Instant>>,
     /// The minimum fee of a proven state. Neither the chain id nor the hash of set 0 covers that set's fee.
     proven_fee: OnceLock<u64>,
@@ -70,16 +73,19 @@ impl KnownSets {
                 || ClientError::InvalidProof(format!("no proven validator set has the trusted hash {hash}"));
             first_trusted_slot = proof.ok_or_else(build_error)?.set.start_slot;
         }
+        let settled_number = history.get_committee(first_trusted_slot).get_set().number.into();
         Ok(Self {
             genesis_committee,
             history,
             first_trusted_slot,
+            settled_number,
             poll_time: None.into(),
             proven_fee: OnceLock::new(),
         })
     }
 
-    /// Calls `verify` with the set that signed `proof`. If that fails, it fetches later sets and tries once more.
+    /// Calls `verify` with the set that signed `proof`. If that fails, it tries once more with this node's sets
+    /// above the settled one, and adopts them if that succeeds.
     pub async fn verify_proof<T>(
         &self,
         connection: &Connection,
@@ -92,11 +98,28 @@ impl KnownSets {
                 "the confirmation is at slot {slot}, expected at least {expected}, where the trusted set starts"
             )));
         }
-        if let Ok(value) = verify(&self.history.get_committee(slot)) {
+        let committee = self.history.get_committee(slot);
+        if let Ok(value) = verify(&committee) {
+            let mut settled_number = self.settled_number.lock();
+            *settled_number = committee.get_set().number.max(*settled_number);
             return Ok(value);
         }
-        connection.fetch_set_proofs(&self.history).await?;
-        verify(&self.history.get_committee(slot))
+        let candidate = self.history.copy_prefix(*self.settled_number.lock());
+        connection.fetch_set_proofs(&candidate).await?;
+        let committee = candidate.get_committee(slot);
+        let value = verify(&committee)?;
+        // A concurrent proof may have settled another set.
+        let mut settled_number = self.settled_number.lock();
+        let compute_hash =
+            |history: &SetHistory| history.copy_prefix(*settled_number).get_latest().get_set().compute_hash();
+        if compute_hash(&candidate) != compute_hash(&self.history) {
+            let message =
+                format!("the node lacks validator set {}, which has signed a proof", *settled_number);
+            return Err(ClientError::InvalidProof(message));
+        }
+        self.history.replace_sets(&candidate);
+        *settled_number = committee.get_set().number.max(*settled_number);
+        Ok(value)
     }
 }
 
@@ -111,17 +134,22 @@ impl Client {
 
     pub(crate) async fn refresh_fees_if_due(&self) -> Result<(), ClientError> {
         let sets = self.get_known_sets();
-        if sets.poll_time.lock().is_none_or(|time| time.elapsed() >= POLL_INTERVAL) {
-            self.refresh_sets().await?;
+        if sets.poll_time.lock().is_some_and(|time| time.elapsed() < POLL_INTERVAL)
+            && sets.proven_fee.get().is_some()
+        {
+            return Ok(());
         }
-        if sets.proven_fee.get().is_none() {
+        // The proof also settles a set that has started, or drops an abandoned one with its fee.
+        if sets.proven_fee.get().is_none()
+            || sets.history.get_latest().get_set().number > *sets.settled_number.lock()
+        {
             let read_global = |connection| async move {
                 self.read_proven_global(&connection, ReadOptions::CONFIRMED).await
             };
             let global = self.retry_call(read_global).await?;
             sets.proven_fee.get_or_init(|| global.min_fee);
         }
-        Ok(())
+        self.refresh_sets().await.map(drop)
     }
 
     /// Returns the current minimum fee, which a quorum's signatures prove.

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 
 use crate::{Committee, QuorumError, SetProofError};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Sets {
     /// Indexed by set number.
     committees: Vec<Arc<Committee>>,
@@ -39,6 +39,22 @@ impl SetHistory {
             sets.proofs.push(proof);
         }
         Ok(is_new)
+    }
+
+    /// Returns an independent history that ends with set `last_number`.
+    pub fn copy_prefix(&self, last_number: u32) -> Self {
+        let (sets, count) = (self.0.read(), last_number as usize);
+        let committees = sets.committees.iter().take(count + 1).cloned().collect();
+        Self(Arc::new(RwLock::new(Sets {
+            committees,
+            proofs: sets.proofs.iter().take(count).cloned().collect(),
+        })))
+    }
+
+    /// Replaces the sets with those of `other`.
+    pub fn replace_sets(&self, other: &Self) {
+        let sets = other.0.read().clone();
+        *self.0.write() = sets;
     }
 
     /// Returns the last known set that starts at or below `slot`.

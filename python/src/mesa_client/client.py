@@ -13,7 +13,7 @@ from .checks import RunningBalance, check_response
 from .errors import InvalidProofError, MesaError, RpcError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
-from .proofs import verify_account_proof, verify_receipt_proof
+from .proofs import Committee, verify_account_proof, verify_receipt_proof
 from .record_checks import read_instruction, require_equal
 from .submission import Outcome, Submission
 from .subscription import Subscription
@@ -124,7 +124,7 @@ class Client:
         return parse_wallet(self.genesis.chain_id, wallet, name) if isinstance(wallet, str) else wallet
 
     async def _call_and_check(
-        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
+        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[Committee, T], U]
     ) -> U:
         async def attempt(index: int) -> U:
             connection = await self.endpoints.get_connection(index)
@@ -132,8 +132,10 @@ class Client:
             if isinstance(result, Response):
                 check_response(self.genesis.chain_id, method, params, result)
             if method in ("getAccountProof", "getReceiptProof"):
-                return await self.verifier.verify_proof(connection, lambda: check(result))
-            return check(result)
+                return await self.verifier.verify_proof(
+                    connection, lambda committee: check(committee, result)
+                )
+            return check(self._committee, result)
 
         return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
 
@@ -148,6 +150,16 @@ class Client:
         await self.endpoints.retry_attempt(self._fetch_set_proofs, self.endpoints.options.retry_timeout)
         self._set_poll_time = time.monotonic()
         return self._committee.sets[-1]
+
+    async def _refresh_fees_if_due(self) -> None:
+        if time.monotonic() - self._set_poll_time < _SET_POLL_SECONDS and self._proven_fee is not None:
+            return
+        # The proof also settles a set that has started, or drops an abandoned one with its fee.
+        if self._proven_fee is None or self._committee.sets[-1].number > self._committee.settled_number:
+            _, self._proven_fee = await self.endpoints.retry_attempt(
+                self._fetch_min_fee, self.endpoints.options.retry_timeout
+            )
+        await self.refresh_sets()
 
     async def read_min_fee(self) -> int:
         """Returns the current minimum fee, which a quorum's signatures prove."""
@@ -169,7 +181,7 @@ class Client:
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
-        return await self._call_and_check(method, params, result_type, lambda result: result)
+        return await self._call_and_check(method, params, result_type, lambda _, result: result)
 
     async def _read(self, method: str, result_type: type[T], options: ReadOptions, **params: Any) -> T:
         return await self.call_method(method, _add_options(params, options), result_type)
@@ -387,7 +399,7 @@ class Client:
             "getAccountProof",
             _add_options({"account": account}, options),
             Response[models.AccountProof],
-            lambda response: verify_account_proof(self._committee, account, response.value, **options),
+            lambda committee, response: verify_account_proof(committee, account, response.value, **options),
         )
 
     async def get_verified_account(self, wallet: int | str, asset: int) -> models.Account:
@@ -411,8 +423,8 @@ class Client:
             "getReceiptProof",
             _add_options({"id": transaction_id}, options),
             Response[models.ReceiptProof],
-            lambda response: verify_receipt_proof(
-                self._committee, transaction_id, response.value, commitment
+            lambda committee, response: verify_receipt_proof(
+                committee, transaction_id, response.value, commitment
             ),
         )
 
@@ -422,7 +434,7 @@ class Client:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
         wallet = self.parse_wallet(wallet)
 
-        def compute_id(response: Response[TransactionRecord | None]) -> str:
+        def compute_id(_: Committee, response: Response[TransactionRecord | None]) -> str:
             return compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
@@ -440,12 +452,7 @@ class Client:
                 if self._slot_failure and self._slot_failure[0] - start_time > retry_timeout / 2:
                     raise self._slot_failure[1].with_traceback(None)
                 try:
-                    if time.monotonic() - self._set_poll_time >= _SET_POLL_SECONDS:
-                        await self.refresh_sets()
-                    if self._proven_fee is None:
-                        _, self._proven_fee = await self.endpoints.retry_attempt(
-                            self._fetch_min_fee, retry_timeout
-                        )
+                    await self._refresh_fees_if_due()
                     slot = await self.get_slot(commitment="confirmed")
                 except MesaError as error:
                     self._slot_failure = (time.monotonic(), error)

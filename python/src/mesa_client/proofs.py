@@ -1,7 +1,9 @@
 """Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them."""
 
+import copy
 import struct
 from collections.abc import Sequence
+from typing import Self
 
 from .encoding import decode_hex
 from .errors import InvalidProofError, InvalidResponseError
@@ -64,11 +66,32 @@ class Committee:
         self._trusted_hash = (
             self.sets[0].hash if trusted_set is None else decode_hex("trusted_set", trusted_set, 32)
         )
+        self.settled_number = 0
+        """The highest set that is trusted or has signed a confirmation.
+
+        A later one may have been scheduled by a block that the restart procedure then abandoned.
+        """
+
+    def copy_settled_sets(self) -> Self:
+        duplicate = copy.copy(self)
+        duplicate.sets = self.sets[: self.settled_number + 1]
+        return duplicate
+
+    def adopt_sets(self, other: Self) -> None:
+        """Replaces the sets with those of `other`, which must include the settled ones."""
+        number = self.settled_number
+        require_proof(
+            number < len(other.sets) and other.sets[number].hash == self.sets[number].hash,
+            f"the node lacks validator set {number}, which has signed a proof",
+        )
+        self.sets, self.settled_number = other.sets, max(number, other.settled_number)
 
     def add_set_proofs(self, first_number: int, proofs: Sequence[bytes]) -> None:
         """Verifies and adds those of the sets from `first_number` on that are new."""
         for proof in proofs[len(self.sets) - first_number :]:
             self.sets.append(self.sets[-1].verify_successor(proof))
+            if self.sets[-1].hash == self._trusted_hash:
+                self.settled_number = self.sets[-1].number
 
     def get_set(self, slot: int) -> ValidatorSet:
         return next(known for known in reversed(self.sets) if known.start_slot <= slot)
@@ -77,7 +100,9 @@ class Committee:
         """Checks that over 2/3 of its slot's stake signed. Returns `result_hash` and `root_result_hash`."""
         signing_set = self.get_set(get_vote_slot(confirmation))
         self.require_trusted(signing_set)
-        return signing_set.verify_confirmation(confirmation)
+        hashes = signing_set.verify_confirmation(confirmation)
+        self.settled_number = max(self.settled_number, signing_set.number)
+        return hashes
 
     def has_trusted_set(self) -> bool:
         return any(known.hash == self._trusted_hash for known in self.sets)

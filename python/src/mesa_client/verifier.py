@@ -47,10 +47,11 @@ class Verifier:
         # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
         self.extra_timeout = max(0, 96 * genesis.genesis.slot_duration_ms / 1000 - 5)
 
-    async def fetch_set_proofs(self, connection: Connection) -> None:
+    async def fetch_set_proofs(self, connection: Connection, committee: Committee | None = None) -> None:
         """Verifies and adds the sets that this node has beyond the known ones."""
+        committee = committee or self.committee
         while True:
-            number = len(self.committee.sets)
+            number = len(committee.sets)
             try:
                 response = await connection.call_method(
                     "getSetProofs", {"firstNumber": number}, Response[list[bytes]], 0
@@ -62,14 +63,17 @@ class Verifier:
                 raise
             if not response.value:
                 return
-            self.committee.add_set_proofs(number, response.value)
+            committee.add_set_proofs(number, response.value)
 
-    async def verify_proof(self, connection: Connection, verify: Callable[[], T]) -> T:
-        """Calls `verify`. If that fails, it fetches later sets and tries once more."""
+    async def verify_proof(self, connection: Connection, verify: Callable[[Committee], T]) -> T:
+        """Calls `verify`. If that fails, it tries this node's sets above the settled one, and adopts them."""
         with contextlib.suppress(InvalidProofError):
-            return verify()
-        await self.fetch_set_proofs(connection)
-        return verify()
+            return verify(self.committee)
+        candidate = self.committee.copy_settled_sets()
+        await self.fetch_set_proofs(connection, candidate)
+        value = verify(candidate)
+        self.committee.adopt_sets(candidate)
+        return value
 
     async def read_min_fee(self, connection: Connection, min_slot: int | None = None) -> int:
         """Returns the minimum fee of a proven state at `min_slot` or later."""
@@ -80,7 +84,7 @@ class Verifier:
         )
         await self.verify_proof(
             connection,
-            lambda: verify_account_proof(self.committee, 0, response.value, "confirmed", min_slot or 0),
+            lambda committee: verify_account_proof(committee, 0, response.value, "confirmed", min_slot or 0),
         )
         return get_state_min_fee(response.value.state)
 
@@ -91,7 +95,9 @@ class Verifier:
         )
         proven = await self.verify_proof(
             connection,
-            lambda: verify_receipt_proof(self.committee, transaction_id, response.value, context.commitment),
+            lambda committee: verify_receipt_proof(
+                committee, transaction_id, response.value, context.commitment
+            ),
         )
         return proven.value
 

@@ -107,6 +107,8 @@ struct SetState {
     slot: Slot,
     validators: Validators,
     latest: Arc<Committee>,
+    /// The proven minimum fee of `latest`.
+    min_fee: u64,
 }
 
 impl SetState {
@@ -119,7 +121,8 @@ impl SetState {
             actual >= expected,
             "the validator proves only validator set {actual}, expected set {expected}"
         );
-        Ok(Self { client, slot: response.context.slot, validators: response.value, latest })
+        let min_fee = if actual > 0 { latest.get_set().min_fee } else { client.read_min_fee().await? };
+        Ok(Self { client, slot: response.context.slot, validators: response.value, latest, min_fee })
     }
 
     fn build_report(&self, change: &ValidatorChange) -> anyhow::Result<ChangeReport> {
@@ -139,7 +142,7 @@ impl SetState {
             approvers: approvers.clone().map(|member| member.id).collect(),
             approving_stake: approvers.map(|member| member.stake).sum(),
             quorum_stake: self.latest.get_quorum_stake(),
-            previous: SetInfo { min_fee: self.get_min_fee(), ..SetInfo::new(self.latest.get_set(), &[]) },
+            previous: SetInfo { min_fee: self.min_fee, ..SetInfo::new(self.latest.get_set(), &[]) },
             min_fee: next.min_fee,
             members: SetInfo::new(&next, &[]).members,
         })
@@ -147,10 +150,6 @@ impl SetState {
 
     fn get_window_ms(&self) -> u64 {
         Slot::PER_WINDOW * self.client.get_genesis().genesis.slot_duration_ms
-    }
-
-    fn get_min_fee(&self) -> u64 {
-        self.validators.next.as_ref().unwrap_or(&self.validators.current).min_fee
     }
 
     fn build_proposal(&self, proposal: Proposal, delay: Duration) -> anyhow::Result<ChangeFile> {
@@ -192,7 +191,7 @@ impl SetState {
                 .try_into()
                 .unwrap_or(u32::MAX)
                 .max(mesa_types::validator_set::MIN_DELAY_WINDOWS),
-            min_fee: proposal.min_fee.unwrap_or(self.get_min_fee()),
+            min_fee: proposal.min_fee.unwrap_or(self.min_fee),
             removed: proposal.remove,
             members,
             approval: None,

@@ -185,6 +185,9 @@ fn reported_minimum_fee_is_neither_signed_nor_sponsored() {
         "hold place --key alice --to bob --amount 1 --expires-in 1h --fee 5 --sponsor 3 --draft hold.json",
     );
     shell.assert_failure(&format!("draft sponsor hold.json --key carol {rpc}"), "expected at most 1");
+    proxy.alter_values("getValidators", |validators| validators["current"]["minFee"] = json!("40000000"));
+    shell.run_text(&format!("admin propose-change change.json --stake 0=5 {rpc}"));
+    assert!(!shell.read_file("change.json").contains("40000000"));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Calls and subscriptions recover from faults, stay on their chain, and end within their timeouts.
 
+use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
@@ -104,5 +106,39 @@ fn node_that_lacks_the_trusted_set_answers_no_call() {
             Client::connect(&addresses, ClientOptions { trusted_set, ..Default::default() }).await.unwrap();
         alter_responses(&proxy, "getBalance", |response| replace_result(response, 2000, "overloaded"));
         assert!(client.read_once(&GetBalance { account: BOB_EUR }, ReadOptions::CONFIRMED).await.is_err());
+    });
+}
+
+#[test]
+fn abandoned_set_is_dropped_unless_it_has_signed() {
+    let mut shell = Shell::start(1);
+    let data_directory = shell.cluster.get_config(0).data_directory.clone();
+    let backup_directory = shell.directory.path().join("backup");
+    let copy_directory = |source: &Path, target: &Path| {
+        std::fs::remove_dir_all(target).ok();
+        assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+    };
+    shell.cluster.kill_validator(0).unwrap();
+    copy_directory(&data_directory, &backup_directory);
+    shell.cluster.restart_validator(0).unwrap();
+    shell.cluster.wait_until_ready().unwrap();
+    shell.run_text("admin propose-change change --delay 1ms --min-fee 9");
+    shell.run_text("admin approve-change change approval --validator-key mesa-data/validator-0/key.json");
+    shell.run_text("admin submit-approvals approval --key carol");
+    run_test(async {
+        let addresses = shell.cluster.list_rpc_addresses();
+        let options = ClientOptions { retry_timeout: TEST_TIMEOUT, ..ClientOptions::default() };
+        let idle_client = Client::connect(&addresses, options).await.unwrap();
+        let client = Client::connect(&addresses, options).await.unwrap();
+        let start_slot = idle_client.refresh_sets().await.unwrap().get_set().start_slot;
+        let options = ReadOptions::CONFIRMED.with_min_slot(start_slot);
+        client.get_verified_balance(BOB_EUR, options).await.unwrap();
+
+        shell.cluster.kill_validator(0).unwrap();
+        copy_directory(&backup_directory, &data_directory);
+        shell.cluster.restart_validator(0).unwrap();
+        idle_client.get_verified_balance(BOB_EUR, options).await.unwrap();
+        assert_eq!(idle_client.read_min_fee().await, Ok(1));
+        assert!(client.get_verified_balance(BOB_EUR, options).await.unwrap_err().is_contradiction());
     });
 }
