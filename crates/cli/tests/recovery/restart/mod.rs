@@ -26,6 +26,12 @@ fn get_status(network: &mut PaymentCluster, index: usize) -> Status {
     network.cluster.wait_until_status(index, |_| true).unwrap()
 }
 
+/// Waits until validator `index` is ready, and has backfilled the blocks that a state sync may have skipped.
+fn wait_for_history(network: &mut PaymentCluster, index: usize) {
+    let is_complete = |status: &Status| status.node.readiness == Readiness::Ready && !status.is_repairing;
+    network.cluster.wait_until_status(index, is_complete).unwrap();
+}
+
 /// Reads what the validator at `address` has confirmed, even if it is alone.
 async fn read_value<M: ReadMethod>(address: &str, method: &M) -> Result<M::Output, ClientError> {
     let options = ReadOptions::CONFIRMED.with_min_slot(Slot(0));
@@ -81,6 +87,7 @@ fn a_damaged_log_contributes_its_blocks_and_cannot_be_left_out() {
     network.restart_from_exports();
     network.cluster.start_stopped().unwrap();
     network.wait_for_blocks(2, 1);
+    wait_for_history(&mut network, 1);
     network.assert_votes(1);
 }
 
@@ -122,6 +129,7 @@ fn a_recovering_validator_does_not_count_toward_the_quorum() {
     // Nor does a validator that has only applied a plan, so operators can repeat the procedure.
     assert_eq!(network.restart_from_exports(), network.restart_from_exports());
     network.cluster.start_stopped().unwrap();
+    wait_for_history(&mut network, 2);
     network.assert_votes(2);
 }
 
@@ -150,6 +158,7 @@ fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
 
     network.restart_from_exports();
     network.cluster.start_stopped().unwrap();
+    wait_for_history(&mut network, 2);
     network.assert_votes(2);
 }
 
@@ -167,7 +176,10 @@ fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
     network.cluster.wait_until_ready().unwrap();
     network.payments.clear();
     network.confirm_payments(0);
-    [0, 2, 3].into_iter().for_each(|index| network.assert_has_payments(index));
+    for index in [0, 2, 3] {
+        wait_for_history(&mut network, index);
+        network.assert_has_payments(index);
+    }
 
     // Whichever chain is lower halts. Unless the test has stalled for long, that is the new one.
     network.cluster.restart_validator(1).unwrap();
@@ -192,6 +204,7 @@ fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
         network.restart_from_exports();
     }
     network.cluster.start_stopped().unwrap();
+    wait_for_history(&mut network, 1);
     network.assert_votes(1);
 }
 
@@ -218,5 +231,6 @@ fn a_log_that_an_earlier_restart_left_misordered_opens_whole() {
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(0);
+    wait_for_history(&mut network, 0);
     (0..2).for_each(|index| network.assert_has_payments(index));
 }

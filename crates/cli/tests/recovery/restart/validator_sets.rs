@@ -27,10 +27,8 @@ fn a_removed_validator_contributes_the_blocks_that_only_it_holds() {
     (1..4).for_each(|index| network.cluster.wipe_validator(index).unwrap());
     assert!(network.restart_from_exports() > start_slot);
     network.cluster.start_stopped().unwrap();
-    network
-        .cluster
-        .wait_until_status(0, |status| status.finalized_height >= height && !status.is_repairing)
-        .unwrap();
+    network.cluster.wait_until_status(0, |status| status.finalized_height >= height).unwrap();
+    wait_for_history(&mut network, 0);
     network.assert_votes(0);
 }
 
@@ -59,6 +57,7 @@ fn the_proof_of_an_abandoned_set_is_dropped() {
     network.cluster.start_stopped().unwrap();
     network.wait_for_log_line(3, "to drop validator set 1");
     network.cluster.wait_until_status(3, |status| status.finalized_slot > proofs[0].set.start_slot).unwrap();
+    wait_for_history(&mut network, 3);
     network.assert_votes(3);
     assert!(has_no_proof());
 }
