@@ -1,6 +1,6 @@
 # One client could take any amount of a validator's memory
 
-**Found by** a model tester of the RPC server. The last row was found while every method, topic and queue was read for the same mistake.
+**Found by** a model tester of the RPC server. The last three rows were found while every method, topic and queue was read for the same mistake.
 
 **Cause.** Charges followed request bytes and ended with the connection. Costs follow stored receipts, and end with the job.
 
@@ -12,6 +12,8 @@
 | An idle WebSocket kept a write buffer as large as its largest message | Messages are written in fragments of 64 KiB. axum cannot write fragments, so the server uses tungstenite directly |
 | A queued read of a closed connection kept its parameters without a charge | A job leaves its queue when its caller is dropped |
 | A subscription's update was charged but never refused, so each connection could hold one of any size. A snapshot waited uncharged between two jobs, and a queued job kept its block | An update over 8 KiB needs the connection's share. A snapshot is encoded when it is read, and a job gets only a height |
+| A nonce's list of watchers, a connection's send queue and a wallet's queue in the mempool kept their largest capacity while one item remained | They shrink |
+| One address could hold all 256 permits for account proofs, as the tester had suspected | An address gets 64 |
 
 **Rejected.** A limit of watchers per nonce would let strangers lock out the sender. Moving the charge into a queued read would let closed connections fill the request memory of open ones.
 
@@ -22,3 +24,4 @@ Ending only the subscription broke the documented `slow_consumer`, so a connecti
 Clients must accept fragmented messages, as RFC 6455 requires. Under memory pressure a subscription can end with `overloaded`, and is resumed with `afterHeight`.
 
 **Tests.** `crates/rpc/tests/memory` counts the heap with its own allocator. Without the fixes it grew by 149 to 275 MB, against a bound of 94 MB for the tests' capacities.
+The last two rows have the `*_capacity` unit tests and `one_address_leaves_most_of_the_proof_queue_to_others`.

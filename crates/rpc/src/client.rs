@@ -24,6 +24,8 @@ const SOURCE_SHARE_FACTOR: usize = 4;
 const OVERCOMMIT_FACTOR: usize = 3;
 /// The account proofs of one connection that may wait for the executor at once.
 const CONCURRENT_PROOF_LIMIT: usize = 16;
+/// The same for one address. It is a quarter of what a validator queues.
+const SOURCE_PROOF_LIMIT: usize = 64;
 
 /// Something that connections hold, and of which the server has a limited amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,11 +68,17 @@ pub(crate) struct Source {
     pub address: Option<IpAddr>,
     usage: Usage,
     pub service_times: [ServiceTimes; QUEUE_COUNT],
+    pub proof_permits: Semaphore,
 }
 
 impl Source {
     pub fn new(address: Option<IpAddr>) -> Arc<Self> {
-        Arc::new(Self { address, usage: Usage::default(), service_times: Default::default() })
+        Arc::new(Self {
+            address,
+            usage: Usage::default(),
+            service_times: Default::default(),
+            proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
+        })
     }
 }
 

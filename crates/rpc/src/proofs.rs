@@ -96,10 +96,11 @@ async fn wait_for_confirmed_proof(
     method: &GetAccountProof,
 ) -> RpcResult<(u64, AccountProof)> {
     loop {
-        let permit = client.proof_permits.acquire().await;
+        let permits =
+            (client.proof_permits.acquire().await, client.get_source().proof_permits.acquire().await);
         let first_height = backend.get_context(Commitment::Confirmed).height;
         let proof = backend.node.prove_account(method.account).await?;
-        drop(permit);
+        drop(permits);
         let proof = proof.ok_or_else(|| build_not_found_error("account", method.account))?;
         for height in
             first_height..=backend.get_context(Commitment::Confirmed).height + ABANDONMENT_BLOCK_COUNT

@@ -108,11 +108,31 @@ impl SendQueue {
                 }
                 if !messages.is_empty() {
                     backlog.byte_count -= byte_count;
+                    // Only the remaining messages are charged.
+                    if backlog.messages.is_empty() {
+                        backlog.messages.shrink_to(PAUSE_BYTES / MIN_MESSAGE_COST);
+                    }
                     self.has_capacity.notify_waiters();
                     return messages;
                 }
             }
             self.has_messages.notified().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client_table::ClientTable;
+
+    #[tokio::test]
+    async fn drained_backlog_leaves_no_uncharged_capacity() {
+        let queue = SendQueue::new(ClientTable::build_internal_client());
+        (0..100_000).for_each(|_| queue.push_message(Bytes::new()));
+        while queue.backlog.lock().byte_count > 0 {
+            queue.take_messages().await;
+        }
+        assert!(queue.backlog.lock().messages.capacity() <= 2 * PAUSE_BYTES / MIN_MESSAGE_COST);
     }
 }

@@ -228,6 +228,10 @@ impl Table {
                     }
                     self.watcher_count -= 1;
                 }
+                // Only the remaining watchers are charged.
+                if watchers.capacity() > 4 * watchers.len() {
+                    watchers.shrink_to_fit();
+                }
                 !watchers.is_empty()
             });
             shard.watchers.shrink_to(4 * shard.watchers.len() + 256);
@@ -428,5 +432,40 @@ impl Tracker {
             .iter()
             .filter_map(Weak::upgrade)
             .for_each(|sink| sink.handle_watermark(watermark));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::TransactionId;
+
+    use super::*;
+    use crate::client_table::ClientTable;
+
+    struct IgnoringSink;
+
+    impl OutcomeSink for IgnoringSink {
+        fn handle_endings(&self, _: &Block, _: Vec<(Submission, Ending<'_>, AuditedStatus)>) {}
+
+        fn handle_refusals(&self, _: Vec<(u64, RpcError)>) {}
+    }
+
+    #[test]
+    fn swept_copies_leave_no_uncharged_capacity() {
+        let (tracker, client, sink) =
+            (Tracker::new(), ClientTable::build_internal_client(), Arc::new(IgnoringSink));
+        let target = tracker.create_target(Arc::downgrade(&sink) as _, &client, false);
+        let build_watcher = |expiry_slot| {
+            let key = TransactionKey { id: TransactionId::ZERO, wallet: WalletId(0), nonce: 0, expiry_slot };
+            Watcher { submission: Submission::from_key(key), target: target.clone() }
+        };
+        let mut table = tracker.table.lock();
+        let watchers = (0..1000).map(|_| build_watcher(Slot(1))).chain([build_watcher(Slot(9))]).collect();
+        table.watcher_count = 1001;
+        let shard = table.get_shard(WalletId(0), 0);
+        shard.watchers.insert((WalletId(0), 0), watchers);
+        shard.min_expiry_slot = Slot(1);
+        assert_eq!(table.sweep_watchers(Slot(1)).len(), 1000);
+        assert_eq!(table.get_shard(WalletId(0), 0).watchers[&(WalletId(0), 0)].capacity(), 1);
     }
 }

@@ -44,6 +44,8 @@ pub struct Controls {
     /// The next mempool lookup first confirms a block with these entries.
     pub entries_during_lookup: Option<Vec<Bytes>>,
     pub unavailable: Option<Unavailable>,
+    /// With this, account proofs never resolve, and each holds a clone of it.
+    pub stalled_proofs: Option<Arc<()>>,
     /// Changes each block between the executors and the store.
     pub store_fault: Option<fn(&mut ExecutedBlock)>,
     /// Replaces `ROOT_DEPTH`.
@@ -405,6 +407,12 @@ impl Node for TestChain {
     }
 
     fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+        if let Some(counter) = self.controls.lock().stalled_proofs.clone() {
+            return Box::pin(async move {
+                let _counter = counter;
+                std::future::pending().await
+            });
+        }
         let mut executor = self.executor.lock();
         let confirmed_id = executor.get_tip().block_id;
         let abandoned_entries = self.controls.lock().abandoned_entries.take();

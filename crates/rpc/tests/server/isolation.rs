@@ -7,7 +7,7 @@ use futures_util::{SinkExt, StreamExt};
 use mesa_api::methods::GetGenesisBalance;
 use mesa_api::{Commitment, TransactionStatus};
 use mesa_rpc::{Resource, RpcConfig};
-use mesa_types::AccountId;
+use mesa_types::{AccountId, AssetId, Instruction, MarketId};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
@@ -108,6 +108,20 @@ async fn records_of_a_subscription_are_not_checked_on_the_runtime() {
 async fn large_snapshot_is_served_while_blocks_are_finalized() {
     let fixture = Arc::new(Fixture::start().await);
     fixture.rest_orders(20_000);
+    // The second seat is read long after the snapshot's block was the latest.
+    let (base_asset, quote_asset) = (AssetId(1), AssetId(0));
+    fixture.chain.confirm_block(&[
+        fixture.sign_instruction(
+            0,
+            0,
+            Instruction::CreateMarket { base_asset, quote_asset, tick_size: 1, lot_size: 1 },
+        ),
+        fixture.sign_instruction(
+            1,
+            20_000,
+            Instruction::Deposit { market: MarketId(1), account: AccountId(3), amount: 5 },
+        ),
+    ]);
     fixture.confirm_empty_blocks(crate::chain::ROOT_DEPTH);
     let producer_fixture = fixture.clone();
     let producer = tokio::spawn(async move {
@@ -122,6 +136,7 @@ async fn large_snapshot_is_served_while_blocks_are_finalized() {
     assert_eq!(receive_json(&mut socket).await.get("error"), None);
     let snapshot = receive_json(&mut socket).await["params"]["update"].take();
     assert_eq!(snapshot["seats"][0]["orders"].as_array().unwrap().len(), 20_000);
+    assert_eq!(snapshot["seats"][1]["baseFree"], "5");
     producer.abort();
     producer.await.unwrap_err();
 }
@@ -148,4 +163,25 @@ async fn large_message_is_written_in_fragments() {
         (&mut socket).take(length).read_to_end(&mut message).await.unwrap();
     }
     assert!(message.len() > 1 << 20 && message == expected);
+}
+
+/// A validator queues 256 proofs, and refuses further ones.
+#[tokio::test]
+async fn one_address_leaves_most_of_the_proof_queue_to_others() {
+    let (fixture, counter) = (Fixture::start().await, Arc::new(()));
+    fixture.chain.controls.lock().stalled_proofs = Some(counter.clone());
+    let mut sockets = Vec::new();
+    for _ in 0..20 {
+        let mut socket = open_socket(&fixture).await;
+        for id in 0..16 {
+            send_call(&mut socket, id, "getAccountProof", json!({ "account": 7, "commitment": "confirmed" }))
+                .await;
+        }
+        sockets.push(socket);
+    }
+    wait_until(|| fixture.get_usage(Resource::RequestBytes) == 20 * 16 * 2048).await;
+    // The test and the controls hold the other two references.
+    let count_proofs = || Arc::strong_count(&counter) - 2;
+    wait_until(|| count_proofs() >= 64).await;
+    assert_eq!(count_proofs(), 64);
 }

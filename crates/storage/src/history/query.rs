@@ -21,8 +21,10 @@ const MAX_PROOF_RESULTS: u64 = 65_536;
 const PAGE_RECEIPT_BYTE_TARGET: usize = 2 << 20;
 /// A page ends once this many records were read whose key only collides with the query's.
 const PAGE_COLLISION_TARGET: usize = 1024;
-/// The records of a page are read this many at a time, which bounds what is read beyond the two targets.
-const RECORD_BATCH_SIZE: usize = 8;
+/// A page's records are read in batches, which bounds what is read beyond the two targets. Each batch has a fixed
+/// cost, so only the first is small.
+const FIRST_BATCH_SIZE: usize = 8;
+const MAX_BATCH_SIZE: usize = 64;
 
 /// The records that were read for a page.
 #[derive(Default)]
@@ -93,7 +95,9 @@ impl Source<'_> {
                 Self::Stored(volume) => volume.find_ordinals(&scan)?,
                 Self::Missing => Vec::new(),
             };
-            for record in ordinals.chunks(RECORD_BATCH_SIZE).flat_map(|batch| self.read_records(batch)) {
+            let (first_batch, remainder) = ordinals.split_at(ordinals.len().min(FIRST_BATCH_SIZE));
+            let batches = [first_batch].into_iter().chain(remainder.chunks(MAX_BATCH_SIZE));
+            for record in batches.flat_map(|batch| self.read_records(batch)) {
                 let record = record?;
                 page.receipt_byte_count += record.receipt.len();
                 page.last_location = Some(record.get_location());
