@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import socket
 from typing import Any
 
 import pytest
 from conftest import Cluster
 from test_faults import BOB_EUR, INITIAL_BALANCE, PAYMENT, open_wallet
 
-from mesa_client import InvalidResponseError, MesaError, models
+from mesa_client import Client, InvalidResponseError, MesaError, models
 
 
 def replace_result(message: dict[str, Any], code: int, name: str) -> None:
@@ -65,3 +66,18 @@ async def test_concurrent_payments_fail_together_in_an_outage(cluster: Cluster) 
             isinstance(result, MesaError)
             for result in await asyncio.gather(*payments, return_exceptions=True)
         )
+
+
+async def test_address_that_drops_packets_does_not_hide_the_next(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The kernel drops each SYN while the accept queue is full.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full_listener,
+        socket.create_connection(full_listener.getsockname()),
+    ):
+        ports = full_listener.getsockname()[1], int(cluster.addresses[0].rpartition(":")[2])
+        entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_: entries)
+        async with await Client.connect("localhost:1") as client:
+            assert client.genesis.chain_id == cluster.chain_id
