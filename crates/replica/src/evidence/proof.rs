@@ -224,7 +224,9 @@ pub(super) fn find_conflict(first: &Claim, second: &Claim) -> Option<Accusation>
         }
         (Claim::Veto(Signed { statement, signature }), Claim::Confirmation(confirmation))
         | (Claim::Confirmation(confirmation), Claim::Veto(Signed { statement, signature }))
-            if contradicts_vote(statement.block_id, statement.auditor_result_hash, &confirmation.vote) =>
+            // A zero hash claims no result: the auditor refused the block.
+            if statement.auditor_result_hash != Hash::ZERO
+                && contradicts_vote(statement.block_id, statement.auditor_result_hash, &confirmation.vote) =>
         {
             (Offense::WrongVeto, signature.iter_signers().collect())
         }

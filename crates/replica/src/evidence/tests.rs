@@ -152,7 +152,9 @@ fn pairs_that_a_correct_validator_signs_prove_nothing() {
         [sign_vote(3, build_vote(1, 1)), sign_vote(3, build_vote(2, 2))],
         [sign_vote(3, build_vote(1, 1)), sign_vote(2, build_vote(1, 2))],
         [sign_vote(3, build_vote(2, 2)), confirmation.clone()],
-        [Claim::Veto(network.sign_statement(3, build_veto(1, 1))), confirmation],
+        [Claim::Veto(network.sign_statement(3, build_veto(1, 1))), confirmation.clone()],
+        // A zero hash says that the auditor refused the block.
+        [Claim::Veto(network.sign_statement(3, build_veto(1, 0))), confirmation],
     ];
     for (index, claims) in pairs.into_iter().enumerate() {
         assert_eq!(network.verify_claims(claims), Err(EvidenceError::NoConflict), "pair {index}");
