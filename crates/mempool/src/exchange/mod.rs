@@ -249,6 +249,8 @@ impl Exchange {
                 let is_recent = batch.slot.0.saturating_add(BATCH_LIFETIME_SLOTS) >= self.next_slot.0;
                 let is_new = is_recent && self.store.get(&batch.id).is_none();
                 let work = batch.bytes.len().max(MIN_RELAYED_BYTES);
+                // The relay may have adopted a later validator set than ours.
+                self.config.committee.get_key(batch.origin)?;
                 (is_new && !self.banned_until.contains_key(&from) && pool.try_charge_work(batch.origin, 0))
                     .then_some(())?;
                 if !self.config.authenticator.verify_proposal(batch.origin, batch.id, &signature) {

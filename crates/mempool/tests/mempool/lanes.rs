@@ -177,6 +177,17 @@ fn forged_relay_frames_are_not_charged_to_the_origin_that_they_name() {
     );
 }
 
+/// A receiver that lags behind a validator change cannot verify a joining origin.
+#[test]
+fn relay_of_an_origin_outside_the_validator_set_is_not_banned() {
+    let mut network = Network::new(4, LANE_VERSION);
+    for (origin, expected_ban_count) in [(4, 0), (3, 1)] {
+        let header = [b"\xFFLANES\x01\x00\x01".as_slice(), &[1; 64], &[0; 4], &[0xB2, origin, 0], &[0xFF; 8]];
+        network.mempools[0].receive_frame(ValidatorId(1), header.concat().into());
+        assert_eq!(network.mempools[0].get_counters().ban_count, expected_ban_count, "origin {origin}");
+    }
+}
+
 #[test]
 fn block_is_sent_whole_if_its_layout_is_longer() {
     let mut network = Network::new(4, LANE_VERSION);
