@@ -106,19 +106,30 @@ impl Incident {
         }
     }
 
-    /// Writes the bundle into `directory` and returns its path.
+    /// Writes the bundle into `directory`, unless it is there already, and returns its path. It replaces no other bundle.
     pub(crate) fn write(&self, directory: &Path) -> std::io::Result<PathBuf> {
         let (version, body) = match &self.extension {
             Some(extension) => (VERSION, borsh::to_vec(&(self, extension))?),
             None => (1, borsh::to_vec(self)?),
         };
-        let path = directory.join(format!("slot-{}.incident", self.header.slot));
+        let bytes = [&MAGIC[..], &version.to_le_bytes(), &Hash::digest(&[&body]).0, &body].concat();
         std::fs::create_dir_all(directory)?;
-        let mut file = std::fs::File::create(&path)?;
-        for part in [&MAGIC[..], &version.to_le_bytes(), &Hash::digest(&[&body]).0, &body] {
-            file.write_all(part)?;
+        let (slot, mut number) = (self.header.slot, 1);
+        let mut path = directory.join(format!("slot-{slot}.incident"));
+        while path.try_exists()? {
+            if std::fs::read(&path).is_ok_and(|stored| stored == bytes) {
+                return Ok(path);
+            }
+            number += 1;
+            path = directory.join(format!("slot-{slot}-{number}.incident"));
         }
+        // A kill or a full disk must leave no truncated bundle.
+        let temporary_path = directory.join("incident.tmp");
+        let mut file = std::fs::File::create(&temporary_path)?;
+        file.write_all(&bytes)?;
         file.sync_all()?;
+        std::fs::rename(&temporary_path, &path)?;
+        std::fs::File::open(directory)?.sync_all()?;
         Ok(path)
     }
 

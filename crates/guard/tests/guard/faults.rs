@@ -1,8 +1,12 @@
 //! Each injected bug is vetoed before a result is released.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
 use mesa_differential::{Chain, Signing, get_account};
 use mesa_guard::incident::{Incident, RecordKey, ReplayReport};
-use mesa_guard::{Fault, FaultKind, GuardEvent};
+use mesa_guard::{AuditObserver, Fault, FaultKind, GuardEvent};
 use mesa_types::{
     ExecutedBlock, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, Side, Slot,
     TimeInForce,
@@ -332,4 +336,53 @@ fn the_bundle_format_matches_its_fixture() {
     test.execute_block(&append_target_block(&mut chain, PADDING_COUNT));
     let bytes = std::fs::read(test.directory.path().join("incidents/slot-5.incident")).unwrap();
     assert!(bytes == crate::incidents::FIXTURE);
+}
+
+#[test]
+fn a_later_veto_of_the_same_slot_keeps_every_earlier_bundle() {
+    let (first, mut chain) = start_with_fault("lost-write");
+    let (parent, expected) = (chain.clone(), append_target_block(&mut chain, PADDING_COUNT));
+    first.execute_block(&expected);
+    let directory = first.directory.path().join("incidents");
+    let read_bundles = || -> BTreeMap<_, _> {
+        let entries = std::fs::read_dir(&directory).unwrap().map(Result::unwrap);
+        entries.map(|entry| (entry.file_name(), std::fs::read(entry.path()).unwrap())).collect()
+    };
+    // A restart on the same build adds no copy of its bundle.
+    for (kind, expected_count) in
+        [("lost-write", 1), ("auditor-bug", 2), ("auditor-bug", 2), ("stale-read", 3)]
+    {
+        let (earlier_bundles, restarted) = (read_bundles(), TestGuard::start(&parent));
+        std::os::unix::fs::symlink(&directory, restarted.directory.path().join("incidents")).unwrap();
+        inject_fault(&restarted, kind, chain.slot, None);
+        assert!(matches!(restarted.execute_block(&expected)[..], [_, GuardEvent::Halted(_)]));
+        let bundles = read_bundles();
+        assert_eq!(bundles.len(), expected_count, "{kind}");
+        assert!(earlier_bundles.iter().all(|(name, bytes)| bundles[name] == *bytes), "{kind}");
+        assert!(bundles.values().all(|bytes| Incident::decode(bytes).is_ok()), "{kind}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no veto preceded the panic")]
+fn known_issue_a_panic_in_a_later_block_precedes_the_veto() {
+    let (test, mut chain) = start_with_fault("lost-write");
+    let blocks = [(); 3].map(|()| append_target_block(&mut chain, PADDING_COUNT));
+    let wrong_id = blocks[0].block.get_id();
+    let (release_auditor, blocked_auditor) = crossbeam_channel::bounded::<()>(0);
+    // The auditor's thread pauses in the wrong block, and panics in its child.
+    let observe_audit: AuditObserver = Arc::new(move |_, block| {
+        assert!(block.get_id() == wrong_id && blocked_auditor.recv().is_err(), "injected panic");
+        Box::new(drop)
+    });
+    test.guard.set_audit_observer(observe_audit).unwrap();
+    let initial_count = test.guard.get_status().uncached_signature_count;
+    blocks.iter().for_each(|executed| test.guard.execute_block(executed.block.clone()).unwrap());
+    // The guard verifies the third block only after it has started the second.
+    let signature_count = 3 * blocks[0].block.get_entry_count() as u64;
+    while test.guard.get_status().uncached_signature_count < initial_count + signature_count {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(release_auditor);
+    assert!(matches!(test.receive_event(), Some(GuardEvent::Veto { .. })), "no veto preceded the panic");
 }

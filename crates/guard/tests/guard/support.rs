@@ -89,6 +89,12 @@ impl TestGuard {
         self.events.try_iter().collect()
     }
 
+    /// Waits for the next event. Returns `None` if the guard's thread has ended.
+    #[cfg(feature = "fault-injection")]
+    pub fn receive_event(&self) -> Option<GuardEvent> {
+        self.events.recv().ok()
+    }
+
     pub fn execute_block(&self, expected: &ExecutedBlock) -> Vec<GuardEvent> {
         self.guard.execute_block(expected.block.clone()).unwrap();
         self.take_events()
