@@ -1,5 +1,9 @@
 //! Runs `mesa audit` against validator processes.
 
+#[allow(dead_code, reason = "this file alters only values")]
+#[path = "wallet_commands/proxy.rs"]
+mod proxy;
+
 use std::path::Path;
 use std::process::Command;
 
@@ -9,15 +13,9 @@ use serde_json::Value;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 
 /// Returns the exit code and the report.
-fn run_audit(
-    cluster: &LocalCluster,
-    genesis_path: &Path,
-    snapshot_path: Option<&Path>,
-) -> (Option<i32>, Value) {
+fn run_audit(address: &str, genesis_path: &Path, snapshot_path: Option<&Path>) -> (Option<i32>, Value) {
     let mut command = Command::new(PROGRAM);
-    command
-        .args(["audit", "--output", "json", "--rpc", &cluster.get_rpc_address(0), "--genesis"])
-        .arg(genesis_path);
+    command.args(["audit", "--output", "json", "--rpc", address, "--genesis"]).arg(genesis_path);
     if let Some(path) = snapshot_path {
         command.arg("--snapshot").arg(path);
     }
@@ -46,7 +44,7 @@ fn audit_verifies_a_cluster_and_refuses_another_chain() {
     let confirmed_height = cluster.fetch_status(0).unwrap().confirmed_height;
 
     for snapshot_path in [None, Some(snapshot_path.as_path())] {
-        let (exit_code, report) = run_audit(&cluster, &genesis_path, snapshot_path);
+        let (exit_code, report) = run_audit(&cluster.get_rpc_address(0), &genesis_path, snapshot_path);
         assert_eq!(exit_code, Some(0), "{report}");
         assert_eq!(report["start_height"] == 0, snapshot_path.is_none(), "{report}");
         assert!(report["confirmed_height"].as_u64().unwrap() >= confirmed_height, "{report}");
@@ -54,7 +52,24 @@ fn audit_verifies_a_cluster_and_refuses_another_chain() {
     }
 
     let other_cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap();
-    let (exit_code, report) = run_audit(&cluster, &other_cluster.get_directory().get_genesis_path(), None);
+    let (exit_code, report) =
+        run_audit(&cluster.get_rpc_address(0), &other_cluster.get_directory().get_genesis_path(), None);
     assert_eq!((exit_code, report["finding"]["height"].as_u64()), (Some(1), Some(1)), "{report}");
     assert!(report["error"].as_str().unwrap().contains("another genesis"), "{report}");
+}
+
+/// A validator refuses a wrong balance of its own store, so a proxy changes it.
+#[test]
+fn audit_reports_a_wrong_balance_beside_correct_blocks() {
+    let mut cluster = LocalCluster::start(PROGRAM, TestNetwork::new_local(4)).unwrap();
+    cluster.wait_until_status(0, |status| status.finalized_height >= 40).unwrap();
+    let genesis_path = cluster.get_directory().get_genesis_path();
+    let proxy = proxy::Proxy::start(&cluster.get_rpc_address(0), None);
+    let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
+    assert_eq!(exit_code, Some(0), "{report}");
+
+    proxy.alter_values("getBalance", |account| account["balance"] = "987654321".into());
+    let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
+    assert!(exit_code == Some(1) && report["finding"].is_null(), "{report}");
+    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("balance"), "{report}");
 }

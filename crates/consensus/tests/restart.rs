@@ -379,3 +379,19 @@ fn a_survivor_that_signs_nothing_contributes_its_logged_blocks() {
     assert_eq!(plan.get_certified_slot(), Slot(7));
     assert_eq!(Vec::from_iter(plan.get_proposals().iter().map(build_ack)), [build_ack(&chain[4])]);
 }
+
+/// Whoever kept the first ACK then holds a `double_ack` proof against a correct validator.
+#[test]
+#[should_panic(expected = "acked two blocks of one slot")]
+fn known_issue_a_restart_plan_makes_a_correct_validator_ack_two_blocks_of_one_slot() {
+    let (_, [certified, _], point) = build_survivor();
+    // The leader of slot 5 gives this validator another block than the survivor, and it then loses its disk.
+    let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let twin = harness.sign_block(&harness.build_template(5, Some(&certified)), 0);
+    harness.receive_proposal(&certified);
+    assert!(has_ack(&harness.receive_proposal(&twin)));
+    let earlier = build_ack(&twin);
+    for ack in list_restart_acks(&mut harness, &[point], &certified) {
+        assert!(ack.slot != earlier.slot || ack == earlier, "the validator acked two blocks of one slot");
+    }
+}

@@ -97,16 +97,15 @@ fn wait_until_halted(network: &mut PaymentCluster, index: usize) -> Status {
     network.cluster.wait_until_status(index, |status| status.node.readiness == Readiness::Halted).unwrap()
 }
 
-#[test]
-fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
-    let mut network = start_cluster();
-    let payment = sign_payment(&network);
-    inject_fault(&network, "lost-write", 0..VALIDATOR_COUNT);
-    let initial_balance = read_operator_balance(&network);
-    assert!(submit_payment(&network, 0, &payment).contains("pending"));
-    let statuses: Vec<_> = (0..VALIDATOR_COUNT).map(|index| wait_until_halted(&mut network, index)).collect();
-    assert_eq!(read_operator_balance(&network), initial_balance);
-    assert!(submit_payment(&network, 1, &payment).contains("halted"));
+/// Halts every validator at a payment, and resumes them. Returns whether the vetoed block is in the chain.
+fn halt_and_resume(network: &mut PaymentCluster) -> bool {
+    let payment = sign_payment(network);
+    inject_fault(network, "lost-write", 0..VALIDATOR_COUNT);
+    let initial_balance = read_operator_balance(network);
+    assert!(submit_payment(network, 0, &payment).contains("pending"));
+    let statuses: Vec<_> = (0..VALIDATOR_COUNT).map(|index| wait_until_halted(network, index)).collect();
+    assert_eq!(read_operator_balance(network), initial_balance);
+    assert!(submit_payment(network, 1, &payment).contains("halted"));
 
     // Step 1 of the procedure: examine the bundle with the corrected build.
     let [bundle] = &list_files(&network.get_data_path(0).join("incidents"), "incident")[..] else {
@@ -136,12 +135,37 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
             "the vetoed block's payment applies once"
         )
     };
-    // A halt can precede the certificate. If no validator stored one, the unconfirmed block can be abandoned.
-    if has_block_at(&network, statuses[0].confirmed_height, vetoed_slot) {
-        assert_applied_once(&network);
+    let has_vetoed_block = has_block_at(network, statuses[0].confirmed_height, vetoed_slot);
+    if has_vetoed_block {
+        assert_applied_once(network);
     }
-    confirm_payment(&network, payment);
-    assert_applied_once(&network);
+    confirm_payment(network, payment);
+    assert_applied_once(network);
+    has_vetoed_block
+}
+
+#[test]
+fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
+    // About 3% of halts precede the vetoed block's certificate, and may abandon it. Those must pass every other check,
+    // but the test passes only once the replayed block itself has applied the payment.
+    assert!((0..6).any(|_| halt_and_resume(&mut start_cluster())), "every vetoed block was abandoned");
+}
+
+#[test]
+fn a_veto_with_the_right_result_causes_a_rerun_only_if_the_signature_checks_were_divided() {
+    for (min_divided_signatures, is_rerun_expected) in [(1, true), (1_000_000, false)] {
+        let tuning = Tuning { core_count: Some(1), min_divided_signatures, ..Tuning::default() };
+        let mut network = PaymentCluster::start(tuning);
+        // A validator with an even id vetoes each block with the result that it votes for.
+        inject_fault(&network, "false-veto", 2..3);
+        network.cluster.wait_until_status(0, |status| !status.node.vetoes.is_empty()).unwrap();
+        // Without validator 3, no block is confirmed before the vetoer has executed it.
+        network.cluster.kill_validator(3).unwrap();
+        network.confirm_payments(0);
+        network.wait_for_blocks(0, 1);
+        let has_rerun = read_log(&network, 0).contains("re-running a block that another validator disputes");
+        assert_eq!(has_rerun, is_rerun_expected);
+    }
 }
 
 #[test]

@@ -167,5 +167,21 @@ fn one_faulty_leader_cannot_activate_a_version() {
         || count_blocks_after_crash(Vec::new()),
         || count_blocks_after_crash(vec![(7, BehaviorKind::EarlyActivation)]),
     );
-    assert!(block_count > 0, "block_count is 0, expected about the control's {control_count}");
+    // 5 s have 312 slots, of which the crashed leader's windows are empty.
+    assert!(control_count >= 290, "control_count is {control_count}");
+    assert!(block_count + 4 >= control_count, "block_count is {block_count}, expected about {control_count}");
+}
+
+/// The third approval, which completes the quorum, is that of a validator that then stops.
+#[test]
+#[should_panic(expected = "no block was confirmed")]
+fn known_issue_an_approver_that_stops_beside_an_outdated_validator_stops_the_ledger() {
+    let mut simulation = Simulation::new(with_old_builds(Scenario::new(3, 4), [2]));
+    simulation.run_for(from_millis(500)).unwrap();
+    approve_rules(&mut simulation, [0, 1, 3]);
+    simulation.run_for(from_millis(3_000)).unwrap();
+    assert_eq!(simulation.list_confirmed_headers().last().unwrap().rules_version, LATEST_RULES_VERSION);
+    simulation.inject_fault(Fault::Kill(vec![3])).unwrap();
+    simulation.run_for(from_millis(200)).unwrap();
+    run_and_get_version(&mut simulation, 10_000);
 }

@@ -36,7 +36,7 @@ fn each_misbehavior_is_proven() {
     });
 }
 
-/// A restarted validator signs its last votes again, and a validator whose scheduler raced sends a correct veto.
+/// A restarted validator signs its last TIMEOUT again, and a validator whose scheduler raced sends a correct veto.
 #[test]
 fn restarts_lost_disks_and_vetoes_cause_no_conflict() {
     (0..16).into_par_iter().for_each(|seed| {

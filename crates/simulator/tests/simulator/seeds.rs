@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mesa_consensus::SafetyRule;
-use mesa_simulator::{Report, Scenario, Simulation, Size, Violation, generate_scenario};
+use mesa_simulator::{Report, Scenario, Simulation, Size, Violation, from_millis, generate_scenario};
 use rayon::prelude::*;
 
 /// Panics if the run violates a property.
@@ -47,8 +47,18 @@ fn overlay_networks_keep_every_property() {
         let mut simulation = Simulation::new(generate_scenario(seed, Size::Overlay(16)));
         let report =
             simulation.run_to_completion().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-        // Blocks were finalized, and none of them came through the mesh's decoder.
-        assert!(simulation.get_finalized_height() > 0, "seed {seed} finalized no block");
+        // Every confirmed block is finalized within 10 s, and none came through the mesh's decoder.
+        let confirmed_height = simulation.list_confirmed_headers().len() as u64;
+        let is_finalized = (0..100).any(|_| {
+            simulation
+                .run_for(from_millis(100))
+                .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+            simulation.get_finalized_height() >= confirmed_height
+        });
+        assert!(
+            confirmed_height > 32 && is_finalized,
+            "seed {seed} did not finalize {confirmed_height} blocks"
+        );
         assert_eq!(report.decoded_proposal_count, 0);
     });
 }
