@@ -229,12 +229,27 @@ pub struct Status {
     pub is_catching_up: bool,
     /// Why the validator is halted, if it is.
     pub halt: Option<HaltReason>,
+    /// Whether `halt` is that of an earlier process, and this one has yet to execute its block.
+    pub is_replaying_vetoed_block: bool,
     /// The rules versions.
     pub rules: RulesStatus,
     /// Totals since this start.
     pub counters: Counters,
     /// The sizes of the core's buffers.
     pub usage: MemoryUsage,
+}
+
+impl Status {
+    /// Returns the reason of the halt for operators and clients.
+    pub fn describe_halt(&self) -> Option<String> {
+        let reason = self.halt.as_ref()?;
+        Some(match reason.get_replayable_block().filter(|_| self.is_replaying_vetoed_block) {
+            Some(block_id) => {
+                format!("replaying up to vetoed block {block_id}; the halt ends if the executors agree on it")
+            }
+            None => reason.to_string(),
+        })
+    }
 }
 
 /// The active rules version, and the progress toward this build's highest one. The lists are empty once that is active.

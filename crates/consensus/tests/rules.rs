@@ -309,7 +309,10 @@ fn a_snapshot_that_covers_the_vetoed_block_ends_the_halt() {
         let from_snapshot = Restore { base_id: chain[2].block.get_id(), headers, ..from_genesis.clone() };
         for (restore, stays_halted) in [(from_genesis, true), (from_snapshot, false)] {
             harness.core = harness.restore_state(restore).unwrap();
-            harness.handle_input(Input::ReplayFinished);
+            // The harness's own method would execute the block at once.
+            for input in [Input::StoredProposal(chain[0].clone()), Input::ReplayFinished] {
+                harness.core.handle_input(harness.now, input);
+            }
             assert_eq!(harness.core.get_status().halt.is_some(), stays_halted);
         }
     }

@@ -140,11 +140,11 @@ impl Health {
     /// Fails if the validator is halted while the network has finalized later blocks, so no read barrier can pass.
     pub fn check_barrier_reachable(&self) -> Result<(), Unavailable> {
         let status = &self.0.read().status;
-        match &status.halt {
+        match status.describe_halt() {
             Some(reason)
                 if status.network_confirmed_slot.0 > status.confirmed_slot.0 + MAX_HALTED_LAG_SLOTS =>
             {
-                Err(Unavailable::Halted { reason: reason.to_string() })
+                Err(Unavailable::Halted { reason })
             }
             _ => Ok(()),
         }
@@ -156,7 +156,7 @@ impl Health {
             Readiness::Ready => Ok(()),
             Readiness::CatchingUp | Readiness::Unknown => Err(Unavailable::CatchingUp),
             Readiness::Halted => {
-                let reason = self.0.read().status.halt.as_ref().map(ToString::to_string).unwrap_or_default();
+                let reason = self.0.read().status.describe_halt().unwrap_or_default();
                 Err(Unavailable::Halted { reason })
             }
         }

@@ -39,7 +39,7 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
     NodeStatus {
         validator: node.validator,
         readiness,
-        halt_reason: consensus.halt.as_ref().map(ToString::to_string),
+        halt_reason: consensus.describe_halt(),
         current_slot: consensus.certified_slot.max(mesa_consensus::window::get_first_slot(consensus.window)),
         leader: consensus.leader,
         tower: tower.collect(),

@@ -7,7 +7,7 @@ use mesa_types::{BlockId, Confirmation, Hash, Slot};
 
 use super::Core;
 use crate::interface::{DecidedBlock, Output};
-use crate::safety_state::HaltReason;
+use crate::safety_state::{HaltReason, SafetyState};
 use crate::tree::Node;
 
 /// Enough for signature checks to run ahead of execution during catch-up.
@@ -24,7 +24,9 @@ pub(super) struct Execution {
     pub reported_slot: Slot,
     /// The last block that was reported as confirmed ahead of its execution.
     reported_ahead_slot: Slot,
-    /// The executors' chain above that block, once they have run everything that they were given.
+    /// The highest slot that was acked or certified at the start.
+    stored_slot: Slot,
+    /// The executors' chain above the last reported block, once they have run everything that they were given.
     path: VecDeque<BlockId>,
     /// The unanswered executions, and when each was requested.
     outstanding: VecDeque<(BlockId, Duration)>,
@@ -34,12 +36,13 @@ pub(super) struct Execution {
 }
 
 impl Execution {
-    pub fn new(base: &Node) -> Self {
+    pub fn new(base: &Node, state: &SafetyState) -> Self {
         let (path, outstanding) = Default::default();
         Self {
             reported_height: base.height,
             reported_slot: base.slot,
             reported_ahead_slot: base.slot,
+            stored_slot: state.last_acked.slot.max(state.get_certified_slot()),
             path,
             outstanding,
             is_abandoned: false,
@@ -124,9 +127,13 @@ impl Core {
             && let Some(target) = self.choose_execution_target()
         {
             let unscheduled = self.tree.iter_ancestors(target).take_while(|node| !self.is_scheduled(node));
-            let blocks: Vec<_> = unscheduled.map(Node::clone_block).collect();
+            let blocks: Vec<_> =
+                unscheduled.map(|node| (node.clone_block(), self.may_overlap(node))).collect();
             let capacity = MAX_OUTSTANDING_EXECUTIONS - self.execution.outstanding.len();
-            for block in blocks.into_iter().rev().take(capacity) {
+            for (block, may_overlap) in blocks.into_iter().rev().take(capacity) {
+                if !may_overlap && !self.execution.is_idle() {
+                    return;
+                }
                 self.execution
                     .path
                     .truncate((block.get_header().height - self.execution.reported_height - 1) as usize);
@@ -135,6 +142,12 @@ impl Core {
                 self.outputs.push(Output::Execute(block));
             }
         }
+    }
+
+    /// Whether `node` may run before its ancestors' results are compared. A wrong result can make an executor panic in a
+    /// later block, which ends the process before the veto. The next start must get as far as that veto.
+    fn may_overlap(&self, node: &Node) -> bool {
+        self.execution.reported_slot >= self.execution.stored_slot || self.tree.is_confirmed(node)
     }
 
     /// Returns an unscheduled descendant of the last reported block: the confirmed chain first, then the blocks

@@ -18,7 +18,7 @@ impl Core {
         (&self.certificates.certified, &self.timer.switch_slots, self.timer.get_signed_timeout())
             .hash(hasher);
         self.certificates.pending_confirmations.keys().collect::<Vec<_>>().hash(hasher);
-        self.voting.votable.keys().collect::<Vec<_>>().hash(hasher);
+        (self.voting.votable.keys().collect::<Vec<_>>(), self.voting.first_votable_slot).hash(hasher);
         self.orphans.iter().map(|orphan| orphan.block.get_id()).collect::<Vec<_>>().hash(hasher);
         for node in self.tree.iter_from(Slot(0)) {
             (node.id, self.tree.is_confirmed(node), node.set_start_slot).hash(hasher);

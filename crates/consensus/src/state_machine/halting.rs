@@ -109,17 +109,25 @@ impl Core {
         }
     }
 
-    /// Ends a halt whose block cannot be replayed because a newer snapshot covers it. That snapshot is finalized and
-    /// audited, and a build that is still wrong halts again before it votes.
+    /// Ends a stored halt whose block this start will never execute. A build that is still wrong halts again before it
+    /// votes.
     fn resume_if_superseded(&mut self) {
         if self.disputes.awaits_replay
             && self.recovery.is_replayed
-            && self.tree.get_base().height > self.state.halt_confirmed_height
             && let Some(block_id) = self.state.halt.as_ref().and_then(HaltReason::get_replayable_block)
-            && self.tree.get(block_id).is_none_or(|node| node.id == self.tree.get_base().id)
+            && !self.tree.get(block_id).is_some_and(|node| self.is_replayable(node))
         {
             self.resume_if_resolved(block_id);
         }
+    }
+
+    /// Whether `node` is above the snapshot, and on no fork that a reported block has abandoned. A re-run can veto a
+    /// block that is confirmed, finalized meanwhile, or abandoned.
+    fn is_replayable(&self, node: &Node) -> bool {
+        let reported = self.tree.get_confirmed_node(self.execution.reported_height);
+        node.height > self.tree.get_base().height
+            && (self.tree.is_confirmed(node)
+                || reported.is_some_and(|reported| self.tree.descends_from(node, reported)))
     }
 
     pub(super) fn handle_local_veto(&mut self, block_id: BlockId, auditor_result_hash: Hash) {

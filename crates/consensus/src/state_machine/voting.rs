@@ -19,6 +19,9 @@ pub(super) struct Voting {
     /// tower. It is requested as soon as the block is known, so the fsync overlaps execution.
     pub votable: BTreeMap<(Slot, BlockId), Option<u64>>,
     pub last_voted_slot: Option<Slot>,
+    /// The slot after the highest certificate on disk at the start. An earlier process may have voted below it, and
+    /// for another result if it ran another build.
+    pub first_votable_slot: Slot,
     /// At least the height of the root of every vote that we sent. `None` from a disk loss until the next vote.
     pub voted_root_height: Option<u64>,
     /// The votes that went only to collectors, until their blocks are confirmed with our result.
@@ -32,6 +35,7 @@ impl Voting {
         Self {
             votable: BTreeMap::new(),
             last_voted_slot: None,
+            first_votable_slot: Slot(state.highest_certificate.get_slot().0 + 1),
             voted_root_height,
             collected_votes: Vec::new(),
         }
@@ -99,7 +103,9 @@ impl Core {
 
     /// Applies V1 to a block that we have just acked, or whose certificate we have just obtained.
     pub(super) fn mark_votable(&mut self, slot: Slot, block_id: BlockId, has_new_certificate: bool) {
-        if self.faults.permits(check_votable(&self.state, slot, has_new_certificate)) {
+        if slot >= self.voting.first_votable_slot
+            && self.faults.permits(check_votable(&self.state, slot, has_new_certificate))
+        {
             self.voting.votable.entry((slot, block_id)).or_default();
         }
     }

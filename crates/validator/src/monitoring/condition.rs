@@ -107,8 +107,8 @@ impl ConditionTracker {
         let (slot, idle_time) = self.observe_progress();
         let (status, identity) = (self.node.health.get_status(), &self.node.membership.identity);
         let (is_overloaded, storage) = (self.observe_admissions(), self.node.store.get_health());
-        let (state, reason) = match (status.halt, status.recovery) {
-            (Some(reason), _) => (State::Halted, reason.to_string()),
+        let (state, reason) = match (status.describe_halt(), status.recovery) {
+            (Some(reason), _) => (State::Halted, reason),
             _ if self.node.membership.is_leaving(slot) => (
                 State::Leaving,
                 "removed from the validator set; refusing transactions, and exiting once over 1/3 of the new stake has all history".into(),
