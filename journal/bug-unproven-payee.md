@@ -14,3 +14,5 @@ That fails after any validator change, because the root then also covers approva
 **Cost.** One proof per distinct payee, which waits for the next confirmation, and a second connection.
 
 **Tests.** `forged_account_redirects_no_payment`, `false_decimals_are_found_by_a_second_validator`.
+
+A payout to 10,000 distinct payees took 11.3, 19.6 and 14.5 s, against 7.1, 8.7 and 7.6 s before. That includes the [proofs of the history](bug-payout-trusts-history.md), and has the conditions stated there.

@@ -60,3 +60,10 @@ fn wallet_with_a_guardian_is_linked_only_if_the_user_names_it() {
     shell.assert_failure("transfer --key alice --to dave.json --amount 1", "has no wallet");
     shell.run_text("wallet link dave.json 2 --guardian 1 --guardian 3");
 }
+
+#[test]
+fn conflicting_chain_options_are_refused() {
+    let options = format!("--genesis mesa-data/genesis.json --chain-id {}", "0".repeat(64));
+    Shell::start(1)
+        .assert_failure(&format!("transfer --key alice --to bob --amount 1 {options}"), "from --chain-id");
+}

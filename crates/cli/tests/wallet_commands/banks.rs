@@ -100,3 +100,20 @@ fn guardians_approve_freezes_and_replace_a_key() {
     shell.run_text("wallet remove-guardians --key new.json --cosigner bob --cosigner carol");
     shell.run_text("asset mint --amount 1 --key new.json");
 }
+
+#[test]
+fn draft_pays_a_fee_increase_that_is_scheduled_before_its_expiry() {
+    let shell = Shell::start(1);
+    shell.run_text("admin propose-change change.json --delay 30m --min-fee 5");
+    shell.run_text(
+        "admin approve-change change.json approval.json --validator-key mesa-data/validator-0/key.json",
+    );
+    shell.run_text("admin submit-approvals approval.json --key carol");
+    for command in [
+        "settle create deal.json --leg alice,bob,1,USD",
+        "transfer --key alice --to bob --amount 1 --sponsor 3 --draft payment.json",
+    ] {
+        assert_eq!(shell.run_json(command)["fee"], "0.05 USD");
+    }
+    shell.run_text("draft sponsor payment.json --key carol");
+}

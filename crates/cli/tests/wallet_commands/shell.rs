@@ -14,9 +14,14 @@ pub struct Shell {
 }
 
 impl Shell {
-    /// Short slots shorten each wait for finality.
     pub fn start(validator_count: usize) -> Self {
+        Self::start_with_name(validator_count, None)
+    }
+
+    /// `name` replaces that of the genesis. Short slots shorten each wait for finality.
+    pub fn start_with_name(validator_count: usize, name: Option<String>) -> Self {
         let mut network = TestNetwork::new_local(validator_count);
+        network.parameters.name = name.or(network.parameters.name);
         network.parameters.slot_duration_ms = Some(if validator_count == 1 { 4 } else { 20 });
         network.tuning.core_count = Some(2);
         let (cluster, directory) =
