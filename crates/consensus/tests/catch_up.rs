@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::collections::VecDeque;
+
 use mesa_consensus::*;
 use mesa_types::*;
 
@@ -75,5 +77,46 @@ fn a_block_that_peers_announce_and_never_send_leads_to_a_snapshot() {
             serve_chain(if peer.0 <= empty_peer_count { &[] } else { &chain }, request, 20)
         };
         assert!(run_catch_up(&mut harness, answer), "{empty_peer_count} peers are empty");
+    }
+}
+
+#[test]
+fn a_slow_link_carries_few_blocks_twice() {
+    const BLOCK_COUNT: usize = 200;
+    for block_duration_ms in [20, 100, 300, 1000] {
+        let (mut harness, chain) = start_behind(BLOCK_COUNT as u64);
+        // The peers' connections share the link, and a request cannot be cancelled.
+        let mut queues: [VecDeque<Proposal>; 4] = Default::default();
+        let (mut stored_count, mut received_count, mut peer) = (0, 0, 0);
+        for tick in 1.. {
+            let mut outputs = harness.advance_time(10);
+            if tick * 10 % block_duration_ms == 0
+                && let Some(next) =
+                    (1..=4).map(|step| (peer + step) % 4).find(|next| !queues[*next].is_empty())
+            {
+                (peer, received_count) = (next, received_count + 1);
+                let (from, proposal) = (ValidatorId(peer as u16), queues[peer].pop_front().unwrap());
+                outputs.extend(harness.handle_input(Input::Proposal { from, proposal }));
+            }
+            while let Some(output) = outputs.pop() {
+                match output {
+                    Output::StoreProposal(proposal) => {
+                        stored_count = stored_count.max(proposal.block.get_header().height as usize)
+                    }
+                    Output::Send { to, message: Message::RangeRequest(request) } => {
+                        let (reply, proposals) = serve_chain(&chain, request, 0);
+                        queues[to.to_index()].extend(proposals);
+                        outputs.extend(harness.receive_message(to.0, Message::RangeReply(reply)));
+                    }
+                    _ => {}
+                }
+            }
+            let context = format!("{stored_count} blocks are stored, at {block_duration_ms} ms per block");
+            assert!(received_count <= 2 * BLOCK_COUNT, "{context}");
+            assert!(tick * 10 <= 3 * BLOCK_COUNT * block_duration_ms, "{context}");
+            if stored_count == BLOCK_COUNT {
+                break;
+            }
+        }
     }
 }

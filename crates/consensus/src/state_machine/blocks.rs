@@ -71,7 +71,9 @@ impl Orphans {
 
 impl Core {
     pub(super) fn handle_proposal(&mut self, from: ValidatorId, proposal: Proposal) {
-        let Some(proposal) = self.catch_up.claim_proposal(from, proposal, self.now) else {
+        let Some(proposal) =
+            self.catch_up.claim_proposal(from, proposal, self.now, self.protocol.window_timeout)
+        else {
             return;
         };
         let block_id = proposal.block.get_id();

@@ -19,6 +19,8 @@ const MAX_CHUNKS: usize = 4;
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 /// A chunk is requested again once it has taken this many times as long as the last one that completed.
 const STRAGGLER_FACTOR: u32 = 4;
+/// At this `expiry_count`, a request has one block and 32 times the normal timeout.
+const MAX_EXPIRY_COUNT: u32 = 10;
 /// We ask for a snapshot after this many requests for our next block that expired or were refused as pruned.
 const FAILED_REQUEST_LIMIT: usize = 3;
 const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,8 +65,10 @@ pub(super) struct CatchUp {
     peer_tip_height: u64,
     /// How long the last completed request took.
     last_chunk_duration: Option<Duration>,
-    /// Expired requests, and restarts from the confirmed chain, since a block last joined the tree.
+    /// Rises with each expiry of the first chunk, and falls with each request that completes within the normal timeout.
+    /// A request cannot be cancelled, so on a slow link repeating it would only delay every block further.
     expiry_count: u32,
+    /// Restarts from the confirmed chain since a block last joined the tree.
     restart_count: u32,
     /// The highest fetched block that has joined the tree, and the requests that have expired or were refused as pruned
     /// since. A restart links the same blocks again, which is no progress.
@@ -77,6 +81,15 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn is_active(&self) -> bool {
         self.next_height.is_some()
+    }
+
+    fn get_request_length(&self) -> u64 {
+        (MAX_RANGE_BLOCKS >> self.expiry_count.saturating_sub(1)).max(1)
+    }
+
+    /// Returns the number of leading chunks that are requested again when they expire.
+    fn count_timed_chunks(&self) -> usize {
+        if self.expiry_count == 0 { self.chunks.len() } else { self.chunks.len().min(1) }
     }
 
     pub fn has_requests(&self) -> bool {
@@ -101,13 +114,18 @@ impl CatchUp {
         from: ValidatorId,
         proposal: Proposal,
         now: Duration,
+        window_timeout: Duration,
     ) -> Option<Proposal> {
         let height = proposal.block.get_header().height;
         match self.chunks.iter_mut().find(|chunk| chunk.peer == from && chunk.heights.contains(&height)) {
             Some(chunk) if !chunk.received.contains_key(&height) => {
                 chunk.received.insert(height, proposal);
                 if chunk.find_missing_height().is_none() {
-                    self.last_chunk_duration = Some(now - chunk.requested_at);
+                    let duration = now - chunk.requested_at;
+                    self.last_chunk_duration = Some(duration);
+                    if duration <= window_timeout + TRANSFER_TIME_PER_BYTE * chunk.count_contiguous_bytes() {
+                        self.expiry_count = self.expiry_count.saturating_sub(1);
+                    }
                 }
                 None
             }
@@ -120,17 +138,28 @@ impl Core {
     pub(super) fn advance_catch_up(&mut self) -> Option<Duration> {
         self.link_chunks();
         for index in 0..self.catch_up.chunks.len() {
+            if index >= self.catch_up.count_timed_chunks() {
+                break;
+            }
             let chunk = &self.catch_up.chunks[index];
             if chunk.find_missing_height().is_some() && self.compute_chunk_deadline(chunk) <= self.now {
                 let (failed_peer, heights) = (chunk.peer, chunk.heights.clone());
                 self.avoid_repair_peer(failed_peer);
                 if index == 0 {
-                    self.catch_up.expiry_count += 1;
+                    self.catch_up.expiry_count = MAX_EXPIRY_COUNT.min(self.catch_up.expiry_count + 1);
                     self.count_failed_request();
                 }
-                // Its unvalidated blocks are dropped, so that the next peer is not blamed for them.
+                let heights =
+                    heights.start..heights.end.min(heights.start + self.catch_up.get_request_length());
                 let peer = self.request_range(heights.clone())?;
-                self.catch_up.chunks[index] = Chunk::new(peer, heights, self.now);
+                // The failed peer keeps the rest. Its other blocks are dropped, so that the next peer is not blamed for them.
+                let chunks = &mut self.catch_up.chunks;
+                let mut rest =
+                    std::mem::replace(&mut chunks[index], Chunk::new(peer, heights.clone(), self.now));
+                (rest.heights.start, rest.received) = (heights.end, rest.received.split_off(&heights.end));
+                if !rest.heights.is_empty() {
+                    chunks.insert(index + 1, rest);
+                }
             }
         }
         let anchor_height = self.get_anchor().height;
@@ -143,15 +172,18 @@ impl Core {
         while self.catch_up.retry_at <= self.now
             && !self.is_backlogged()
             && (!self.catch_up.has_requests()
-                || (self.catch_up.chunks.len() < MAX_CHUNKS && next_height <= self.catch_up.peer_tip_height))
+                || (self.catch_up.chunks.len() < MAX_CHUNKS
+                    && self.catch_up.expiry_count <= 1
+                    && next_height <= self.catch_up.peer_tip_height))
         {
-            let heights = next_height..next_height + MAX_RANGE_BLOCKS;
+            let heights = next_height..next_height + self.catch_up.get_request_length();
             let peer = self.request_range(heights.clone())?;
             next_height = heights.end;
             self.catch_up.next_height = Some(next_height);
             self.catch_up.chunks.push_back(Chunk::new(peer, heights, self.now));
         }
-        let waiting = self.catch_up.chunks.iter().filter(|chunk| chunk.find_missing_height().is_some());
+        let timed_chunks = self.catch_up.chunks.iter().take(self.catch_up.count_timed_chunks());
+        let waiting = timed_chunks.filter(|chunk| chunk.find_missing_height().is_some());
         let retry_at = Some(self.catch_up.retry_at).filter(|time| *time > self.now);
         waiting.map(|chunk| self.compute_chunk_deadline(chunk)).chain(retry_at).min()
     }
@@ -166,7 +198,7 @@ impl Core {
             .catch_up
             .last_chunk_duration
             .map_or(limit, |duration| (duration * STRAGGLER_FACTOR).clamp(floor, limit));
-        chunk.requested_at + timeout * (1 << (self.catch_up.expiry_count / 2).min(4))
+        chunk.requested_at + timeout * (1 << (self.catch_up.expiry_count / 2))
     }
 
     fn request_range(&mut self, heights: Range<u64>) -> Option<ValidatorId> {
@@ -199,7 +231,7 @@ impl Core {
             if self.certificates.obtained_count > certificate_count {
                 self.reward_repair_peer(peer);
             }
-            (self.catch_up.expiry_count, self.catch_up.restart_count) = (0, 0);
+            self.catch_up.restart_count = 0;
             if height > self.catch_up.linked_height {
                 (self.catch_up.linked_height, self.catch_up.failed_request_count) = (height, 0);
             }
