@@ -105,7 +105,7 @@ impl BalanceReader<'_> {
             }
             Ok(None) => Ok(Some(self.backend.node.read_genesis_balance(account)?.unwrap_or(0))),
             Err(StorageError::HistoryUnavailable { first_height, last_height })
-                if self.backend.store.get_pruned_time(first_height..=last_height).is_some() =>
+                if self.backend.store.is_pruned(&(first_height..=last_height)) =>
             {
                 Ok(None)
             }

@@ -3,7 +3,11 @@
 //! On a virtual machine, each page that the cache has never used faults into the host, which costs more than the
 //! write itself (`journal/block-log.md`). Direct I/O needs aligned offsets, lengths and buffers.
 
+#[cfg(test)]
+pub(crate) mod bad_sectors;
+
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -47,12 +51,32 @@ pub(crate) fn enable_direct_io(_file: &NamedFile) -> bool {
     false
 }
 
+/// Overwrites each unreadable block of `path` that overlaps `range` with zeros, and returns the offset of the first.
+/// A partial write or a truncation reads the block first, so only this makes it usable again. The file may grow to the
+/// end of that block.
+pub(crate) fn reset_unreadable_blocks(path: &Path, range: Range<u64>) -> Result<Option<u64>> {
+    let (mut reader, mut first_offset) = (DirectReader::open(path)?, None);
+    for offset in (range.start - range.start % ALIGNMENT as u64..range.end).step_by(ALIGNMENT) {
+        match reader.fill_buffer(offset, ALIGNMENT).add_context("read", path) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(offset, %error, "overwriting an unreadable block");
+                let writer = NamedFile::open_writable(path)?;
+                enable_direct_io(&writer);
+                writer.write_at(&AlignedBlock::zeroed().0, offset)?;
+                first_offset.get_or_insert(offset);
+            }
+            result => result?,
+        }
+    }
+    Ok(first_offset)
+}
+
 /// Reads a file through one reusable buffer.
 pub struct DirectReader {
     pub(crate) file: NamedFile,
     buffer: AlignedBuffer,
     /// The file range that `buffer` holds.
-    buffered: std::ops::Range<u64>,
+    buffered: Range<u64>,
     /// The offset of the next [`Read::read`].
     position: u64,
     read_byte_count: u64,
@@ -90,12 +114,29 @@ impl DirectReader {
     pub(crate) fn read_ahead(&mut self, offset: u64, length: usize, fetch_length: usize) -> Result<&[u8]> {
         let end = offset + length as u64;
         if offset < self.buffered.start || end > self.buffered.end {
-            self.fill_buffer(offset, fetch_length).add_context("read", &self.file.path)?;
+            // An unreadable sector that only the read-ahead reaches must not fail this read.
+            let mut result = self.fill_buffer(offset, fetch_length);
+            if result.is_err() && fetch_length > length {
+                result = self.fill_buffer(offset, length);
+            }
+            result.add_context("read", &self.file.path)?;
         }
         if end > self.buffered.end {
             return Err(io::ErrorKind::UnexpectedEof.into()).add_context("read", &self.file.path);
         }
         Ok(&self.buffer.get_bytes()[(offset - self.buffered.start) as usize..][..length])
+    }
+
+    /// Returns the whole file. Each unreadable block is replaced by zeros.
+    pub(crate) fn read_readable_blocks(&mut self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.get_length()? as usize];
+        for (offset, block) in (0..).step_by(ALIGNMENT).zip(bytes.chunks_mut(ALIGNMENT)) {
+            match self.read_range(offset, block.len()) {
+                Err(error) if error.is_damage() => {}
+                result => block.copy_from_slice(result?),
+            }
+        }
+        Ok(bytes)
     }
 
     /// Buffers at least `length` bytes at `offset`, or up to the end of the file.
@@ -106,6 +147,8 @@ impl DirectReader {
         self.buffered = start..start;
         // Only the end of the file yields an unaligned count.
         while filled < bytes.len() && filled.is_multiple_of(ALIGNMENT) {
+            #[cfg(test)]
+            bad_sectors::check_read(&self.file, start + filled as u64, bytes.len() - filled)?;
             match self.file.file.read_at(&mut bytes[filled..], start + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,

@@ -56,10 +56,16 @@ impl NamedFile {
     }
 
     pub fn read_into(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        #[cfg(test)]
+        crate::direct_io::bad_sectors::check_read(self, offset, buffer.len())
+            .add_context("read", &self.path)?;
         self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        #[cfg(test)]
+        crate::direct_io::bad_sectors::check_write(self, offset, bytes.len())
+            .add_context("write", &self.path)?;
         self.file.write_all_at(bytes, offset).add_context("write", &self.path)
     }
 

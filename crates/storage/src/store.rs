@@ -245,13 +245,17 @@ impl ChainStore {
         self.shared.history.list_gaps(self.shared.get_history_height())
     }
 
-    /// If the unavailable `heights` are the pruned history, returns the highest time of the blocks that this store
-    /// pruned, and of the blocks whose times depend on them.
+    /// Whether the unavailable `heights` are the pruned history.
+    pub fn is_pruned(&self, heights: &RangeInclusive<u64>) -> bool {
+        *heights.start() == 1
+            && *heights.end()
+                < self.shared.history.get_first_retained_height(self.shared.get_history_height())
+    }
+
+    /// If the unavailable `heights` are the pruned history and this store once had all of them, returns the highest
+    /// time of those blocks, and of the blocks whose times depend on them.
     pub fn get_pruned_time(&self, heights: RangeInclusive<u64>) -> Option<u64> {
-        let history = &self.shared.history;
-        let is_pruned = *heights.start() == 1
-            && *heights.end() < history.get_first_retained_height(self.shared.get_history_height());
-        history.pruned_time_ms.lock().filter(|_| is_pruned)
+        self.shared.history.get_pruned_time(*heights.end()).filter(|_| self.is_pruned(&heights))
     }
 
     /// Limits pruning to the blocks up to `height`. The limit may fall, and is not kept across a restart.
@@ -290,6 +294,9 @@ impl ChainStore {
     pub fn list_backfill_heights(&self) -> Vec<Range<u64>> {
         let mut ranges = self.shared.history.list_defects(self.shared.get_history_height()).concat();
         ranges.sort_unstable_by_key(|range| range.start);
+        if let Some(first) = ranges.first_mut() {
+            first.start = self.shared.history.find_repair_start(first);
+        }
         ranges
     }
 

@@ -176,6 +176,9 @@ impl Shared {
                 || (self.history_rules_version.load(Ordering::Relaxed) >= FIRST_COMPACT_RULES_VERSION
                     && self.history.compact_log(&mut next_compaction_sequence, &self.stop)?)
             {}
+            if self.history_rules_version.load(Ordering::Relaxed) >= FIRST_COMPACT_RULES_VERSION {
+                self.log.write_downgrade_guard()?;
+            }
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use super::data_file::DataFile;
 use super::derivation::build_empty_receipts;
 use super::row::{CHUNK_RECEIPTS, Chunk, Extent, ROW_BYTES, ROWS_FILE, Row, compute_chunks};
 use crate::checksum::compute_checksum;
+use crate::direct_io::reset_unreadable_blocks;
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
 use crate::log::RecordLocation;
@@ -184,7 +185,12 @@ impl BlockFiles {
     }
 
     pub fn write_row(&self, row: &Row) -> Result<()> {
-        self.rows.write_at(&row.encode(), (row.height - self.first_height) * ROW_BYTES as u64)
+        let (bytes, offset) = (row.encode(), (row.height - self.first_height) * ROW_BYTES as u64);
+        // The page cache reads a page before it changes a part. The other rows of an unreadable one are lost already.
+        self.rows.write_at(&bytes, offset).or_else(|error| {
+            reset_unreadable_blocks(&self.rows.path, offset..offset + ROW_BYTES as u64)?.ok_or(error)?;
+            self.rows.write_at(&bytes, offset)
+        })
     }
 
     pub fn read_row(&self, height: u64) -> Result<Row> {

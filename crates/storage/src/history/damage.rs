@@ -86,26 +86,51 @@ impl Volume {
         Ok(())
     }
 
+    /// Derives the first ordinal of the consecutive `blocks` from any valid row among or next to them, or from an end of
+    /// the volume. The caller holds the writer's lock.
+    fn find_first_ordinal(&self, blocks: &[BlockParts<'_>]) -> Result<Option<u32>> {
+        let read_row = |height| match self.read_with_row(height, |row| Ok(*row)) {
+            Err(StorageError::HistoryUnavailable { .. }) => Ok(None),
+            result => result.map(Some),
+        };
+        let first_height = blocks[0].block.get_header().height;
+        if first_height == self.files.first_height {
+            return Ok(Some(0));
+        }
+        if let Some(row) = read_row(first_height - 1)? {
+            return Ok(Some(row.first_ordinal + row.receipt_count));
+        }
+        let mut receipt_count = 0;
+        for (index, height) in (first_height..).enumerate().take(blocks.len() + 1) {
+            let ordinal = match height == self.get_heights().end {
+                true => Some(self.get_receipt_count()),
+                false => read_row(height)?.map(|row| row.first_ordinal),
+            };
+            if let Some(ordinal) = ordinal {
+                self.context.backward_repair_blocks.store(2 * blocks.len() as u64, Ordering::Relaxed);
+                return Ok(ordinal.checked_sub(receipt_count));
+            }
+            receipt_count += blocks.get(index).map_or(0, |parts| parts.receipts.len() as u32);
+        }
+        Ok(None)
+    }
+
     /// Replaces the damaged ones of the consecutive, verified `blocks`, with one round of syncs.
     pub fn repair_blocks(&self, blocks: &[BlockParts<'_>]) -> Result<()> {
         let mut writer = self.writer.lock();
         let mut rows: Vec<(u64, Row)> = Vec::new();
-        for parts in blocks {
-            let height = parts.block.get_header().height;
-            if !self.damaged_heights.lock().contains(height) {
-                continue;
-            }
-            let get_next_ordinal = |row: &Row| Ok(row.first_ordinal + row.receipt_count);
-            let first_ordinal = match (self.files.read_row(height), rows.last()) {
-                (Ok(row), _) => Ok(row.first_ordinal),
-                _ if height == self.files.first_height => Ok(0),
-                (_, Some((last_height, row))) if last_height + 1 == height => get_next_ordinal(row),
-                _ => self.read_with_row(height - 1, get_next_ordinal),
-            };
-            match first_ordinal {
-                // The preceding row is damaged too. It is marked, and this block is repaired after it.
-                Err(StorageError::HistoryUnavailable { .. }) => {}
-                first_ordinal => rows.push((height, self.files.write_data(*parts, first_ordinal?, true)?)),
+        let is_damaged =
+            |parts: &BlockParts<'_>| self.damaged_heights.lock().contains(parts.block.get_header().height);
+        for blocks in blocks.split(|parts| !is_damaged(parts)).filter(|blocks| !blocks.is_empty()) {
+            // Otherwise both adjacent rows are damaged too. They are marked, and these blocks are repaired after one.
+            let Some(mut ordinal) = self.find_first_ordinal(blocks)? else { continue };
+            for parts in blocks {
+                // Wrong receipts may have had another count, so a valid row keeps its ordinal.
+                let stored_row = self.files.read_row(parts.block.get_header().height);
+                ordinal = stored_row.map_or(ordinal, |row| row.first_ordinal);
+                let row = self.files.write_data(*parts, ordinal, true)?;
+                ordinal += row.receipt_count;
+                rows.push((row.height, row));
             }
         }
         if rows.is_empty() {
@@ -195,6 +220,20 @@ impl History {
         let retained = self.get_first_required_height(last_height)..last_height + 1;
         let gaps = self.list_gaps(last_height).into_iter().map(|gap| intersect_ranges(&gap, &retained));
         [self.list_damaged_heights(&retained), gaps.filter(|gap| !gap.is_empty()).collect()]
+    }
+
+    /// Returns the height from which to fetch the lowest `defect`. If the row before it is invalid, nothing repairs that
+    /// row, so the blocks are repaired downward from the valid row after them, about one batch at a time.
+    pub fn find_repair_start(&self, defect: &Range<u64>) -> u64 {
+        let is_after_invalid_row = self.find_volume(defect.start).is_some_and(|volume| {
+            defect.start > volume.files.first_height && volume.files.read_row(defect.start - 1).is_err()
+        });
+        let block_count = self.context.backward_repair_blocks.load(Ordering::Relaxed).max(1);
+        if is_after_invalid_row {
+            defect.end.saturating_sub(block_count).max(defect.start)
+        } else {
+            defect.start
+        }
     }
 
     pub fn get_health(&self, last_height: u64) -> StorageHealth {

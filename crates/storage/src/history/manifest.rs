@@ -52,7 +52,10 @@ impl Manifest {
             result => result?,
         };
         for index in 0..rows.get_length()? / ROW_BYTES as u64 {
-            let bytes = rows.read_ahead(index * ROW_BYTES as u64, ROW_BYTES, READ_AHEAD_BYTES)?;
+            let bytes = match rows.read_ahead(index * ROW_BYTES as u64, ROW_BYTES, READ_AHEAD_BYTES) {
+                Err(error) if error.is_damage() => continue,
+                result => result?,
+            };
             if let Ok(row) = Row::decode(first_height + index, bytes, path) {
                 manifest.heights.end = first_height + index + 1;
                 manifest.receipt_count = row.first_ordinal + row.receipt_count;

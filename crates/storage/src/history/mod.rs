@@ -21,11 +21,14 @@ mod row;
 pub(crate) mod run;
 pub(crate) mod scrub;
 mod sort;
+#[cfg(test)]
+mod tests;
 mod volume;
 
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
@@ -36,6 +39,7 @@ use self::chunk_cache::ChunkCache;
 use self::damage::{HealthCounters, ScrubRecord};
 use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
+use self::pruned_time::PrunedRange;
 use self::retention::RetentionHeights;
 use self::row::Row;
 use self::volume::Volume;
@@ -51,19 +55,12 @@ const PRUNED_EXTENSION: &str = "pruned";
 const MAX_VOLUME_RECEIPTS: u32 = 1 << 28;
 /// With pruning, the retained heights span this many volumes.
 const RETAINED_VOLUME_COUNT: u64 = 4;
+/// Without pruning, a volume has this many blocks, or half as many as precede it.
+const MIN_UNPRUNED_VOLUME_BLOCKS: u64 = 4096;
 const PROPOSAL_PROBE_BLOCKS: usize = 8;
 /// Builds without this rules version read neither derived rows nor compacted segments, and a validator may return to
 /// such a build until the version is active.
 pub(crate) const FIRST_COMPACT_RULES_VERSION: u8 = 3;
-
-/// Returns the first of `heights` for which the monotonic `predicate` holds, or the end of the range.
-fn find_first_height(mut heights: Range<u64>, mut predicate: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
-    while !heights.is_empty() {
-        let middle = heights.start.midpoint(heights.end);
-        heights = if predicate(middle)? { heights.start..middle } else { middle + 1..heights.end };
-    }
-    Ok(heights.end)
-}
 
 /// What the volumes share.
 struct Context {
@@ -73,6 +70,8 @@ struct Context {
     counters: HealthCounters,
     /// A height at or before which damage was just found. The scrub continues there.
     probe_height: Mutex<Option<u64>>,
+    /// The number of blocks to fetch for the next downward repair: twice as many as the last one stored.
+    backward_repair_blocks: AtomicU64,
     compute_receipts_hash: Option<ReceiptsHasher>,
     /// A height at which wrong receipts were just found. The scrub reports it.
     wrong_receipts_height: Mutex<Option<u64>>,
@@ -84,8 +83,7 @@ pub(crate) struct History {
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
     retention: RetentionHeights,
-    /// The highest time of a pruned block, or `None` if its file is damaged.
-    pub pruned_time_ms: Mutex<Option<u64>>,
+    pruned_range: Mutex<PrunedRange>,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Held during a backfill, which pruning must not deprive of its volume.
@@ -129,10 +127,11 @@ impl History {
             chunk_cache: ChunkCache::default(),
             counters: HealthCounters::default(),
             probe_height: Mutex::default(),
+            backward_repair_blocks: AtomicU64::default(),
             compute_receipts_hash: config.compute_receipts_hash,
             wrong_receipts_height: Mutex::default(),
         });
-        let (history_path, mut volumes) = (directory.get_history_path(), Vec::new());
+        let (history_path, mut volumes) = (directory.get_history_path(), Vec::<Arc<Volume>>::new());
         for name in files::list_names(&history_path)? {
             let path = history_path.join(&name);
             if let Ok(first_height) = name.parse() {
@@ -141,6 +140,7 @@ impl History {
                 std::fs::remove_dir_all(&path).add_context("remove", &path)?;
             }
         }
+        let first_stored_height = volumes.first().map_or(1, |volume| volume.files.first_height);
         let (config, volumes) = (config.clone(), RwLock::new(volumes));
         let retention = RetentionHeights::open(directory, &config)?;
         let history = Self {
@@ -148,11 +148,13 @@ impl History {
             config,
             volumes,
             retention,
-            pruned_time_ms: Mutex::new(pruned_time::read_pruned_time(directory)?),
+            pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
             maintenance_sender,
         };
+        // On a full disk, any write of the replay would fail before the maintenance thread has freed space.
+        history.prune_expired(history.get_end_height().saturating_sub(1), &StopSignal::default())?;
         history.check_structure()?;
         Ok(history)
     }
@@ -261,11 +263,14 @@ impl History {
     }
 
     /// Volumes grow with the heights that wait for an archive, so their number and their file descriptors are
-    /// logarithmic in the duration of its outage.
+    /// logarithmic in the duration of its outage. They grow likewise without a retention, so that setting one frees
+    /// most of the history at once.
     fn compute_max_volume_blocks(&self, height: u64) -> u64 {
-        let Some(retention_blocks) = self.config.history_retention_blocks else { return u64::MAX };
         let first_stored_height =
             self.volumes.read().first().map_or(height, |volume| volume.files.first_height);
+        let Some(retention_blocks) = self.config.history_retention_blocks else {
+            return MIN_UNPRUNED_VOLUME_BLOCKS.max(height.saturating_sub(first_stored_height) / 3);
+        };
         let archived_height = self.retention.get_archive_height().max(first_stored_height);
         retention_blocks.max(height.saturating_sub(archived_height)) / RETAINED_VOLUME_COUNT
     }
@@ -333,13 +338,7 @@ impl History {
 
     /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
-        if self.config.history_retention_blocks.is_some() {
-            let first_unarchived_height = self.get_first_unarchived_height();
-            self.prune_volumes(
-                self.get_first_retained_height(finalized_height).min(first_unarchived_height),
-                stop,
-            )?;
-        }
+        self.prune_expired(finalized_height, stop)?;
         let volumes = self.list_volumes();
         let mut has_worked = false;
         for volume in volumes {
@@ -365,6 +364,17 @@ impl History {
         Ok(result
             .inspect_err(|error| tracing::warn!(%error, "cannot compact a log segment"))
             .unwrap_or(false))
+    }
+
+    fn prune_expired(&self, finalized_height: u64, stop: &StopSignal) -> Result<()> {
+        if self.config.history_retention_blocks.is_none() {
+            return Ok(());
+        }
+        let first_unarchived_height = self.get_first_unarchived_height();
+        self.prune_volumes(
+            self.get_first_retained_height(finalized_height).min(first_unarchived_height),
+            stop,
+        )
     }
 
     fn prune_volumes(&self, first_retained_height: u64, stop: &StopSignal) -> Result<()> {

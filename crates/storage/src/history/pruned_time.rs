@@ -1,6 +1,7 @@
 //! The highest block time in the pruned history. Wrong clocks can put it above the times of later blocks.
 
 use std::io::ErrorKind;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,8 +10,11 @@ use super::History;
 use crate::DataDirectory;
 use crate::background::StopSignal;
 use crate::error::{Result, StorageError};
-use crate::files::Metadata;
+use crate::files::{self, Metadata};
 
+const PRUNED_RANGE_FILE: &str = "pruned-range";
+/// A second copy of the time, and the only one that 0.3.0 writes. It exists only while it covers every height below the
+/// stored history.
 const PRUNED_TIME_FILE: &str = "pruned-time";
 const ROWS_PER_READ: u64 = 16_384;
 const READ_INTERVAL: Duration = Duration::from_millis(10);
@@ -24,25 +28,83 @@ impl Metadata for PrunedTime {
     const MAGIC: &'static [u8; 8] = b"MESAPRUN";
 }
 
-/// Returns 0 if nothing was pruned, and `None` if the file is damaged.
-pub(super) fn read_pruned_time(directory: &DataDirectory) -> Result<Option<u64>> {
-    match PrunedTime::read_file(&directory.get_history_path().join(PRUNED_TIME_FILE)) {
-        Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => Ok(Some(0)),
+/// The highest time of the blocks below `end_height`, and of the blocks whose times depend on them.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PrunedRange {
+    time_ms: u64,
+    end_height: u64,
+}
+
+impl Metadata for PrunedRange {
+    const MAGIC: &'static [u8; 8] = b"MESAPRNG";
+}
+
+fn read_if_intact<T: Metadata>(path: &Path) -> Result<Option<T>> {
+    match T::read_file(path) {
+        Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => Ok(None),
         Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "dated statements fail until this file is replaced");
+            tracing::warn!(%error, "a record of the pruned block times is damaged");
             Ok(None)
         }
-        result => result.map(|record| Some(record.time_ms)),
+        result => result.map(Some),
+    }
+}
+
+impl PrunedRange {
+    /// Reads both files, and restores either from the other.
+    pub fn open(directory: &DataDirectory, first_stored_height: u64) -> Result<Self> {
+        let path = directory.get_history_path();
+        let stored_range = read_if_intact::<Self>(&path.join(PRUNED_RANGE_FILE))?;
+        let stored_time = read_if_intact::<PrunedTime>(&path.join(PRUNED_TIME_FILE))?;
+        let range = match (stored_range, &stored_time) {
+            // The range is lost, or 0.3.0 has pruned since.
+            (_, &Some(PrunedTime { time_ms }))
+                if stored_range.is_none_or(|range| range.time_ms < time_ms) =>
+            {
+                Self { time_ms, end_height: first_stored_height }
+            }
+            _ => stored_range.unwrap_or(Self { time_ms: 0, end_height: 1 }),
+        };
+        let is_complete = range.end_height >= first_stored_height;
+        if range.end_height > 1 && (stored_range != Some(range) || stored_time.is_some() != is_complete) {
+            range.write_files(directory, is_complete)?;
+        }
+        Ok(range)
+    }
+
+    /// `is_complete` tells whether the range reaches the stored history.
+    fn write_files(&self, directory: &DataDirectory, is_complete: bool) -> Result<()> {
+        let path = directory.get_history_path();
+        self.write_file(&path.join(PRUNED_RANGE_FILE))?;
+        if is_complete {
+            return PrunedTime { time_ms: self.time_ms }.write_file(&path.join(PRUNED_TIME_FILE));
+        }
+        files::remove_file(&path.join(PRUNED_TIME_FILE))?;
+        files::sync_directory(&path)
     }
 }
 
 impl History {
+    /// Returns the highest time of the blocks up to `last_height`, unless this node has never stored one of them.
+    pub fn get_pruned_time(&self, last_height: u64) -> Option<u64> {
+        let range = *self.pruned_range.lock();
+        (last_height < range.end_height).then_some(range.time_ms)
+    }
+
     /// Raises the stored time to that of every block whose time depends on a stored height below `end_height`.
     pub(super) fn record_pruned_time(&self, end_height: u64, stop: &StopSignal) -> Result<()> {
-        // A damaged file stays, because a new one would forget its time.
-        let Some(mut time_ms) = *self.pruned_time_ms.lock() else { return Ok(()) };
+        let PrunedRange { mut time_ms, end_height: mut covered_end } = *self.pruned_range.lock();
         let (rule, volumes) = (self.config.block_time_rule, self.list_volumes());
         let first_height = volumes.first().map_or(end_height, |volume| volume.files.first_height);
+        let mut is_complete = true;
+        for heights in volumes.iter().map(|volume| volume.get_heights()) {
+            // A state sync has skipped the heights of a gap, so their times are unknown.
+            is_complete &= heights.start <= covered_end;
+            if !is_complete || heights.start >= end_height {
+                break;
+            }
+            covered_end = covered_end.max(heights.end);
+        }
         let mut next_read_time = Instant::now();
         for start in (first_height..end_height).step_by(ROWS_PER_READ as usize) {
             stop.sleep_until(next_read_time)?;
@@ -63,7 +125,8 @@ impl History {
                 time_ms = time_ms.max(rule.compute_time(&timestamps));
             }
         }
-        *self.pruned_time_ms.lock() = Some(time_ms);
-        PrunedTime { time_ms }.write_file(&self.context.directory.get_history_path().join(PRUNED_TIME_FILE))
+        let range = PrunedRange { time_ms, end_height: covered_end };
+        *self.pruned_range.lock() = range;
+        range.write_files(&self.context.directory, is_complete)
     }
 }

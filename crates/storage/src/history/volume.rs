@@ -9,15 +9,16 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 
 use super::Context;
-use super::block_file::{BlockFiles, BlockParts};
+use super::block_file::{BlockFiles, BlockParts, DATA_FILE};
 use super::height_set::HeightSet;
 use super::keys::{IndexScan, compute_index_entries};
 use super::manifest::{MANIFEST_FILE, Manifest};
 use super::memory::MemoryIndex;
-use super::row::Row;
+use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::run::Run;
 use super::sort::sort_entries;
 use crate::background::{StopSignal, remove_file_gradually};
+use crate::direct_io::reset_unreadable_blocks;
 use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata, TEMPORARY_SUFFIX};
 use crate::{ReceiptLocation, TransactionRecord};
@@ -63,7 +64,7 @@ impl Volume {
         Self::open(context, &path, manifest)
     }
 
-    /// Opens the volume at `path`, and marks the blocks that a truncated file has lost.
+    /// Opens the volume at `path`, and marks the blocks that a truncated file or an unreadable last block has lost.
     pub fn open(context: &Arc<Context>, path: &Path, manifest: Manifest) -> Result<Self> {
         context.directory.check_chain_id(path, manifest.chain_id)?;
         for name in files::list_names(path)? {
@@ -76,8 +77,22 @@ impl Volume {
         }
         let Manifest { chain_id, heights, receipt_count, data_length, runs } = manifest.clone();
         let runs = runs.into_iter().map(|info| Run::open(path, info).map(Arc::new)).collect::<Result<_>>()?;
+        // Opening truncates both files and reads the last block of `data`.
+        let reset_last_block = |name, length: u64| {
+            let range = length.saturating_sub(1)..length;
+            match reset_unreadable_blocks(&path.join(name), range) {
+                Err(error) if error.is_damage() => Ok(None),
+                result => result,
+            }
+        };
+        let rows_offset = reset_last_block(ROWS_FILE, (heights.end - heights.start) * ROW_BYTES as u64)?;
+        let data_offset = reset_last_block(DATA_FILE, data_length)?;
         let (files, truncated_data_length) =
             BlockFiles::open(path, chain_id, context.log.clone(), heights.clone(), data_length)?;
+        let intact_data_length = [truncated_data_length, data_offset, rows_offset.map(|_| data_length)]
+            .into_iter()
+            .flatten()
+            .min();
         let volume = Self {
             path: path.to_owned(),
             visible: RwLock::new(VisibleState {
@@ -91,7 +106,7 @@ impl Volume {
             damaged_heights: Mutex::default(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         };
-        if let Some(length) = truncated_data_length {
+        if let Some(length) = intact_data_length {
             volume.check_rows(&heights, |row| row.get_data_end() > length)?;
         }
         Ok(volume)
@@ -347,15 +362,36 @@ impl Volume {
 
     /// Returns the height and the row of the block that has the receipt at `ordinal`.
     fn find_row(&self, ordinal: u32) -> Result<(u64, Row)> {
-        let heights = self.get_heights();
-        let height = super::find_first_height(heights.clone(), |height| {
-            self.read_with_row(height, |row| Ok(row.first_ordinal + row.receipt_count > ordinal))
-        })?;
-        match heights.contains(&height).then(|| self.read_with_row(height, |row| Ok(*row))).transpose()? {
-            Some(row) if row.first_ordinal <= ordinal => Ok((height, row)),
-            _ => Err(StorageError::Inconsistent {
-                reason: format!("no row of {} has the indexed receipt {ordinal}", self.path.display()),
-            }),
+        let (mut heights, mut unavailable_error) = (self.get_heights(), None);
+        while !heights.is_empty() {
+            let middle = heights.start.midpoint(heights.end);
+            let (row, error) = self.find_valid_row(middle..heights.end)?;
+            match row {
+                Some(row) if ordinal >= row.first_ordinal + row.receipt_count => {
+                    heights.start = row.height + 1
+                }
+                Some(row) if ordinal >= row.first_ordinal => return Ok((row.height, row)),
+                _ => (heights.end, unavailable_error) = (middle, error),
+            }
         }
+        // The search has ended at the last `middle` that it did not pass.
+        Err(unavailable_error.unwrap_or_else(|| StorageError::Inconsistent {
+            reason: format!("no row of {} has the indexed receipt {ordinal}", self.path.display()),
+        }))
+    }
+
+    /// Returns the first row of `heights` or, if that is invalid, the first one after the damage, with the error of the
+    /// last invalid row before it.
+    fn find_valid_row(&self, mut heights: Range<u64>) -> Result<(Option<Row>, Option<StorageError>)> {
+        let mut unavailable_error = None;
+        while !heights.is_empty() {
+            match self.read_with_row(heights.start, |row| Ok(*row)) {
+                Err(error @ StorageError::HistoryUnavailable { last_height, .. }) => {
+                    (heights.start, unavailable_error) = (last_height + 1, Some(error))
+                }
+                result => return Ok((Some(result?), unavailable_error)),
+            }
+        }
+        Ok((None, unavailable_error))
     }
 }

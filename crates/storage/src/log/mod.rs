@@ -22,7 +22,7 @@ pub use self::reader::{LogReader, LogReplay};
 pub(crate) use self::reader::{RecordLocation, SequentialLogReader};
 use self::scan::LogScan;
 use crate::DataDirectory;
-use crate::direct_io::AppendBuffer;
+use crate::direct_io::{AppendBuffer, reset_unreadable_blocks};
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
 
@@ -217,6 +217,7 @@ impl BlockLog {
             buffer,
             failure: None,
         };
+        reset_unreadable_blocks(&log.watermark_file.path, 0..1)?;
         log.watermark_file.set_length(Watermark::default().encode_framed().len() as u64)?;
         log.write_watermark()?;
         let records =

@@ -65,7 +65,12 @@ impl LogScan {
                 result => result?,
             };
             let length = file.get_length()? as usize;
-            scan.read_segment(directory, *name, file.read_range(0, length)?, above_height, reader)?;
+            match scan.note_damage(*name, file.read_range(0, length))? {
+                Some(segment) => scan.read_segment(directory, *name, segment, above_height, reader)?,
+                None => {
+                    scan.read_segment(directory, *name, &file.read_readable_blocks()?, above_height, reader)?
+                }
+            }
             previous_file = Some(file);
         }
         scan.next_sequence = expected_sequence.max(watermark.map_or(0, |watermark| watermark.sequence + 1));

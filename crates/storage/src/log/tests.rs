@@ -448,3 +448,25 @@ fn damage_that_a_running_log_has_isolated_does_not_cost_the_safety_state() {
         assert!(is_lost(&fixture.recover_from(&files)), "damage in the new segment is reported");
     }
 }
+
+#[test]
+fn an_unreadable_block_of_a_segment_is_damage_and_the_other_batches_are_kept() {
+    for offset in [4096, 8192, 12_288] {
+        let fixture = Fixture::new();
+        let steps = fixture.write_batches(8, SEGMENT_BYTES);
+        let log_path = fixture.directory.get_log_path();
+        crate::direct_io::bad_sectors::add_bad_block(
+            &SegmentName::default().get_path(&log_path),
+            offset as u64,
+        );
+        crate::direct_io::bad_sectors::add_bad_block(&log_path.join(WATERMARK_FILE), 0);
+        let is_readable =
+            |batch: &std::ops::Range<usize>| batch.end <= offset || batch.start >= offset + 4096;
+        let heights = (1..).zip(&steps).filter(|(_, (_, batch))| is_readable(batch));
+        let expected = Vec::from_iter(heights.map(|(height, _)| build_proposal(height, 1200)));
+        let (mut log, recovered) = fixture.open(0);
+        assert!(is_lost(&recovered) && recovered.records == expected, "offset {offset}");
+        log.append_records(&[LogRecord::SafetyState(build_state(9))]).unwrap();
+        assert_eq!(fixture.open(0).1.safety_state, StoredSafetyState::Intact(build_state(9)));
+    }
+}

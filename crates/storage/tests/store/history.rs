@@ -326,7 +326,16 @@ fn the_highest_pruned_block_time_survives_a_restart() {
             node.store.get_pruned_time(1..=last_height)
         };
         assert_eq!(read_after_restart(), expected);
-        std::fs::write(path.path().join("history/pruned-time"), [0; 24]).unwrap();
+        let paths = ["history/pruned-time", "history/pruned-range"].map(|name| path.path().join(name));
+        for path in &paths {
+            std::fs::write(path, [0; 24]).unwrap();
+            assert_eq!(read_after_restart(), expected, "the other file restores {path:?}");
+            std::fs::remove_file(path).unwrap();
+            assert_eq!(read_after_restart(), expected, "the other file restores {path:?}");
+        }
+        paths.iter().for_each(|path| std::fs::write(path, [0; 24]).unwrap());
+        assert_eq!(read_after_restart(), None);
+        paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
         assert_eq!(read_after_restart(), None);
     }
 }

@@ -4,6 +4,7 @@ mod chain_model;
 mod damage;
 mod fixture;
 mod history;
+mod retention;
 mod serving;
 mod snapshots;
 mod state;

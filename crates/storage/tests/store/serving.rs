@@ -47,7 +47,9 @@ fn damage_history(path: &Path, random: &mut StdRng) {
 fn every_block_above_the_snapshot_is_served_after_random_pruning_compaction_and_repair() {
     let model = ChainModel::with_rules_version(3, 40, 4).with_idle_blocks(340);
     for seed in 0..12 {
-        let (path, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        // A memory file system, where there is one, keeps thousands of fsyncs fast.
+        let path = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let mut random = StdRng::seed_from_u64(seed);
         let config = StoreConfig {
             snapshot_interval_blocks: SNAPSHOT_INTERVAL,
             history_retention_blocks: *[None, Some(8), Some(50)].choose(&mut random).unwrap(),

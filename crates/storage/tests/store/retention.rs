@@ -1,0 +1,142 @@
+//! Pruning that is switched on later, and damage in a volume that is partly unavailable.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use mesa_storage::*;
+
+use crate::chain_model::*;
+
+const ROW_BYTES: u64 = 109;
+
+/// Zeroes the rows of `heights` in the first volume.
+fn zero_rows(path: &Path, heights: &std::ops::Range<u64>) {
+    let file = std::fs::File::options().write(true).open(path.join("history/0000000000000001/rows")).unwrap();
+    let zeros = vec![0; ((heights.end - heights.start) * ROW_BYTES) as usize];
+    file.write_all_at(&zeros, (heights.start - 1) * ROW_BYTES).unwrap();
+}
+
+/// Writes a directory with one volume and a snapshot at height 90.
+fn write_directory(model: &ChainModel) -> tempfile::TempDir {
+    let path = tempfile::tempdir().unwrap();
+    let config = StoreConfig { snapshot_interval_blocks: 90, ..build_config() };
+    Node::start(path.path(), model, config).advance_to_snapshot(model, 90);
+    path
+}
+
+/// Returns the result of a lookup of each executed transaction at `height`, as the height that it finds.
+fn find_heights(store: &ChainStore, model: &ChainModel, height: u64) -> Vec<Result<Option<u64>>> {
+    let executed = model.get_block(height);
+    let receipts = executed.receipts.iter().take(executed.block.get_entry_count());
+    let ids = receipts.filter(|receipt| !receipt.get_code().is_rejection()).map(|receipt| receipt.get_id());
+    ids.map(|id| Ok(store.find_transaction(&id)?.map(|record| record.block.height))).collect()
+}
+
+#[test]
+fn damaged_rows_fail_only_the_lookups_of_their_blocks() {
+    let model = ChainModel::new(100, 6);
+    for damaged in [[45..46, 46..47], [1..30, 30..60], [30..50, 50..91], [10..50, 51..70]] {
+        let path = write_directory(&model);
+        damaged.iter().for_each(|heights| zero_rows(path.path(), heights));
+        let node = Node::start(path.path(), &model, build_config());
+        for height in 1..=90 {
+            for actual in find_heights(&node.store, &model, height) {
+                match damaged.iter().any(|heights| heights.contains(&height)) {
+                    true => {
+                        assert!(matches!(actual, Err(StorageError::HistoryUnavailable { .. })), "{actual:?}")
+                    }
+                    false => assert_eq!(actual, Ok(Some(height)), "the rows of {damaged:?} are damaged"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_retention_prunes_when_the_store_opens() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(4, 1).with_idle_blocks(4400));
+    let config = StoreConfig { snapshot_interval_blocks: 4290, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    // The proposals are not logged, because each would take an fdatasync.
+    (1..=4290).for_each(|height| node.store.confirm_block(model.get_block(height).clone()).unwrap());
+    node.advance_to_snapshot(&model, 4290);
+    drop(node);
+    let node = Node::start(
+        path.path(),
+        &model,
+        StoreConfig { history_retention_blocks: Some(100), ..build_config() },
+    );
+    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..4097)));
+}
+
+#[test]
+fn damaged_rows_that_begin_below_the_retention_are_repaired_above_it() {
+    let model = ChainModel::new(100, 6);
+    for damaged in [1..91, 20..70] {
+        let path = write_directory(&model);
+        zero_rows(path.path(), &damaged);
+        let config = StoreConfig { history_retention_blocks: Some(60), ..build_config() };
+        let node = Node::start(path.path(), &model, config);
+        (1..=90).for_each(|height| drop(node.store.read_block(height)));
+        // A peer answers in batches of at most 4 blocks.
+        for _ in 0..60 {
+            let heights = Vec::from_iter(node.store.list_backfill_heights().into_iter().flatten());
+            for heights in heights.chunks(4) {
+                let blocks = Vec::from_iter(heights.iter().map(|height| model.build_stored_block(*height)));
+                node.store.backfill_blocks(&blocks).unwrap();
+            }
+        }
+        assert!(node.store.get_health().is_complete(), "the rows of {damaged:?} are damaged");
+        for height in 31..=90 {
+            assert!(
+                find_heights(&node.store, &model, height).iter().all(|actual| *actual == Ok(Some(height)))
+            );
+        }
+    }
+}
+
+#[test]
+fn the_pruned_time_is_unknown_if_a_state_sync_skipped_blocks() {
+    let model = ChainModel::new(200, 1);
+    for stored_height in [0, 25] {
+        let path = tempfile::tempdir().unwrap();
+        let config = StoreConfig {
+            history_retention_blocks: Some(40),
+            snapshot_interval_blocks: 90,
+            ..build_config()
+        };
+        let mut node = Node::start(path.path(), &model, config.clone());
+        node.advance_to(&model, stored_height);
+        node.store.flush().unwrap();
+        drop(node);
+        let mut node = Node::start_with(path.path(), &model, config.clone(), Some(90), Box::new(|_| Ok(())));
+        assert_eq!(node.store.get_pruned_time(1..=50), None);
+        node.advance_to_snapshot(&model, 180);
+        wait_until(|| node.store.list_history_gaps()[0].end > 120);
+        drop(node);
+        // The second start has only the file that 0.3.0 reads.
+        for _ in 0..2 {
+            let node = Node::start(path.path(), &model, config.clone());
+            assert!(node.store.is_pruned(&(1..=120)));
+            assert_eq!(node.store.get_pruned_time(1..=120), None);
+            let _ = std::fs::remove_file(path.path().join("history/pruned-range"));
+        }
+    }
+}
+
+#[test]
+fn a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::with_rules_version(3, 100, 1));
+    let config =
+        StoreConfig { history_retention_blocks: Some(20), snapshot_interval_blocks: 90, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 20);
+    node.log.start_segment().unwrap();
+    node.log.append_records(&[LogRecord::SafetyState("state".into())]).unwrap();
+    node.advance_to_snapshot(&model, 90);
+    wait_until(|| path.path().join("log/0000000000000-0.segment").exists());
+    assert!(!path.path().join("log/000000000000-0000000000000000.segment").exists());
+    node.store.close();
+    let recovered = BlockLog::open(&node.directory, 90).unwrap().1;
+    assert_eq!(recovered.safety_state, StoredSafetyState::Intact("state".into()));
+}

@@ -1,0 +1,16 @@
+# A new retention freed no space
+
+**Found by** a model tester who ran the known bugs and other testers' leads.
+
+**Symptom.** Setting `history_retention_blocks` deleted nothing for a whole retention, so it could not free a full disk, on which the chain does not advance.
+
+**Cause.** Without a retention the history was one volume, and only whole volumes are deleted.
+
+**Fix.** Without a retention, a volume ends after half as many blocks as precede it. Opening the store prunes before the replay writes anything.
+
+**Not fixed.** The one volume that 0.3.0 wrote ends at the upgrade, and expires one retention after that. Cutting it needs a manifest that 0.3.0 cannot read, or a copy for which a full disk has no room.
+With `archive_addresses`, a volume is deleted only after a running validator has read it back from the archives, so a disk that is already full may still have to be enlarged.
+
+**Cost.** A year at 10 ms slots has about 35 volumes, and a lookup of an old or absent transaction reads the runs of each.
+
+**Test.** `retention::a_new_retention_prunes_when_the_store_opens`.
