@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
-use crate::{FileSystemInfo, SnapshotHeader, SnapshotSidecar};
+use crate::{FileSystemInfo, Snapshot, SnapshotHeader, SnapshotSidecar};
 
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 /// Starts the names of a quarantined snapshot and of its sidecar.
@@ -218,11 +218,15 @@ impl DataDirectory {
         let path = self.get_snapshot_path(height);
         let sidecar = SnapshotSidecar::read_file(&path.with_extension("sidecar"))?;
         // The header has no checksum of its own, so any value that the sidecar contradicts is damage.
-        let header = SnapshotHeader::read(&path).map_err(|error| match error {
-            StorageError::Version { .. } => StorageError::from_corruption(&path, error),
-            error => error,
-        })?;
+        let header = SnapshotHeader::read_any_version(&path)?;
         sidecar.check_ancestors(&header).map_err(|reason| StorageError::from_corruption(&path, reason))?;
+        // So is an unknown version in a known layout. Any other is that of a later release.
+        match SnapshotHeader::read(&path) {
+            Err(error @ StorageError::Version { .. }) if Snapshot::has_known_layout(&path)? => {
+                return Err(StorageError::from_corruption(&path, error));
+            }
+            result => result?,
+        };
         self.check_chain_id(&path, header.chain_id)?;
         Ok(StoredSnapshot { path, header, sidecar })
     }

@@ -64,6 +64,12 @@ impl SnapshotHeader {
         SnapshotReader::open(path)?.read_header()
     }
 
+    /// Reads the header of the snapshot at `path`, whatever version it names.
+    pub(crate) fn read_any_version(path: &Path) -> Result<Self> {
+        let mut reader = SnapshotReader::open(path)?;
+        reader.decode_header().map(|(_, header)| header)
+    }
+
     pub(super) fn encode(&self, version: u32) -> Vec<u8> {
         encode(&(MAGIC, version, self))
     }
@@ -125,6 +131,21 @@ impl Snapshot {
     pub(crate) fn check_length(path: &Path) -> Result<u64> {
         let mut reader = SnapshotReader::open(path)?;
         reader.read_header()?;
+        Self::check_layout(reader)
+    }
+
+    /// Whether the file at `path` has the layout of a known version, whatever version its header names.
+    pub(crate) fn has_known_layout(path: &Path) -> Result<bool> {
+        for version in [BASE_VERSION, EXTENDED_VERSION] {
+            match Self::check_layout(SnapshotReader { version, ..SnapshotReader::open(path)? }) {
+                Err(error) if error.is_damage() => {}
+                result => return result.map(|_| true),
+            }
+        }
+        Ok(false)
+    }
+
+    fn check_layout(mut reader: SnapshotReader) -> Result<u64> {
         reader.offset = FIRST_TABLE_OFFSET;
         reader.skip_table::<Wallet>()?;
         reader.skip_table::<Account>()?;
@@ -190,7 +211,7 @@ impl SnapshotReader {
         Ok(Self { length: file.get_length()?, offset: 0, file, version: 0 })
     }
 
-    fn read_header(&mut self) -> Result<SnapshotHeader> {
+    fn decode_header(&mut self) -> Result<(u32, SnapshotHeader)> {
         let bytes = self.read_records::<u8>(HEADER_BYTES)?;
         let (magic, version, header): ([u8; 8], u32, SnapshotHeader) =
             borsh::from_slice(&bytes).expect("a header has a fixed length and no invalid values");
@@ -200,6 +221,11 @@ impl SnapshotReader {
                 "the file does not start with MESASNAP",
             ));
         }
+        Ok((version, header))
+    }
+
+    fn read_header(&mut self) -> Result<SnapshotHeader> {
+        let (version, header) = self.decode_header()?;
         check_version(&self.file.path, version.clamp(BASE_VERSION, EXTENDED_VERSION), version)?;
         self.version = version;
         Ok(header)

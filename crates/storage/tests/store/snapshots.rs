@@ -188,3 +188,17 @@ fn quarantined_snapshots_can_be_restored_until_a_newer_one_is_published() {
         BTreeSet::from_iter(list_names().iter().map(|name| name.split_once('.').unwrap().0.to_owned()));
     assert_eq!(Vec::from_iter(stems), ["0000000000000090", "damaged-0000000000000060"]);
 }
+
+#[test]
+fn a_later_format_is_refused_and_a_changed_version_is_damage() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(40, 3));
+    let node = start_with_snapshots(path.path(), &model, build_config(), &[30]);
+    let snapshot_path = node.directory.get_snapshot_path(30);
+    let mut bytes = std::fs::read(&snapshot_path).unwrap();
+    bytes[8] = 3;
+    std::fs::write(&snapshot_path, &bytes).unwrap();
+    assert_eq!(node.directory.list_snapshots(), Ok(Vec::new()));
+    bytes.extend(b"a further table");
+    std::fs::write(&snapshot_path, &bytes).unwrap();
+    assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 3, .. })));
+}
