@@ -44,3 +44,6 @@ def test_a_restored_chain_accepts_only_the_addresses_of_archived_wallets() -> No
     assert parse_wallet(new_chain, encode_address(old_chain, 4), name) == 4
     with pytest.raises(ValueError, match="another chain"):
         parse_wallet(new_chain, encode_address(old_chain, 5), name)
+    assert parse_wallet(new_chain, "4", name) == 4
+    with pytest.raises(ValueError, match="use the wallet's address"):
+        parse_wallet(new_chain, "5", name)

@@ -28,6 +28,10 @@ pub enum AddressError {
     Version { text: String, version: u8 },
     #[error("address {address} belongs to another chain, whose id starts with {}, expected chain {chain_id}", hex::encode(address.chain_prefix))]
     Chain { address: WalletAddress, chain_id: ChainId },
+    #[error(
+        "wallet id {0} may have been someone else's before this chain was restored; use the wallet's address"
+    )]
+    ReusedId(WalletId),
 }
 
 /// The address of a wallet on one chain.
@@ -120,6 +124,11 @@ impl FromStr for WalletName {
     }
 }
 
+/// Returns the chain from which `genesis` was restored.
+pub fn parse_predecessor(genesis: &mesa_types::Genesis) -> Option<ChainId> {
+    genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
+}
+
 /// The wallets that a restored chain took over from its predecessors, whose addresses stay valid.
 ///
 /// The genesis `name` lists each predecessor's chain prefix and its wallet count at the restore. A higher id was opened
@@ -147,13 +156,16 @@ impl InheritedAddresses {
         format!("{}{},", Self::NAME_MARKER, Vec::from_iter(entries).join(" "))
     }
 
-    /// Like [`WalletName::resolve_wallet`], and also accepts an inherited address.
+    /// Like [`WalletName::resolve_wallet`], and also accepts an inherited address. It refuses a plain id that a restore may have given to another wallet.
     pub fn resolve_wallet(&self, chain_id: &ChainId, name: WalletName) -> Result<WalletId, AddressError> {
         match name {
             WalletName::Address(WalletAddress { chain_prefix, wallet })
                 if self.0.iter().any(|(prefix, count)| *prefix == chain_prefix && wallet.0 < *count) =>
             {
                 Ok(wallet)
+            }
+            WalletName::Id(wallet) if self.0.iter().any(|(_, count)| wallet.0 >= *count) => {
+                Err(AddressError::ReusedId(wallet))
             }
             _ => name.resolve_wallet(chain_id),
         }
@@ -180,6 +192,10 @@ mod tests {
                 .count()
         };
         assert_eq!(chains.map(count_accepted), [5, 8, 10, 0]);
+        let resolve_id = |id| {
+            InheritedAddresses::from_name(&name).resolve_wallet(&chains[2], WalletName::Id(WalletId(id)))
+        };
+        assert_eq!([4, 5].map(resolve_id), [Ok(WalletId(4)), Err(AddressError::ReusedId(WalletId(5)))]);
     }
 
     #[test]

@@ -35,7 +35,7 @@ mod state;
 mod status;
 mod transactions;
 
-pub use address::{AddressError, InheritedAddresses, WalletAddress, WalletName};
+pub use address::{AddressError, InheritedAddresses, WalletAddress, WalletName, parse_predecessor};
 pub use blocks::*;
 pub use context::*;
 pub use encoding::IdPrefix;

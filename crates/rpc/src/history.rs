@@ -76,6 +76,15 @@ pub(crate) fn convert_page(
     })
 }
 
+/// Fails on a restored chain, whose history cannot show that no transaction applied before its genesis.
+fn check_not_restored(backend: &Backend) -> RpcResult<()> {
+    let Some(chain_id) = mesa_api::parse_predecessor(&backend.genesis) else { return Ok(()) };
+    let message = format!(
+        "this chain has no such transaction yet, but one may have applied before the restore, so ask an archive of chain {chain_id}"
+    );
+    Err(RpcError::new(ErrorCode::HistoryUnavailable, message))
+}
+
 impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
         let record =
@@ -93,6 +102,7 @@ impl HistoryRead for GetTransaction {
                 .report_contradiction(format!("the lookup of {} returned another transaction", self.id))),
             Some(record) => Ok(Some(backend.build_checked_record(&record)?.0)),
             None => {
+                check_not_restored(backend)?;
                 backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
                 backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None)
             }
@@ -210,7 +220,12 @@ impl HistoryRead for FindTransactions {
             ));
         }
         let request = build_page_request(context, self.cursor.as_deref(), self.limit)?;
-        convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))
+        let page =
+            convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))?;
+        if page.items.is_empty() && page.next_cursor.is_none() && self.cursor.is_none() {
+            check_not_restored(backend)?;
+        }
+        Ok(page)
     }
 }
 

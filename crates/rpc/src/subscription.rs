@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_api::methods::{Method, Subscribe};
-use mesa_api::{Context, ErrorCode, Notification, Response, ServerMessage, Termination, Topic, Update};
+use mesa_api::{
+    Commitment, Context, ErrorCode, Notification, Response, RpcError, ServerMessage, Termination, Topic,
+    Update,
+};
 use tokio::time::Instant;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_context, to_level};
@@ -22,6 +25,26 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
 /// A replay then yields its read thread to other connections.
 const MAX_SCAN_TIME: Duration = Duration::from_millis(1);
+
+/// Another validator's confirmed height is less than this far above a finalized one.
+const MAX_CURSOR_LEAD_BLOCKS: u64 = 256;
+
+/// Refuses a cursor that no validator can have sent, which would hide every notification up to it.
+async fn check_after_height(backend: &Backend, after_height: u64) -> RpcResult<()> {
+    let get_height = || backend.get_context(Commitment::Confirmed).height;
+    let is_ahead = || after_height > get_height() + MAX_CURSOR_LEAD_BLOCKS;
+    if is_ahead() {
+        backend.wait_for_barrier().await?;
+    }
+    if is_ahead() {
+        let message = format!(
+            "afterHeight is {after_height}, but the chain's height is {}; heights start again after a restore",
+            get_height()
+        );
+        return Err(RpcError::new(ErrorCode::InvalidParams, message));
+    }
+    Ok(())
+}
 
 pub(crate) struct Subscription {
     request: Subscribe,
@@ -43,6 +66,7 @@ impl Subscription {
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
         }
+        check_after_height(backend, request.after_height.unwrap_or(0)).await?;
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();

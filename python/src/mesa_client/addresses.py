@@ -24,10 +24,17 @@ def encode_address(chain_id: str, wallet: int) -> str:
 def parse_wallet(chain_id: str, text: str, genesis_name: str = "") -> int:
     """Returns the id in an address of the chain or in a decimal number. Raises `ValueError` otherwise.
 
-    The `genesis_name` of a restored chain lists the addresses that it inherited.
+    The `genesis_name` of a restored chain lists the addresses that it inherited. Higher ids are refused.
     """
+    _, marker, suffix = genesis_name.rpartition(", with the addresses of ")
+    inherited = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
     address = text.strip().lower()
     if re.fullmatch("[0-9]{1,10}", address) and int(address) < _WALLET_ID_LIMIT:
+        if any(int(address) >= int(count) for _, count in inherited):
+            raise ValueError(
+                f"wallet id {address} may have been someone else's before this chain was restored;"
+                " use the wallet's address"
+            )
         return int(address)
     if not address.startswith(_TEXT_PREFIX):
         raise ValueError(
@@ -42,8 +49,6 @@ def parse_wallet(chain_id: str, text: str, genesis_name: str = "") -> int:
     version, chain_prefix, wallet = _PAYLOAD.unpack(bytes(bech32.convertbits(groups, 5, 8) or []))
     if version != _FORMAT_VERSION:
         raise ValueError(f"address {address!r} has version {version}, expected {_FORMAT_VERSION}")
-    _, marker, suffix = genesis_name.rpartition(", with the addresses of ")
-    inherited = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
     is_inherited = any(prefix == chain_prefix.hex() and wallet < int(count) for prefix, count in inherited)
     if not is_inherited and not bytes.fromhex(chain_id).startswith(chain_prefix):
         raise ValueError(

@@ -17,7 +17,7 @@ use crate::user::account_history::parse_time;
 use crate::user::amount::format_amount;
 use crate::user::catalog::Catalog;
 use crate::user::format::{format_table, format_time};
-use crate::user::network::NetworkArguments;
+use crate::user::network::{NetworkArguments, parse_predecessor};
 use crate::user::text_file::EncodingArguments;
 use crate::user::{PendingFile, run_future};
 
@@ -102,7 +102,16 @@ impl Export {
                         format_time(timestamp_ms)
                     )
                 };
-                end_height.with_context(describe_error)?.saturating_sub(1)
+                let height = end_height.with_context(describe_error)?.saturating_sub(1);
+                if let Some(chain_id) =
+                    parse_predecessor(&client.get_genesis().genesis).filter(|_| height == 0)
+                {
+                    anyhow::bail!(
+                        "--at ends at {}, before the first block of this restored chain; ask an archive of chain {chain_id}, or pass --height 0 for the restored balances",
+                        format_time(timestamp_ms)
+                    );
+                }
+                height
             }
             None => arguments.height.unwrap_or(latest.height),
         };

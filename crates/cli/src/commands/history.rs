@@ -1,16 +1,19 @@
 //! `mesa history`: shows the latest changes of one balance.
 
-use mesa_api::methods::GetHistory;
+use anyhow::Context;
+use mesa_api::ReadOptions;
+use mesa_api::methods::{GetHistory, GetWallet};
 use serde_json::json;
 
 use crate::output::OutputFormat;
 use crate::user::account_history::check_running_balance;
-use crate::user::catalog::{Catalog, find_account};
+use crate::user::catalog::{Catalog, describe_missing_account};
 use crate::user::format::{escape_for_terminal, format_table};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{PostingRow, list_postings, resolve_counterparties};
 use crate::user::run_future;
+use crate::user::stored_reads::find_stale_archive_options;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,10 +38,13 @@ pub fn run_command(
 ) -> anyhow::Result<()> {
     run_future(async {
         let client = network.connect_client().await?;
-        let wallet = owner.resolve_wallet(&client).await?;
-        let catalog = Catalog::read(&client).await?;
+        let options = find_stale_archive_options(&client).await?.unwrap_or(ReadOptions::CONFIRMED);
+        let wallet = owner.get_wallet()?.resolve_wallet_with(&client, options).await?;
+        let catalog = Catalog::read_with(&client, options).await?;
         let asset = catalog.find_asset(asset.as_deref())?;
-        let account = find_account(&client, wallet, asset).await?.id;
+        let info = client.read(&GetWallet { wallet }, options).await?.value;
+        let account =
+            info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))?.id;
         let method = GetHistory {
             account,
             min_height: None,
@@ -47,7 +53,7 @@ pub fn run_command(
             cursor,
             limit: Some(limit),
         };
-        let page = client.call(&method).await?.value;
+        let page = client.read(&method, options).await?.value;
         let mut postings: Vec<_> =
             page.items.iter().flat_map(|record| list_postings(record, account).into_iter().rev()).collect();
         if let Some(oldest) = postings.last() {

@@ -23,6 +23,7 @@ use crate::user::format::{
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
+use crate::user::stored_reads::find_stale_archive_options;
 use crate::user::{PendingFile, run_future};
 
 #[derive(clap::Args)]
@@ -38,6 +39,9 @@ pub struct Arguments {
     /// The last day (UTC), or an RFC 3339 time, which is excluded. The default is the latest finalized block.
     #[arg(long, value_name = "YYYY-MM-DD", value_parser = |text: &str| parse_time(text, 1))]
     to: Option<u64>,
+    /// On the archive of a chain that a restore replaced, end at its last block. The successor starts with that balance.
+    #[arg(long, conflicts_with = "to")]
+    until_restore: bool,
     /// Write the CSV to this file, which appears only once it reconciles, and print a summary.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -206,8 +210,14 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
         let client = arguments.network.connect_client().await?;
-        let options =
-            select_read_options(&client, arguments.to).await.context("cannot read the finalized slot")?;
+        let options = match arguments.until_restore {
+            true => find_stale_archive_options(&client)
+                .await?
+                .context("--until-restore needs an archive whose validators are gone")?,
+            false => {
+                select_read_options(&client, arguments.to).await.context("cannot read the finalized slot")?
+            }
+        };
         let wallet = arguments.owner.get_wallet()?.resolve_wallet_with(&client, options).await?;
         let assets = client.read(&GetAssets {}, options).await?.value;
         let catalog = Catalog {

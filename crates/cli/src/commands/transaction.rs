@@ -2,8 +2,8 @@
 
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
-use mesa_api::{ReadOptions, Response, TransactionRecord};
-use mesa_client::{Client, Outcome};
+use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
+use mesa_client::{Client, ClientError, Outcome};
 use mesa_types::{Code, TransactionId};
 
 use crate::output::OutputFormat;
@@ -14,6 +14,9 @@ use crate::user::format::{
 };
 use crate::user::network::{NetworkArguments, parse_predecessor};
 use crate::user::run_future;
+use crate::user::stored_reads::find_stale_archive_options;
+
+const STALE_ARCHIVE_ERROR: &str = "the archive returned no such transaction from its blocks";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,9 +44,16 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         } else {
             network.connect_client().await?
         };
-        let catalog = Catalog::read(&client).await?;
+        let stale_options = find_stale_archive_options(&client).await?;
+        let catalog = Catalog::read_with(&client, stale_options.unwrap_or(ReadOptions::CONFIRMED)).await?;
         if let Some(id) = arguments.id {
-            let mut record = find_record(&client, network, id, output).await?;
+            let mut record = match stale_options {
+                Some(options) => (client.read_once(&GetTransaction { id }, options).await)
+                    .context(STALE_ARCHIVE_ERROR)?
+                    .value
+                    .context(STALE_ARCHIVE_ERROR)?,
+                None => find_record(&client, network, id, output).await?,
+            };
             if arguments.verify {
                 let options = ReadOptions::from(record.commitment).with_min_slot(record.slot);
                 let proven = client.get_verified_receipt(id, options).await?;
@@ -67,7 +77,10 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
         let reference = arguments.reference.unwrap_or_default();
         let method = FindTransactions { reference, cursor: arguments.cursor, limit: None };
-        let page = client.read(&method, read_current_options(&client).await?).await?.value;
+        let page = match stale_options {
+            Some(options) => client.read_once(&method, options).await.context(STALE_ARCHIVE_ERROR)?.value,
+            None => read_stored_value(&client, &method, read_current_options(&client).await?).await??.value,
+        };
         ensure!(
             !page.items.is_empty() || method.cursor.is_some(),
             "no confirmed transaction has reference {:?}; one that was sent can still apply{}",
@@ -81,6 +94,21 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         paragraphs.extend(page.next_cursor.iter().map(|cursor| format!("Continue with --cursor {cursor}")));
         output.print_result(&page, || paragraphs.join("\n\n"))
     })
+}
+
+/// Like [`Client::read`]. The inner error is a restored chain's refusal to report an absence, which no retry ends.
+async fn read_stored_value<M: ReadMethod>(
+    client: &Client,
+    method: &M,
+    options: ReadOptions,
+) -> anyhow::Result<Result<Response<M::Output>, ClientError>> {
+    if parse_predecessor(&client.get_genesis().genesis).is_some() {
+        match client.read_once(method, options).await {
+            Err(error) if error.get_code() != Some(ErrorCode::HistoryUnavailable) => {}
+            result => return Ok(result),
+        }
+    }
+    Ok(Ok(client.read(method, options).await?))
 }
 
 /// Returns the end of a message about an absence, which says nothing about the blocks before a restore.
@@ -109,19 +137,25 @@ async fn find_record(
     let (method, sent) = (GetTransaction { id }, network.open_state_directory(client)?.find_transaction(id)?);
     let remedy = format!("do not pay again until `mesa resolve {id}` has ended it");
     let look_up = async {
-        if let Some(record) = client.read(&method, ReadOptions::CONFIRMED).await?.value {
+        if let Ok(Response { value: Some(record), .. }) =
+            read_stored_value(client, &method, ReadOptions::CONFIRMED).await?
+        {
             return anyhow::Ok(Ok(record));
         }
         let options = read_current_options(client).await?;
-        let Response { context, value } = client.read(&method, options).await?;
-        let absence = format!("is not in a confirmed block up to slot {}", context.slot);
+        let (slot, value) = match read_stored_value(client, &method, options).await? {
+            Ok(Response { context, value }) => (context.slot, value),
+            // A transaction in the state directory is of this chain, and its nonce shows its outcome.
+            Err(_) if sent.is_some() => (options.min_context_slot.unwrap_or_default(), None),
+            Err(error) => return Err(error.into()),
+        };
+        let absence = format!("is not in a confirmed block up to slot {slot}");
         Ok(Err(match (value, &sent) {
             (Some(record), _) => return Ok(Ok(record)),
             (None, None) => (
                 "unknown",
                 format!(
-                    "is not in the validator's index up to slot {}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there{}",
-                    context.slot,
+                    "is not in the validator's index up to slot {slot}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there{}",
                     describe_restore(client)
                 ),
             ),

@@ -10,6 +10,7 @@ pub mod keys;
 pub mod network;
 mod pending_file;
 pub mod postings;
+pub mod stored_reads;
 pub mod terms;
 pub mod text_file;
 

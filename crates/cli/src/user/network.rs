@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+pub use mesa_api::parse_predecessor;
 use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS, InheritedAddresses, WalletAddress, WalletName};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis, Hash, WalletId};
@@ -55,11 +56,6 @@ impl From<CommitmentArgument> for Commitment {
 fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
     let read_genesis = || anyhow::Ok(serde_json::from_slice::<Genesis>(&std::fs::read(path)?)?);
     Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
-}
-
-/// Returns the chain from which `genesis` was restored.
-pub fn parse_predecessor(genesis: &Genesis) -> Option<ChainId> {
-    genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
 }
 
 /// Lists `direct_predecessor`, and the earlier chains that have journals in `root`. The `genesis_name` of chain

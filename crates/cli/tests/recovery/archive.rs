@@ -3,6 +3,7 @@
 mod abandoned_blocks;
 mod changes;
 mod history_loss;
+mod restored_answers;
 
 use std::fs::File;
 use std::io::{Read, Write};

@@ -26,7 +26,12 @@ async fn resolve_wallet(
     Query(query): Query<WalletQuery>,
 ) -> Json<Value> {
     let (chain_id, inherited) = (&monitor.node.chain_id, InheritedAddresses::from_name(&monitor.chain_name));
-    Json(match query.wallet.parse().and_then(|name: WalletName| inherited.resolve_wallet(chain_id, name)) {
+    // The page shows this chain's wallets and pays none, so every id is accepted.
+    let resolve_name = |name| match name {
+        WalletName::Id(wallet) => Ok(wallet),
+        name => inherited.resolve_wallet(chain_id, name),
+    };
+    Json(match query.wallet.parse().and_then(resolve_name) {
         Ok(wallet) => json!({"wallet": wallet, "address": WalletAddress::new(chain_id, wallet)}),
         Err(error) => json!({"error": error.to_string()}),
     })

@@ -67,7 +67,11 @@ impl super::Arguments {
         };
         let result = print_notifications.await;
         if height > 0 || arguments.after_height.is_some() {
-            eprintln!("To continue, pass --after-height {height}");
+            // Heights start again after a restore, so the cursor names its chain.
+            eprintln!(
+                "To continue, pass --after-height {height} --chain-id {}",
+                client.get_genesis().chain_id
+            );
         }
         result
     }
