@@ -42,6 +42,8 @@ pub(crate) struct ArchiveLog {
     log: BlockLog,
     /// A new or damaged log has no marker until the archive has caught up, so a restart does not hide the damage.
     has_marker: bool,
+    /// Whether the archive started without any block.
+    pub was_empty: bool,
 }
 
 /// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
@@ -52,7 +54,8 @@ pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result
     if let Some(reason) = &damage {
         tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
     }
-    Ok((ArchiveLog { log, has_marker: damage.is_none() }, recovered.records))
+    let was_empty = height == 0 && recovered.records.len() == 0;
+    Ok((ArchiveLog { log, has_marker: damage.is_none(), was_empty }, recovered.records))
 }
 
 /// Like [`open_log`], for a reader that cannot fetch blocks. It also returns why the log is new or damaged, if it is.
@@ -69,7 +72,7 @@ impl ArchiveLog {
         self.log.get_reader()
     }
 
-    /// Records that the log lacks no block that it once had. Call it while the archive is current.
+    /// Records that the log lacks no block that it once had. Call it once the archive has caught up.
     pub fn mark_complete(&mut self) -> anyhow::Result<()> {
         if !self.has_marker {
             self.log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;

@@ -53,6 +53,10 @@ impl Follower {
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
             self.log.append_blocks(&blocks).context("cannot write the block log")?;
+            // A source may lag behind what a damaged log had, but a new log has lost nothing.
+            if self.log.was_empty && self.sources.is_at_tip {
+                self.log.mark_complete().context("cannot write the block log")?;
+            }
             if !blocks.into_iter().all(|block| self.send_block(block)) {
                 break;
             }

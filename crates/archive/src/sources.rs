@@ -95,7 +95,7 @@ pub(crate) struct Sources {
     index: usize,
     turn_start_time: Instant,
     /// Whether the current source had no further blocks when it last answered.
-    is_at_tip: bool,
+    pub is_at_tip: bool,
     next_set_poll_slot: Slot,
     last_warning_time: Option<Instant>,
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use super::*;
 
 /// Returns the error of `mesa recover from-archive`, if it fails.
-fn find_restore_error(archive: &Archive, output_name: &str) -> Option<String> {
+pub fn find_restore_error(archive: &Archive, output_name: &str) -> Option<String> {
     let mut command = Command::new(PROGRAM);
     command.args(["recover", "from-archive", "--name", "second", "--config", "config.toml", output_name]);
     let output = command.current_dir(archive.directory.path()).output().unwrap();

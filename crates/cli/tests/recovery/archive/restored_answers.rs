@@ -21,6 +21,7 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
         assert!(message.contains(expected), "{message}");
     };
     archive.start_process(&network.cluster, &[]);
+    archive.wait_until_status(&network, |status| status.node.readiness == Readiness::Ready);
     let (key_path, old_time) = (get_wallet_path(&network, "alice"), jiff::Timestamp::now());
     let events = run_command(&rpc_address, "order events 1 --after-height 0").unwrap();
     let cursor_arguments = events.trim_end().rsplit_once("pass ").unwrap().1;
@@ -33,9 +34,7 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
     let (id, height) = (report["id"].as_str().unwrap(), report["record"]["height"].as_u64().unwrap());
     archive.wait_until_status(&network, |status| status.confirmed_height >= height);
     network.cluster.kill_all().unwrap();
-    let last_height = archive
-        .wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp)
-        .confirmed_height;
+    archive.wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp);
 
     for arguments in [
         &format!("transaction {id}"),
@@ -49,12 +48,8 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
     assert!(run_command(&archive.get_address(), "transaction --reference INV-2").is_err());
 
     archive.kill_process();
-    // An archive that was never current needs the height.
     let config_path = archive.get_path("config.toml");
-    let restore = format!(
-        "recover from-archive --config {} --name second --accept-height {last_height} restored",
-        config_path.display()
-    );
+    let restore = format!("recover from-archive --config {} --name second restored", config_path.display());
     run_command(&rpc_address, &restore).unwrap();
     copy_directory(&directory.get_path().join("restored"), directory.get_path());
     for index in 0..VALIDATOR_COUNT {
@@ -84,4 +79,36 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
             assert_eq!(error.get_code(), Some(ErrorCode::HistoryUnavailable), "{error}");
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "the restore activated a rules version that nobody approved")]
+fn known_issue_a_restore_keeps_the_rules_version() {
+    let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let (mut cluster, mut archive) = (LocalCluster::create(PROGRAM, network).unwrap(), Archive::new());
+    let directory = cluster.get_directory().clone();
+    cluster.wipe_validator(0).unwrap();
+    let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/recovery/fixtures/rules-version-1");
+    copy_directory(&fixture.join("genesis"), directory.get_path());
+    copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
+    let mut network = PaymentCluster::resume(cluster, Vec::new());
+    archive.start_process(&network.cluster, &[]);
+    network.wait_for_blocks(0, 1);
+    let status = network.cluster.fetch_status(0).unwrap();
+    archive.wait_until_status(&network, |status| status.node.readiness == Readiness::Ready);
+    let height = network.cluster.fetch_status(0).unwrap().confirmed_height;
+    archive.wait_until_status(&network, |status| status.confirmed_height > height + 100);
+    network.cluster.kill_all().unwrap();
+    archive.kill_process();
+
+    assert_eq!(super::history_loss::find_restore_error(&archive, "restored"), None);
+    copy_directory(&archive.get_path("restored"), directory.get_path());
+    network.cluster.wipe_validator(0).unwrap();
+    let mut initialize = Command::new(PROGRAM);
+    initialize.args(["validator", "--initialize", "--config"]).arg(directory.get_config_path(0));
+    assert!(initialize.output().unwrap().status.success());
+    let mut network = PaymentCluster::resume(network.cluster, Vec::new());
+    network.wait_for_blocks(0, 1);
+    let actual = network.cluster.fetch_status(0).unwrap().rules_version;
+    assert_eq!(actual, status.rules_version, "the restore activated a rules version that nobody approved");
 }
