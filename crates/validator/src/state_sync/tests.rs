@@ -497,6 +497,46 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
 }
 
 #[test]
+fn a_backfill_on_a_saturated_link_requests_few_batches_twice() {
+    const BATCH_COUNT: u64 = 24;
+    const REPLY_DURATION: Duration = Duration::from_millis(300);
+    let chain = Arc::new(Chain::with_height(256 * BATCH_COUNT));
+    let ((handle, queues), (link, requests)) = (SyncHandle::new(), crossbeam_channel::bounded(1_000));
+    let peer_chain = chain.clone();
+    // All peers share one link, which carries one reply at a time.
+    let link_thread = std::thread::spawn(move || {
+        let confirmation = peer_chain.build_confirmation();
+        let answer_request = |(peer, frame): (ValidatorId, bytes::Bytes)| {
+            let Ok(SyncMessage::Request(Request { id, object: Object::Blocks { heights }, .. })) =
+                SyncMessage::decode(&frame)
+            else {
+                panic!("expected a request for blocks")
+            };
+            let blocks = peer_chain.blocks[heights.start as usize - 1..heights.end as usize - 1].to_vec();
+            let results = peer_chain.blocks[heights.end as usize - 2..]
+                .iter()
+                .map(|block| block.summary.result)
+                .collect();
+            let bytes = encode(&BlockBatch::Blocks { blocks, results, confirmation: confirmation.clone() });
+            let chunk = Some(Chunk { object_length: bytes.len() as u64, bytes });
+            std::thread::sleep(REPLY_DURATION);
+            handle.handle_frame(peer, &SyncMessage::Reply(Reply { id, chunk }).encode());
+        };
+        requests.into_iter().map(answer_request).count() as u64
+    });
+    let send_frame = Arc::new(move |peer, frame| link.send((peer, frame)).unwrap());
+    let mut fetcher = Fetcher::new(send_frame, queues.replies, 16 * REPLY_DURATION);
+    let target = MissingHeights(Mutex::new(vec![1..2, 2..256 * BATCH_COUNT + 1]));
+    let (mut backfill, peers) = (Backfill::new(), [0, 1, 2, 3].map(ValidatorId));
+    while !target.list_heights().is_empty() {
+        backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers).unwrap();
+    }
+    drop(fetcher);
+    let request_count = link_thread.join().unwrap();
+    assert!(request_count < BATCH_COUNT * 3 / 2, "{request_count} requests for {BATCH_COUNT} batches");
+}
+
+#[test]
 fn a_batch_is_accepted_only_if_every_part_is_confirmed() {
     let chain = Chain::new();
     let verify = |tamper: fn(&mut Vec<BatchBlock>, &mut Vec<BlockResult>, &mut Confirmation)| {
