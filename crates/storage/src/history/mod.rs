@@ -25,6 +25,7 @@ mod sort;
 mod tests;
 mod volume;
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ use self::volume::Volume;
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{self, Metadata};
+use crate::files::{self, Metadata, NamedFile};
 use crate::{DataDirectory, LogReader, StoreConfig};
 
 /// The extension of a volume that is being deleted.
@@ -377,6 +378,24 @@ impl History {
         )
     }
 
+    /// Writes the records that must precede the deletion of the volumes below `end_height`. They need only the rows, so
+    /// on a full disk the volumes' `data` files are emptied first.
+    fn record_pruning(&self, end_height: u64, stop: &StopSignal) -> Result<()> {
+        let write_records = || {
+            self.record_pruned_time(end_height, stop).and_then(|()| self.store_pruned_height(end_height - 1))
+        };
+        match write_records() {
+            Err(StorageError::Io { kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded, .. }) => {}
+            result => return result,
+        }
+        for volume in self.list_volumes().iter().filter(|volume| volume.files.first_height < end_height) {
+            let file = NamedFile::open_writable(&volume.path.join(DATA_FILE))?;
+            file.set_length(0)?;
+            file.sync_data()?;
+        }
+        write_records()
+    }
+
     fn prune_volumes(&self, first_retained_height: u64, stop: &StopSignal) -> Result<()> {
         let Context { directory, log, .. } = &*self.context;
         // A restart from the older snapshot needs the blocks above it, and so does a peer that installs it.
@@ -395,8 +414,7 @@ impl History {
             return Ok(());
         }
         if end_height > 0 {
-            self.record_pruned_time(end_height, stop)?;
-            self.store_pruned_height(end_height - 1)?;
+            self.record_pruning(end_height, stop)?;
         }
         let backfill_guard = self.backfill_lock.lock();
         let mut volumes = self.volumes.write();

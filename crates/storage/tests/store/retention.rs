@@ -140,3 +140,29 @@ fn a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment() {
     let recovered = BlockLog::open(&node.directory, 90).unwrap().1;
     assert_eq!(recovered.safety_state, StoredSafetyState::Intact("state".into()));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
+    let config = StoreConfig {
+        history_retention_blocks: Some(40),
+        prunes_only_archived: true,
+        snapshot_interval_blocks: 90,
+        ..build_config()
+    };
+    let mut node = Node::start(path.path(), &model, config.clone());
+    node.advance_to_snapshot(&model, 90);
+    let temporary_path = path.path().join("history/pruned-range.tmp");
+    std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
+    node.store.set_archived_height(90);
+    assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
+    assert_eq!(path.path().join("history/0000000000000001/data").metadata().unwrap().len(), 0);
+    drop(node);
+    std::fs::remove_file(temporary_path).unwrap();
+    let mut node = Node::start(path.path(), &model, StoreConfig { prunes_only_archived: false, ..config });
+    let last_pruned_height = node.store.list_history_gaps()[0].end - 1;
+    assert!(node.store.get_pruned_time(1..=last_pruned_height).is_some());
+    node.advance_to(&model, 100);
+    crate::history::assert_history_matches(&node.store, &model, 56..=100);
+}
