@@ -16,6 +16,7 @@ If a snapshot's sources cannot show the link, it is refused if a quorum lacks it
 - My first version exported only acked blocks above the certificate, and lost the last confirmed block of a survivor that was not signing: its confirmation waits for the next log write. It now exports the logged ones.
 - I first failed a download whose source did not answer for the local height. A source with damaged history there would then never supply a snapshot.
 - Keeping the blocks on both sides of a hole in a damaged log would need a truncation of the log and the history. If no other export covers the hole's successors, that directory must be emptied.
+- A backfill runs upward, because a volume only appends, but only the top of its gap is anchored. Abandoned blocks from one peer are therefore stored until they meet another batch or the stored chain, which halts the node.
 
 **Cost.** Restart point format 4; exports of earlier builds are refused. Both commands verify the snapshot and read the log above it. A state sync fetches one more block.
 A validator that returns with abandoned blocks without `apply` can halt the ledger. Preventing that needs a restart counter in every signature.

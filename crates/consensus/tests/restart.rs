@@ -395,3 +395,17 @@ fn known_issue_a_restart_plan_makes_a_correct_validator_ack_two_blocks_of_one_sl
         assert!(ack.slot != earlier.slot || ack == earlier, "the validator acked two blocks of one slot");
     }
 }
+
+#[test]
+#[should_panic(expected = "the blocks above the damaged one are lost")]
+fn known_issue_a_plan_does_not_join_a_damaged_log_with_the_survivor_that_has_its_missing_block() {
+    let harness = Harness::start(SignatureScheme::Ed25519, 4);
+    let mut chain = build_chain(&harness, 4..12);
+    let lagging = read_point(&harness, None, &chain[..4]);
+    chain.remove(1);
+    let plan = build_plan(&harness, &[lagging, read_point(&harness, None, &chain)]);
+    assert!(
+        plan.is_ok_and(|plan| plan.get_certified_slot() == Slot(10)),
+        "the blocks above the damaged one are lost"
+    );
+}

@@ -163,6 +163,21 @@ fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
 }
 
 #[test]
+#[should_panic(expected = "used exports were applied again")]
+fn known_issue_recent_exports_apply_again_once_both_records_of_their_use_are_lost() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let arguments = network.export_validators([0, 1]);
+    network.try_recover(2, "apply", &arguments).unwrap();
+    network.cluster.wipe_validator(2).unwrap();
+    for name in ["applied-exports.txt", "validator-2/applied-exports.txt"] {
+        std::fs::remove_file(network.cluster.get_directory().get_path().join(name)).unwrap();
+    }
+    assert!(network.try_recover(2, "apply", &arguments).is_err(), "used exports were applied again");
+}
+
+#[test]
 fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
     let mut network = PaymentCluster::start(build_tuning());
     network.wait_for_blocks(0, 1);
