@@ -166,3 +166,14 @@ fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded(
     node.advance_to(&model, 100);
     crate::history::assert_history_matches(&node.store, &model, 56..=100);
 }
+
+/// Release 0.3.0 wrote one volume without a retention, however long the chain was.
+#[test]
+#[should_panic(expected = "no expired block of the only volume is pruned")]
+fn known_issue_a_new_retention_frees_nothing_in_a_single_volume() {
+    let model = ChainModel::new(100, 1);
+    let path = write_directory(&model);
+    let config = StoreConfig { history_retention_blocks: Some(8), ..build_config() };
+    let node = Node::start(path.path(), &model, config);
+    assert!(!node.store.list_history_gaps().is_empty(), "no expired block of the only volume is pruned");
+}
