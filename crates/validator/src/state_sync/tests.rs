@@ -331,6 +331,43 @@ fn a_pruned_source_cannot_replace_the_chain_with_a_block_that_a_quorum_lacks() {
 }
 
 #[test]
+#[should_panic(expected = "a snapshot of another chain was accepted")]
+fn known_issue_a_pruned_source_replaces_the_chain_if_no_quorum_is_connected() {
+    let (source, (handle, queues)) = (Chain::with_height(10), SyncHandle::new());
+    let answer_request = move |peer, frame: bytes::Bytes| {
+        let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
+            panic!("expected a request")
+        };
+        let bytes = encode(&BlockBatch::Gap { next_height: 9 });
+        let chunk = Some(Chunk { object_length: bytes.len() as u64, bytes });
+        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+    };
+    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(60));
+    let sidecar =
+        SnapshotSidecar { finality: source.build_confirmation(), ancestors: vec![source.blocks[9].summary] };
+    let (sets, witnesses) = (source.build_sets(), build_witnesses(&[1], Slot(7)));
+    let result = check_snapshot_chain(
+        &Chain::with_fork(4, 3),
+        &mut fetcher,
+        &sets,
+        &[ValidatorId(1)],
+        &witnesses,
+        &sidecar,
+    );
+    assert!(result.is_err(), "a snapshot of another chain was accepted");
+}
+
+#[test]
+#[should_panic(expected = "abandoned blocks were accepted")]
+fn known_issue_a_backfill_accepts_abandoned_blocks_below_the_end_of_its_gap() {
+    let (source, mut local_chain) = (Chain::with_fork(6, 5), Chain::with_height(9));
+    local_chain.blocks.drain(3..8);
+    let (blocks, confirmation) = (source.blocks[3..].to_vec(), source.build_confirmation());
+    let blocks = verify_batch(&source.build_sets(), &(4..7), blocks, &[], &confirmation).unwrap();
+    assert!(check_adjacent_blocks(&local_chain, &blocks).is_err(), "abandoned blocks were accepted");
+}
+
+#[test]
 fn fetched_blocks_must_link_to_the_stored_ones_at_both_ends() {
     let has_link = |fork_height, stored_heights: &[u64]| {
         let (source, mut local_chain) = (Chain::with_fork(6, fork_height), Chain::with_height(9));
