@@ -156,9 +156,9 @@ impl Replica {
             Output::ServeStored { to, heights } => Effect::ServeStored { to, heights },
             Output::BuildPayload(template) => Effect::BuildPayload(template),
             Output::StoreProposal(proposal) => {
-                let block = proposal.block.clone();
+                let (leader, block) = (proposal.leader, proposal.block.clone());
                 self.log_batch.entries.push(LogEntry::Proposal(proposal));
-                Effect::BlockStored(block)
+                Effect::BlockStored(leader, block)
             }
             Output::Persist { sequence, state } => {
                 self.log_batch.entries.push(LogEntry::SafetyState(state));

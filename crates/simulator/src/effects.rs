@@ -48,7 +48,7 @@ impl Simulation {
                 }
             }
             Effect::BuildPayload(template) => self.build_block(index, &template),
-            Effect::BlockStored(block) => running.mempool.insert_block(block),
+            Effect::BlockStored(_, block) => running.mempool.insert_block(block),
             Effect::ViewChanged(view) => {
                 let route = running.router.route_view(&view);
                 running.window = get_window(view.tip_slot);

@@ -138,9 +138,9 @@ impl Driver {
             }
             Effect::ServeStored { to, heights } => drop(self.block_requests.try_send((to, heights))),
             Effect::BuildPayload(template) => self.mempool.request_payload(template),
-            Effect::BlockStored(block) => {
+            Effect::BlockStored(leader, block) => {
                 self.timer.record_arrival(block.get_header());
-                self.mempool.notify_block_stored(block);
+                self.mempool.notify_block_stored(leader, block);
             }
             Effect::ViewChanged(view) => {
                 #[cfg(feature = "fault-injection")]

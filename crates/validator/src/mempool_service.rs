@@ -8,18 +8,19 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView};
-use mesa_crypto::Committee;
+use mesa_crypto::{Committee, SetHistory};
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_network::NetworkHandle;
 use mesa_rpc::{Admission, RpcServer};
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_storage::{BlockTimeRule, ChainStore, ReadLevel};
 use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
+use crate::leader_clock::LeaderClock;
 use crate::mempool_frames::FrameQueue;
 use crate::metrics::{Metrics, Stage};
 use crate::routing::PeerSender;
@@ -37,7 +38,7 @@ pub(crate) enum Event {
     WakeUp,
     /// A batch of this origin has an invalid signature.
     InvalidBatch(ValidatorId),
-    BlockStored(Block),
+    BlockStored(ValidatorId, Block),
     ViewChanged(LeaderView),
     BuildPayload(BlockTemplate),
     CommitteeChanged(Arc<Committee>),
@@ -94,8 +95,8 @@ impl MempoolHandle {
         }
     }
 
-    pub fn notify_block_stored(&self, block: Block) {
-        self.post_event(Event::BlockStored(block));
+    pub fn notify_block_stored(&self, leader: ValidatorId, block: Block) {
+        self.post_event(Event::BlockStored(leader, block));
     }
 
     pub fn notify_view_changed(&self, view: LeaderView) {
@@ -159,6 +160,22 @@ pub(crate) fn create_mempool(
     Mempool::new(config, outbox, wallets)
 }
 
+fn read_system_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Builds the clock on the timestamps of the confirmed blocks.
+pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> LeaderClock {
+    let rule = BlockTimeRule::new(&identity.genesis);
+    let mut clock = LeaderClock::new(rule, identity.validator, read_system_time_ms());
+    let heights = rule.list_input_heights(store.get_position(ReadLevel::Confirmed).height);
+    // If the history lacks them, the clock waits for the timestamps of new blocks.
+    for (height, timestamp_ms) in heights.clone().zip(store.read_timestamps(heights).unwrap_or_default()) {
+        clock.record_timestamp(height, timestamp_ms);
+    }
+    clock
+}
+
 pub(crate) struct MempoolService {
     pub handle: MempoolHandle,
     pub events: Receiver<Event>,
@@ -168,6 +185,8 @@ pub(crate) struct MempoolService {
     pub verifier: ArrivalVerifier,
     pub metrics: Arc<Metrics>,
     pub mempool: Mempool,
+    pub clock: LeaderClock,
+    pub sets: SetHistory,
 }
 
 impl MempoolService {
@@ -249,15 +268,24 @@ impl MempoolService {
             #[cfg(feature = "fault-injection")]
             Event::InjectFault(fault, slot) => self.mempool.inject_fault(fault, slot),
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
-            Event::BlockStored(block) => self.mempool.insert_block(block),
+            Event::BlockStored(leader, block) => {
+                let (header, committee) =
+                    (block.get_header(), self.sets.get_committee(block.get_header().slot));
+                self.clock.record_proposal(read_system_time_ms(), committee.get_stakes(), leader, header);
+                self.mempool.insert_block(block);
+            }
             Event::ViewChanged(view) => self.mempool.change_view(view),
             Event::CommitteeChanged(committee) => self.mempool.set_committee(committee),
             Event::BuildPayload(template) => {
                 self.mempool.handle_deadline(start.elapsed());
                 self.run_actions();
-                self.build_block(&template);
+                self.build_block(template);
             }
-            Event::Confirmed(executed) => return Some(executed),
+            Event::Confirmed(executed) => {
+                let header = executed.block.get_header();
+                self.clock.record_timestamp(header.height, header.timestamp_ms);
+                return Some(executed);
+            }
         }
         None
     }
@@ -271,6 +299,7 @@ impl MempoolService {
                     }
                 }
                 Action::Deliver { leader, proposal } => self.peer_sender.deliver_proposal(leader, proposal),
+                Action::ReportOmission(_) if self.clock.excuses_omissions() => {}
                 Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
@@ -281,10 +310,23 @@ impl MempoolService {
         }
     }
 
-    fn build_block(&mut self, template: &BlockTemplate) {
+    fn build_block(&mut self, mut template: BlockTemplate) {
         let start = Instant::now();
-        let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let packed = self.mempool.pack_block(template, timestamp_ms, |parts| self.verifier.verify_now(parts));
+        for header in template.pending_ancestors.iter().map(Block::get_header) {
+            self.clock.record_timestamp(header.height, header.timestamp_ms);
+        }
+        let committee = self.sets.get_committee(template.slot);
+        let timing = self.clock.plan_block(
+            read_system_time_ms(),
+            committee.get_stakes(),
+            template.slot,
+            template.height,
+        );
+        if timing.is_suspended {
+            template.max_payload_bytes = 0;
+        }
+        let packed =
+            self.mempool.pack_block(&template, timing.timestamp_ms, |parts| self.verifier.verify_now(parts));
         self.inbox.post_local(Input::PayloadReady(self.peer_sender.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
     }

@@ -23,7 +23,7 @@ use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::incident_log::run_pending_rebuild;
 use crate::membership::{Membership, SetServer};
-use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
+use crate::mempool_service::{MempoolHandle, MempoolService, create_clock, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
@@ -168,6 +168,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         peer_sender: peer_sender.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
+        clock: create_clock(&identity, &store),
+        sets: identity.sets.clone(),
         mempool: create_mempool(
             &identity,
             &config.tuning,

@@ -1,6 +1,7 @@
 //! Crashes and disk faults on clusters of real validator processes (rules R1 to R4).
 
 mod archive;
+mod block_times;
 mod catch_up;
 #[cfg(feature = "fault-injection")]
 mod guard;

@@ -1,0 +1,52 @@
+//! A payment that waits for the end of an outage is not dated at its start.
+
+use std::time::{Duration, SystemTime};
+
+use mesa_client::api::Commitment;
+use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_types::{Instruction, Leg, Reference};
+
+use crate::support::*;
+
+const OUTAGE_DURATION: Duration = Duration::from_secs(5);
+/// How far block times may be below the end of an outage when payments resume.
+const TOLERANCE: Duration = Duration::from_secs(1);
+
+#[test]
+fn payments_after_an_outage_are_dated_after_it() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.wait_for_blocks(0, 100);
+    let PaymentCluster { cluster, runtime, .. } = &mut network;
+    let key_file = cluster.get_directory().read_wallet("alice").unwrap();
+    let wallet = runtime.block_on(async {
+        let client = Client::connect(&[cluster.get_rpc_address(0)], ClientOptions::default()).await.unwrap();
+        Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap()
+    });
+    let transfer = Instruction::Transfer {
+        leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
+        reference: Reference::default(),
+    };
+    for restarts in [false, true] {
+        let transactions = runtime.block_on(wallet.sign_instructions(vec![transfer.clone()])).unwrap();
+        match restarts {
+            true => cluster.kill_together(1..VALIDATOR_COUNT).unwrap(),
+            false => (2..VALIDATOR_COUNT).for_each(|index| cluster.pause_validator(index).unwrap()),
+        }
+        std::thread::sleep(OUTAGE_DURATION);
+        let min_time = SystemTime::UNIX_EPOCH.elapsed().unwrap() - TOLERANCE;
+        let outcomes = std::thread::scope(|scope| {
+            let submission = wallet.submit_transactions(&transactions, Commitment::Confirmed);
+            let submitter = scope.spawn(|| runtime.block_on(submission).unwrap());
+            // The payment then usually waits for the first block.
+            std::thread::sleep(Duration::from_millis(500));
+            match restarts {
+                true => cluster.start_stopped().unwrap(),
+                false => (2..VALIDATOR_COUNT).for_each(|index| cluster.resume_validator(index).unwrap()),
+            }
+            submitter.join().unwrap()
+        });
+        let time = Duration::from_millis(outcomes[0].get_applied().unwrap().timestamp_ms);
+        assert!(time >= min_time, "restarts = {restarts}: dated {time:?}, expected at least {min_time:?}");
+        cluster.wait_until_ready().unwrap();
+    }
+}

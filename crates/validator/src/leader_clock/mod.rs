@@ -1,0 +1,212 @@
+//! Chooses the timestamps of our blocks, and keeps them empty while block times lag an outage
+//! (`journal/bug-wrong-clock-sets-block-times.md`, `journal/bug-outage-misdates-payments.md`).
+//!
+//! [`BlockTimeRule`] counts blocks, of which a minority of the stake may lead most. So a leader whose system clock
+//! differs from the stake's majority corrects its timestamps. An even timestamp is a system time. An odd one is derived
+//! from other headers and is no sample, because corrections would otherwise sustain each other.
+
+mod offsets;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use mesa_consensus::window::is_last_slot;
+use mesa_storage::BlockTimeRule;
+use mesa_types::{BlockHeader, Slot, ValidatorId};
+
+use self::offsets::{ClockOffsets, ClockStatus};
+
+/// An outage is a pause in the proposals that exceeds two slots by this time.
+const MIN_OUTAGE_MS: u64 = 2_000;
+/// An outage has passed once block times are this close to its end. Uncorrected clocks may differ by as much.
+const CLOCK_TOLERANCE_MS: u64 = 1_000;
+/// A suspension ends once that has held for this long, because a backlog may agree with a wrong clock briefly.
+const RESUMPTION_CHECK_MS: u64 = 1_000;
+/// A timestamp is raised to the parent's block time by at most this much. A higher block time is wrong, and must fall.
+const MAX_RAISE_MS: u64 = 3_000;
+/// After a start, this many of our blocks may wait for other clocks to verify ours.
+const MAX_UNVERIFIED_BLOCKS: u64 = 32;
+/// The lowest limit on the empty blocks after an outage. It is twice the median's window otherwise.
+const MIN_SUSPENSION_BLOCKS: u64 = 66;
+/// The windows that end this soon after a suspension may be empty because of it.
+const OMISSION_GRACE_BLOCKS: u64 = 2 * Slot::PER_WINDOW;
+/// Exceeds two windows of the median plus the unconfirmed blocks of one chain.
+const MAX_RECORDED_TIMESTAMPS: usize = 1024;
+
+/// The time from an outage or a start until block times have passed it. Packing is suspended meanwhile.
+#[derive(Clone, Copy)]
+struct Suspension {
+    /// The system time at the outage's end.
+    end_time_ms: u64,
+    /// The number of our blocks and of current system times so far. It is limited, so wrong clocks cannot stop payments.
+    block_count: u64,
+    /// The system time since which block times have been past it.
+    resumption_ms: Option<u64>,
+}
+
+/// What the clock decides about one of our blocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BlockTiming {
+    pub timestamp_ms: u64,
+    /// Whether the block must be empty, because it would misdate its transactions.
+    pub is_suspended: bool,
+}
+
+/// Every `now_ms` is the system time, and every `stakes` is indexed by validator.
+pub(crate) struct LeaderClock {
+    rule: BlockTimeRule,
+    validator: ValidatorId,
+    offsets: ClockOffsets,
+    /// The header timestamps of the latest blocks, by height.
+    timestamps: BTreeMap<u64, u64>,
+    last_activity_ms: u64,
+    built_block_count: u64,
+    suspension: Option<Suspension>,
+    last_suspended_height: u64,
+}
+
+impl LeaderClock {
+    pub fn new(rule: BlockTimeRule, validator: ValidatorId, now_ms: u64) -> Self {
+        Self {
+            rule,
+            validator,
+            offsets: ClockOffsets::new(validator),
+            timestamps: BTreeMap::new(),
+            last_activity_ms: now_ms,
+            built_block_count: 0,
+            suspension: Some(Suspension { end_time_ms: now_ms, block_count: 0, resumption_ms: None }),
+            last_suspended_height: 0,
+        }
+    }
+
+    /// Records the header timestamp at `height` of the chain that we build on.
+    pub fn record_timestamp(&mut self, height: u64, timestamp_ms: u64) {
+        self.timestamps.insert(height, timestamp_ms);
+        if self.timestamps.len() > MAX_RECORDED_TIMESTAMPS {
+            self.timestamps.pop_first();
+        }
+    }
+
+    /// Records the arrival of a block, which may be ours.
+    pub fn record_proposal(
+        &mut self,
+        now_ms: u64,
+        stakes: &[u64],
+        leader: ValidatorId,
+        header: &BlockHeader,
+    ) {
+        let BlockHeader { height, timestamp_ms, .. } = *header;
+        // A block that closely follows another may belong to a backlog.
+        let is_paced = now_ms.abs_diff(self.last_activity_ms) >= self.rule.slot_duration_ms / 2;
+        self.detect_outage(now_ms);
+        self.record_timestamp(height, timestamp_ms);
+        let system_time_ms = timestamp_ms.is_multiple_of(2).then_some(timestamp_ms);
+        if is_paced {
+            self.offsets.record_sample(now_ms, leader, system_time_ms);
+        }
+        let Some(mut suspension) = self.suspension else { return };
+        let status = self.offsets.compute_status(stakes);
+        let may_be_old = leader != self.validator
+            && (status == ClockStatus::Disputed
+                || timestamp_ms.saturating_add(self.get_min_outage_ms()) < correct_time(now_ms, status));
+        if !may_be_old && self.has_passed_outage(now_ms, status, height) {
+            suspension.block_count = 0;
+            let resumption_ms = *suspension.resumption_ms.get_or_insert(now_ms);
+            self.suspension = (now_ms < resumption_ms + RESUMPTION_CHECK_MS).then_some(suspension);
+            return;
+        }
+        suspension.resumption_ms = None;
+        if suspension.block_count < self.get_suspension_limit() {
+            self.last_suspended_height = self.last_suspended_height.max(height);
+        }
+        if may_be_old {
+            // The block may precede an outage that has yet to end.
+            suspension.end_time_ms = now_ms;
+        } else if is_paced && system_time_ms.is_some() || leader == self.validator {
+            suspension.block_count += 1;
+        }
+        // No suspension starts for as long as one that reached its limit has lasted.
+        self.suspension = (suspension.block_count < 2 * self.get_suspension_limit()).then_some(suspension);
+    }
+
+    /// Decides about our block at `slot` and `height`. Its ancestors' timestamps must have been recorded.
+    pub fn plan_block(&mut self, now_ms: u64, stakes: &[u64], slot: Slot, height: u64) -> BlockTiming {
+        self.detect_outage(now_ms);
+        self.built_block_count += 1;
+        let status = self.offsets.compute_status(stakes);
+        let parent_time_ms = self.compute_block_time(height - 1).filter(|_| height > self.rule.window);
+        let clock_ms = correct_time(now_ms, status);
+        let raised_ms = parent_time_ms
+            .filter(|time_ms| (clock_ms..clock_ms.saturating_add(MAX_RAISE_MS)).contains(time_ms))
+            .unwrap_or(clock_ms);
+        // A clock in doubt repeats the parent's time, and shows itself only in the last slot. That is at most a quarter
+        // of a median's blocks, or the only one.
+        let abstains = match status {
+            ClockStatus::Disputed => !is_last_slot(slot) || self.rule.window == 1,
+            ClockStatus::Unverified => !is_last_slot(slot) && self.built_block_count <= MAX_UNVERIFIED_BLOCKS,
+            ClockStatus::Agreed | ClockStatus::Wrong(_) => false,
+        };
+        let timestamp_ms = match (parent_time_ms, status) {
+            (Some(parent_time_ms), _) if abstains => parent_time_ms | 1,
+            (_, ClockStatus::Wrong(_)) => raised_ms | 1,
+            (_, ClockStatus::Agreed) => raised_ms.saturating_add(1) & !1,
+            _ => now_ms & !1,
+        };
+        self.record_timestamp(height, timestamp_ms);
+        let block_count = self.suspension.as_ref().map(|suspension| suspension.block_count);
+        let is_suspended = block_count.is_some_and(|count| count < self.get_suspension_limit())
+            && !self.has_passed_outage(now_ms, status, height);
+        BlockTiming { timestamp_ms, is_suspended }
+    }
+
+    /// Whether the leader of the latest window may have had to pack nothing.
+    pub fn excuses_omissions(&self) -> bool {
+        let height = self.timestamps.last_key_value().map_or(0, |(height, _)| *height);
+        height <= self.last_suspended_height + OMISSION_GRACE_BLOCKS
+    }
+
+    fn get_min_outage_ms(&self) -> u64 {
+        MIN_OUTAGE_MS + 2 * self.rule.slot_duration_ms
+    }
+
+    fn get_suspension_limit(&self) -> u64 {
+        MIN_SUSPENSION_BLOCKS.max(2 * self.rule.window)
+    }
+
+    /// A step of the system clock counts as an outage.
+    fn detect_outage(&mut self, now_ms: u64) {
+        let last_activity_ms = std::mem::replace(&mut self.last_activity_ms, now_ms);
+        if now_ms.abs_diff(last_activity_ms) > self.get_min_outage_ms() {
+            if now_ms < last_activity_ms {
+                self.offsets.clear_samples();
+            }
+            let block_count = self.suspension.as_ref().map_or(0, |suspension| suspension.block_count);
+            self.suspension = Some(Suspension { end_time_ms: now_ms, block_count, resumption_ms: None });
+        }
+    }
+
+    /// Whether the time of the block at `height` is between the end of the last outage and the present.
+    fn has_passed_outage(&self, now_ms: u64, status: ClockStatus, height: u64) -> bool {
+        let Some(suspension) = &self.suspension else { return true };
+        let times = correct_time(suspension.end_time_ms, status).saturating_sub(CLOCK_TOLERANCE_MS)
+            ..correct_time(now_ms, status).saturating_add(MAX_RAISE_MS);
+        matches!(status, ClockStatus::Agreed | ClockStatus::Wrong(_))
+            && self.compute_block_time(height).is_some_and(|time_ms| times.contains(&time_ms))
+    }
+
+    /// Returns `None` if too few timestamps are known, as after a state sync.
+    fn compute_block_time(&self, height: u64) -> Option<u64> {
+        let heights = self.rule.list_input_heights(height).rev();
+        let mut timestamps =
+            Vec::from_iter(heights.map_while(|height| self.timestamps.get(&height).copied()));
+        timestamps.reverse();
+        (timestamps.len() as u64 >= height.clamp(1, self.rule.window))
+            .then(|| self.rule.compute_time(&timestamps))
+    }
+}
+
+fn correct_time(system_time_ms: u64, status: ClockStatus) -> u64 {
+    let ClockStatus::Wrong(correction_ms) = status else { return system_time_ms };
+    (i128::from(system_time_ms) + correction_ms).clamp(0, u64::MAX.into()) as u64
+}

@@ -1,0 +1,291 @@
+//! Seeded chains whose leaders have random stakes, clocks, demotions and outages.
+
+use mesa_types::{BlockId, Hash};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const START_MS: u64 = 1_800_000_000_000;
+const SLOT_DURATION_MS: u64 = 10;
+const HOUR_MS: i64 = 3_600_000;
+const SEED_COUNT: u64 = 200;
+/// The error that uncorrected clocks and raised timestamps allow.
+const MAX_ERROR_MS: u64 = MAX_RAISE_MS + CLOCK_TOLERANCE_MS;
+
+struct TestValidator {
+    clock: LeaderClock,
+    offset_ms: i64,
+    is_paused: bool,
+    /// The number of blocks that it has received.
+    received_count: usize,
+}
+
+struct TestBlock {
+    leader: ValidatorId,
+    header: BlockHeader,
+    build_time_ms: u64,
+    time_ms: u64,
+    is_suspended: bool,
+}
+
+struct TestChain {
+    seed: u64,
+    random: StdRng,
+    rule: BlockTimeRule,
+    stakes: Vec<u64>,
+    validators: Vec<TestValidator>,
+    blocks: Vec<TestBlock>,
+    now_ms: u64,
+}
+
+impl TestChain {
+    /// The median's window is unrelated to the stakes, as after a change of the validator set.
+    fn new(seed: u64, windows: &[u64]) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let window = *windows.choose(&mut random).unwrap();
+        let rule = BlockTimeRule { window, slot_duration_ms: SLOT_DURATION_MS };
+        let max_stake = *[1, 3, 20].choose(&mut random).unwrap();
+        let count = random.random_range(4..=10);
+        let stakes = Vec::from_iter((0..count).map(|_| random.random_range(1..=max_stake)));
+        let validators = Vec::from_iter((0..count).map(|index| TestValidator {
+            clock: LeaderClock::new(rule, ValidatorId(index), START_MS),
+            offset_ms: random.random_range(-200..=200),
+            is_paused: false,
+            received_count: 0,
+        }));
+        Self { seed, random, rule, stakes, validators, blocks: Vec::new(), now_ms: START_MS }
+    }
+
+    /// Chooses validators with under 1/3 of the stake.
+    fn choose_minority(&mut self) -> Vec<usize> {
+        let (first_index, mut free_stake) =
+            (self.random.random_range(0..self.stakes.len()), (self.stakes.iter().sum::<u64>() - 1) / 3);
+        let indexes = (first_index..self.stakes.len()).chain(0..first_index);
+        Vec::from_iter(indexes.filter(|index| {
+            free_stake.checked_sub(self.stakes[*index]).map(|stake| free_stake = stake).is_some()
+        }))
+    }
+
+    /// Call before the first block.
+    fn set_wrong_clocks(&mut self) {
+        let offsets = [HOUR_MS, -HOUR_MS, 20_000, -20_000, 2_000, -2_000, 900, -900];
+        let (common_offset_ms, is_common) =
+            (*offsets.choose(&mut self.random).unwrap(), self.random.random());
+        for index in self.choose_minority() {
+            self.validators[index].offset_ms =
+                if is_common { common_offset_ms } else { *offsets.choose(&mut self.random).unwrap() };
+            self.restart_validator(index);
+        }
+    }
+
+    fn restart_validator(&mut self, index: usize) {
+        let validator = &mut self.validators[index];
+        let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
+        validator.clock = LeaderClock::new(self.rule, ValidatorId(index as u16), now_ms);
+        for TestBlock { header, .. } in &self.blocks[..validator.received_count] {
+            validator.clock.record_timestamp(header.height, header.timestamp_ms);
+        }
+    }
+
+    fn deliver_blocks(&mut self) {
+        for validator in self.validators.iter_mut().filter(|validator| !validator.is_paused) {
+            let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
+            for block in &self.blocks[validator.received_count..] {
+                validator.clock.record_proposal(now_ms, &self.stakes, block.leader, &block.header);
+            }
+            validator.received_count = self.blocks.len();
+        }
+    }
+
+    fn run_window(&mut self, index: usize) {
+        for _ in 0..Slot::PER_WINDOW {
+            self.deliver_blocks();
+            let (validator, height) = (&mut self.validators[index], self.blocks.len() as u64 + 1);
+            let (now_ms, slot) = (self.now_ms.saturating_add_signed(validator.offset_ms), Slot(height + 3));
+            let BlockTiming { timestamp_ms, is_suspended } =
+                validator.clock.plan_block(now_ms, &self.stakes, slot, height);
+            let header = BlockHeader {
+                rules_version: 3,
+                slot,
+                height,
+                parent_id: BlockId::default(),
+                confirmed_id: BlockId::default(),
+                timestamp_ms,
+                payload_hash: Hash::ZERO,
+            };
+            let ancestors = &self.blocks[self.rule.list_input_heights(height).start as usize - 1..];
+            let timestamps = ancestors.iter().map(|block| block.header.timestamp_ms).chain([timestamp_ms]);
+            let time_ms = self.rule.compute_time(&Vec::from_iter(timestamps));
+            let leader = ValidatorId(index as u16);
+            self.blocks.push(TestBlock { leader, header, build_time_ms: self.now_ms, time_ms, is_suspended });
+            self.now_ms += SLOT_DURATION_MS + self.random.random_range(0..3);
+        }
+        self.deliver_blocks();
+    }
+
+    fn run_rotations(&mut self, rotation_count: usize) {
+        for _ in 0..rotation_count {
+            (0..self.stakes.len()).for_each(|index| self.run_window(index));
+        }
+    }
+
+    /// Draws the leaders by stake from the validators that are neither paused nor `demoted`.
+    fn run_blocks(&mut self, block_count: u64, demoted: &[usize]) {
+        let mut indexes = Vec::from_iter(0..self.stakes.len());
+        indexes.retain(|index| !demoted.contains(index) && !self.validators[*index].is_paused);
+        for _ in 0..block_count.div_ceil(Slot::PER_WINDOW) {
+            let index = *indexes.choose_weighted(&mut self.random, |index| self.stakes[*index]).unwrap();
+            self.run_window(index);
+        }
+    }
+
+    /// Runs until the first windows of the median have passed, and returns the number of blocks.
+    fn run_start(&mut self) -> usize {
+        self.run_rotations(3);
+        self.run_blocks(2 * self.rule.window, &[]);
+        self.blocks.len()
+    }
+
+    fn assert_times_ascend(&self, first_index: usize) {
+        for pair in self.blocks[first_index..].windows(2) {
+            let (seed, height) = (self.seed, pair[1].header.height);
+            assert!(pair[0].time_ms <= pair[1].time_ms, "seed {seed}: the time falls at height {height}");
+        }
+    }
+
+    /// Also requires that most of the last blocks may have transactions.
+    fn assert_payments_are_dated(&self, first_index: usize) {
+        for block in self.blocks[first_index..].iter().filter(|block| !block.is_suspended) {
+            let (seed, height) = (self.seed, block.header.height);
+            let error_ms = block.time_ms.abs_diff(block.build_time_ms);
+            assert!(error_ms <= MAX_ERROR_MS, "seed {seed}: height {height} is misdated by {error_ms} ms");
+        }
+        let suspended_count = self.blocks.iter().rev().take(100).filter(|block| block.is_suspended).count();
+        assert!(
+            suspended_count < 50,
+            "seed {}: {suspended_count} of the last 100 blocks are suspended",
+            self.seed
+        );
+    }
+}
+
+#[test]
+fn wrong_clocks_of_a_minority_neither_misdate_blocks_nor_reverse_their_times() {
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1, 33, 41, 129]);
+        chain.set_wrong_clocks();
+        let first_index = chain.run_start();
+        for _ in 0..4 {
+            let demoted = chain.choose_minority();
+            chain.run_blocks(200, &demoted);
+        }
+        chain.assert_times_ascend(first_index);
+        chain.assert_payments_are_dated(first_index);
+    }
+}
+
+#[test]
+fn an_outage_misdates_no_payment() {
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1, 33, 41, 129]);
+        chain.set_wrong_clocks();
+        let first_index = chain.run_start();
+        for _ in 0..3 {
+            // These validators receive the last blocks before the outage only after it.
+            for index in chain.choose_minority() {
+                chain.validators[index].is_paused = true;
+            }
+            let block_count = chain.random.random_range(0..200);
+            chain.run_blocks(block_count, &[]);
+            chain.now_ms += chain.random.random_range(5_000..100_000);
+            let restart_probability = *[0.0, 0.5, 1.0].choose(&mut chain.random).unwrap();
+            for index in 0..chain.stakes.len() {
+                chain.validators[index].is_paused = false;
+                if chain.random.random_bool(restart_probability) {
+                    chain.restart_validator(index);
+                }
+            }
+            chain.run_blocks(2 * chain.rule.window + 400, &[]);
+        }
+        chain.assert_payments_are_dated(first_index);
+        // With a window of 1, the header that shows a restarted leader's clock is the time of its empty block.
+        if chain.rule.window > 1 {
+            chain.assert_times_ascend(first_index);
+        }
+    }
+}
+
+#[test]
+fn an_outage_suspends_packing_for_half_a_window() {
+    for seed in 0..20 {
+        let mut chain = TestChain::new(seed, &[1, 33, 129, 257]);
+        let first_index = chain.run_start();
+        chain.now_ms += 60_000;
+        chain.run_blocks(2 * chain.rule.window, &[]);
+        let suspended_count = chain.blocks[first_index..].iter().filter(|block| block.is_suspended).count();
+        assert_eq!(suspended_count as u64, chain.rule.window / 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn omissions_are_excused_only_around_a_suspension() {
+    let mut chain = TestChain::new(0, &[33]);
+    chain.run_start();
+    chain.now_ms += 60_000;
+    for (block_count, expected) in [(4, true), (16, true), (8, false)] {
+        chain.run_blocks(block_count, &[]);
+        assert!(chain.validators.iter().all(|validator| validator.clock.excuses_omissions() == expected));
+    }
+}
+
+#[test]
+fn block_times_follow_clocks_that_are_set_right_one_at_a_time() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut chain = TestChain::new(seed, &[1, 33, 129]);
+        for index in 0..chain.stakes.len() {
+            chain.validators[index].offset_ms = if seed % 2 == 0 { HOUR_MS } else { -HOUR_MS };
+            chain.restart_validator(index);
+        }
+        for index in 0..chain.stakes.len() {
+            chain.run_rotations(5);
+            chain.validators[index].offset_ms = 0;
+        }
+        let first_index = chain.run_start();
+        chain.run_rotations(5);
+        chain.assert_payments_are_dated(first_index);
+    }
+}
+
+#[test]
+fn clocks_that_all_disagree_and_repeated_outages_do_not_stop_payments() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut chain = TestChain::new(seed, &[1, 33]);
+        for index in 0..chain.stakes.len() {
+            chain.validators[index].offset_ms = HOUR_MS * index as i64;
+        }
+        for _ in 0..400 {
+            chain.now_ms += seed % 2 * 5_000;
+            chain.run_blocks(4, &[]);
+        }
+        let packed_count = chain.blocks.iter().filter(|block| !block.is_suspended).count();
+        assert!(packed_count >= 200, "seed {seed}: {packed_count} of 1600 blocks may have transactions");
+    }
+}
+
+/// On a chain that began with one validator, a header's timestamp is its block's time. A restarted leader that knows no
+/// other clock must show its own, because every validator may have restarted.
+#[test]
+#[should_panic(expected = "the time falls")]
+fn known_issue_a_restarted_wrong_clock_dates_an_empty_block_if_the_window_is_1() {
+    let mut chain = TestChain::new(0, &[1]);
+    let index = chain.choose_minority()[0];
+    let first_index = chain.run_start();
+    chain.validators[index].offset_ms = HOUR_MS;
+    chain.restart_validator(index);
+    chain.run_window(index);
+    chain.run_blocks(400, &[]);
+    chain.assert_payments_are_dated(first_index);
+    chain.assert_times_ascend(first_index);
+}
