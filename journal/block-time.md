@@ -18,6 +18,7 @@ blocks take 1 ms more than a slot. With the clock two days ahead on a real clust
 
 What remains: the first half window after an outage is dated at its start, since one leader's jump cannot be told from a wrong clock. A chain's first window has too few clocks.
 The time can descend if honest clocks step back by more than a window lasts.
+Leaders later took over the first of these limits, and a minority's wrong clocks: see `bug-outage-misdates-payments.md` and `bug-wrong-clock-sets-block-times.md`.
 
 ## Statements
 

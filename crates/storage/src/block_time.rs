@@ -1,9 +1,9 @@
-//! The time of a block, which a minority of leaders with wrong clocks cannot move (`journal/block-time.md`).
+//! The time of a block, which a minority of the headers cannot move (`journal/block-time.md`).
 //!
 //! Each of the last `window` headers estimates a block's time: its timestamp, plus one slot duration per block in
-//! between. Their median lies between two honest estimates. A block's time is the highest of the last `window`
-//! medians, so a faulty leader that changes its offset cannot make it descend. Only headers at or below a height are
-//! read, so the time is known at confirmation, never changes, and is equal on every validator.
+//! between. If most are honest, their median lies between two honest ones. A block's time is the highest of the last
+//! `window` medians, so a faulty leader that changes its offset cannot make it descend. Only headers at or below a
+//! height are read, so the time is known at confirmation, never changes, and is equal on every validator.
 
 use std::ops::Range;
 
