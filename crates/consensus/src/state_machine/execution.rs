@@ -152,7 +152,7 @@ impl Core {
 
     /// Returns an unscheduled descendant of the last reported block: the confirmed chain first, then the blocks
     /// that await our vote (V2), then the newest block, which runs while its ACKs are collected. If its version is
-    /// unsupported, C3 still needs the highest certified block.
+    /// unsupported, C3 still needs the highest certified block. Other acked blocks run last, and only for C4.
     fn choose_execution_target(&self) -> Option<&Node> {
         if let Some(reason) = &self.state.halt {
             let replayed = self
@@ -177,6 +177,7 @@ impl Core {
         votable
             .chain(std::iter::once_with(|| self.get_head()))
             .chain(std::iter::once_with(|| self.get_anchor()))
+            .chain(self.iter_slowdown_causes())
             .filter(|node| self.is_supported(node))
             .find(|node| node.is_viable && node.result_hash.is_none() && !self.execution.is_in_use(node))
     }

@@ -50,7 +50,12 @@ impl Core {
     fn compute_signing_limit(&self) -> Window {
         let certificate = &self.state.highest_certificate;
         let tip = self.tree.get(certificate.get_block_id()).unwrap_or_else(|| self.tree.get_confirmed_tip());
-        let mut unknown_slot = (tip.slot < certificate.get_slot()).then_some(tip.slot);
+        self.compute_chain_limit(tip, (tip.slot < certificate.get_slot()).then_some(tip.slot))
+    }
+
+    /// Returns the first window in which the chain of `tip` may start a set that we have not adopted. Each unexecuted
+    /// block may schedule one, and so may a missing block from `unknown_slot` on.
+    fn compute_chain_limit(&self, tip: &Node, mut unknown_slot: Option<Slot>) -> Window {
         let mut start = None;
         for node in self.tree.iter_ancestors(tip) {
             if node.result_hash.is_some() {
@@ -76,13 +81,25 @@ impl Core {
     /// C4: returns the timeout of `window` if it is shortly before the signing limit. No block could finalize a change
     /// once timeout certificates had reached that limit. A validator that only lags applies nothing.
     pub(super) fn compute_slowdown_timeout(&self, window: Window) -> Option<Duration> {
-        let certified = self.tree.get(self.state.highest_certificate.get_block_id())?;
-        // The certificate of a higher block that we acked can appear at any time, and would lower the limit.
-        let acked = self.tree.iter_from(certified.slot).filter(|node| node.is_acked);
-        let starts = acked.filter_map(|node| self.find_unadopted_start(node));
+        self.tree.get(self.state.highest_certificate.get_block_id())?;
+        let starts = self.iter_certifiable().map(|node| self.compute_chain_limit(node, None));
         let distance = starts.fold(self.compute_signing_limit(), Window::min).checked_sub(window + 1)?;
         let index = SLOWDOWN_WINDOWS.min(self.protocol.min_delay_windows / 2).checked_sub(distance + 1)?;
         Some(self.protocol.window_timeout * (1 << (index / WINDOWS_PER_DOUBLING)))
+    }
+
+    /// Iterates over the acked blocks whose certificate can appear at any time, and would set the signing limit.
+    fn iter_certifiable(&self) -> impl Iterator<Item = &Node> {
+        self.tree.iter_from(self.state.get_certified_slot()).filter(|node| node.is_acked && node.is_viable)
+    }
+
+    /// Iterates over the acked blocks whose execution may end C4's slowdown of the current window.
+    pub(super) fn iter_slowdown_causes(&self) -> impl Iterator<Item = &Node> {
+        self.iter_certifiable().filter(|node| {
+            node.result_hash.is_none()
+                && !self.execution.is_in_use(node)
+                && self.compute_slowdown_timeout(self.state.get_window()).is_some()
+        })
     }
 
     /// Asks `peer` for the successor of our latest set.
