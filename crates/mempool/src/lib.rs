@@ -20,6 +20,8 @@ mod outbox;
 mod packer;
 mod pool;
 mod prediction;
+#[cfg(test)]
+mod unpaid_work_tests;
 mod wallet_table;
 
 pub use exchange::wire::{Layout, is_lane_frame};

@@ -168,17 +168,20 @@ pub(crate) fn parse_address(address: &str) -> anyhow::Result<(IpAddr, u16)> {
 mod tests {
     use super::*;
 
+    fn build_description(key: mesa_types::PublicKey, name: &str) -> String {
+        format!(
+            "operator_key = '{key}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 9 }}\n\
+             chain.name = '{name}'\nvalidators = [{{ address = '127.0.0.1:8800', stake = 5, key = '{key}' }}]"
+        )
+    }
+
     #[test]
     fn a_chain_that_may_have_run_is_not_created_again() {
         let temporary = tempfile::tempdir().unwrap();
         let key = mesa_crypto::SigningKey::generate().get_public_key();
         let create_network = |name: &str, directory: &str| {
             let path = temporary.path().join("network.toml");
-            let text = format!(
-                "operator_key = '{key}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 9 }}\n\
-                 chain.name = '{name}'\nvalidators = [{{ address = '127.0.0.1:8800', stake = 5, key = '{key}' }}]"
-            );
-            std::fs::write(&path, text).unwrap();
+            std::fs::write(&path, build_description(key, name)).unwrap();
             let directory = NetworkDirectory::new(temporary.path().join(directory));
             let description = NetworkDescription::read(&path).unwrap();
             description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default())
@@ -191,6 +194,24 @@ mod tests {
         assert!(create_network("a", "third").unwrap_err().to_string().contains("already created"));
         std::fs::remove_file(temporary.path().join("network.created.json")).unwrap();
         assert_eq!(create_network("a", "third").unwrap(), genesis);
+    }
+
+    #[test]
+    #[should_panic(expected = "a copy of the description created the same chain")]
+    fn known_issue_a_copied_description_creates_the_same_chain() {
+        let key = mesa_crypto::SigningKey::generate().get_public_key();
+        let [original, copy] = [(); 2].map(|()| {
+            let temporary = tempfile::tempdir().unwrap();
+            let path = temporary.path().join("network.toml");
+            std::fs::write(&path, build_description(key, "a")).unwrap();
+            let directory = NetworkDirectory::new(temporary.path().join("network"));
+            let description = NetworkDescription::read(&path).unwrap();
+            let genesis =
+                description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default());
+            genesis.ok().map(|genesis| genesis.compute_chain_id())
+        });
+        assert!(original.is_some());
+        assert!(copy != original, "a copy of the description created the same chain");
     }
 
     #[test]

@@ -159,3 +159,19 @@ fn fees_that_a_later_state_may_have_paid_cause_no_final_refusal() {
         Err(OutboxError::FeeUnaffordable { fee: 1, available: 0 })
     );
 }
+
+#[test]
+#[should_panic(expected = "the origin dropped")]
+fn known_issue_a_leader_revokes_an_allowance_soon_after_a_cosigners_recovery() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let recovery = Instruction::RecoverWallet { wallet: WalletId(SPONSOR), key: PublicKey::ZERO };
+    network.submit_transaction(0, build_edited(2, 0, |body| body.instruction = recovery)).unwrap();
+    network.run_slots(8);
+    (0..1_000).for_each(|nonce| network.submit_transaction(0, build_sponsored(1, nonce)).unwrap());
+    let entries = [build_sponsored(1, 0), build_with_replaced_sponsor(1, 1)];
+    network.faulty_payload = Some(frame_transactions(entries));
+    network.run_slots(20);
+    assert_eq!(network.ledger.count_entries(Code::UnauthorizedKey), 1);
+    let dropped_count = network.take_dropped_keys(0).len();
+    assert!(dropped_count == 0, "the origin dropped {dropped_count} valid transactions, expected 0");
+}

@@ -219,3 +219,22 @@ fn a_change_to_any_field_of_any_answer_is_reported() {
         assert!(start_time.elapsed() < TIMEOUT, "no change was reported for {remaining:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the check passed a server whose findWallets omits every wallet")]
+fn known_issue_an_omission_in_find_wallets_is_not_reported() {
+    let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
+    let mut checker = chain.create_checker(Box::new(|request, text| {
+        let mut message: Value = serde_json::from_slice(&text).unwrap();
+        match message.pointer_mut("/result/value/items") {
+            Some(items) if request["method"] == "findWallets" => *items = Value::Array(Vec::new()),
+            _ => return text,
+        }
+        message.to_string().into()
+    }));
+    while run_sweep(&mut checker, start_time).is_ok() {
+        assert!(start_time.elapsed() < TIMEOUT);
+        let answer_count = chain.feed.get_counters().answer_count.load(Ordering::Relaxed);
+        assert!(answer_count < 4_000, "the check passed a server whose findWallets omits every wallet");
+    }
+}

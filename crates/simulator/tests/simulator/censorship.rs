@@ -13,7 +13,7 @@ const HONEST_COUNT: usize = VALIDATOR_COUNT * 2 / 3 + 1;
 const RUN_DURATION: Duration = from_millis(6 * 40 * VALIDATOR_COUNT as u64);
 
 /// Builds a network in which most lanes have a transaction in every slot, and the last third of the leaders censors.
-fn build_scenario(validator_count: usize) -> Scenario {
+pub fn build_scenario(validator_count: usize) -> Scenario {
     let censors = validator_count * 2 / 3 + 1..validator_count;
     Scenario {
         byzantine: censors.map(|index| (index, BehaviorKind::Censoring)).collect(),
@@ -32,7 +32,7 @@ fn delay_batches(scenario: &mut Scenario, senders: Range<usize>, receivers: Rang
 }
 
 /// Runs `scenario`, and returns the leaders that missed two windows, which a demotion requires.
-fn list_skipped_leaders(scenario: &Scenario) -> BTreeSet<usize> {
+pub fn list_skipped_leaders(scenario: &Scenario) -> BTreeSet<usize> {
     let mut simulation = Simulation::new(scenario.clone());
     simulation.run_for(RUN_DURATION).unwrap();
     let windows = simulation.list_missed_windows().into_iter();

@@ -6,6 +6,7 @@ mod censorship;
 mod dissemination;
 mod evidence;
 mod incidents;
+mod known_delays;
 mod model;
 mod overlay;
 mod performance;

@@ -1,0 +1,56 @@
+//! Limits that rise without a paid fee.
+
+use mesa_types::state::Wallet;
+use mesa_types::transaction::Authorization;
+use mesa_types::*;
+
+use crate::WalletTable;
+use crate::pool::Pool;
+use crate::prediction::TipChange;
+
+const WALLET: WalletId = WalletId(0);
+
+fn build_table(record: &Wallet) -> WalletTable {
+    let mut wallets = WalletTable::new(1);
+    wallets.set_wallet(WALLET, record);
+    wallets
+}
+
+#[test]
+#[should_panic(expected = "after a restart, the nonce limit is")]
+fn known_issue_a_restart_counts_unpaid_nonces_as_paid() {
+    let (mut running, record) =
+        (build_table(&Wallet::default()), Wallet { nonce: 1_000, ..Wallet::default() });
+    running.set_wallet(WALLET, &record);
+    running.revoke_allowance(WALLET);
+    let (expected, actual) = (running.get_nonce_limit(WALLET), build_table(&record).get_nonce_limit(WALLET));
+    assert_eq!(expected, 1_001);
+    assert!(
+        actual <= expected + 16,
+        "after a restart, the nonce limit is {actual}, expected about {expected}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a replay raised the lane's limit")]
+fn known_issue_a_replay_raises_the_limit_of_its_lane() {
+    let envelope =
+        Envelope { wallet: WALLET, nonce: 0, expiry_slot: Slot(9), fee: 1, fee_account: AccountId(0) };
+    let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
+    let (_, entry) = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop)
+        .encode_signed(&ChainId::ZERO, |_, _| authorization);
+    let mut frames = PayloadBuilder::default();
+    frames.push(&entry);
+    let (frames, origin, replayer) = (frames.finish(), ValidatorId(1), ValidatorId(2));
+    let (mut pool, mut wallets) = (Pool::new(ValidatorId(0), 1_000), build_table(&Wallet::default()));
+    let idle_limit = pool.get_receive_limit(replayer);
+    pool.insert_batch(origin, None, frames.clone(), &wallets);
+    wallets.record_ordered(&entry, Slot(4));
+    // The copy arrives after the block that ordered the entry.
+    pool.insert_batch(replayer, None, frames.clone(), &wallets);
+    let change = TipChange { is_rebuilt: false, block_count: 1, byte_count: frames.len() };
+    pool.update_lanes(&wallets, change, Slot(5), Slot::GENESIS);
+    assert!(pool.get_receive_limit(origin) > idle_limit);
+    let limit = pool.get_receive_limit(replayer);
+    assert!(limit == idle_limit, "a replay raised the lane's limit to {limit}, expected {idle_limit}");
+}

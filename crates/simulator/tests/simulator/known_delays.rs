@@ -1,0 +1,79 @@
+//! Faults that delay confirmations beyond the target of 150 ms, in virtual time.
+
+use std::collections::BTreeSet;
+
+use mesa_mempool::LaneFault;
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, StallScope, from_millis};
+
+use crate::byzantine_latency::RUN_DURATION_MS;
+use crate::censorship::{build_scenario, list_skipped_leaders};
+
+fn add_floods(mut scenario: Scenario) -> Scenario {
+    let kind = BehaviorKind::Lane(LaneFault::Flood(1 << 10));
+    scenario.byzantine.extend(scenario.byzantine.clone().into_iter().map(|(index, _)| (index, kind)));
+    scenario
+}
+
+#[test]
+#[should_panic(expected = "flooding censors give a p99 of")]
+fn known_issue_thirteen_flooding_censors_exceed_a_p99_of_150_ms() {
+    let mut simulation = Simulation::new(add_floods(build_scenario(40)));
+    simulation.run_for(from_millis(1_750)).unwrap();
+    let p99 = simulation.measure_latency(from_millis(3_200)).unwrap().p99;
+    assert!(p99 < from_millis(150), "flooding censors give a p99 of {p99:.0?}, expected under 150 ms");
+}
+
+#[test]
+fn a_flood_does_not_protect_three_censors_of_ten() {
+    let control = list_skipped_leaders(&build_scenario(10));
+    assert_ne!(control, BTreeSet::new());
+    assert_eq!(list_skipped_leaders(&add_floods(build_scenario(10))), control);
+}
+
+/// It includes no transaction, and withholds the last block of every second window of its own.
+#[test]
+#[should_panic(expected = "the marginal leader still misses")]
+fn known_issue_a_marginal_leader_is_not_demoted() {
+    let mut simulation = Simulation::new(Scenario {
+        byzantine: vec![(7, BehaviorKind::MarginalLeader { delay_ms: 25, padding_bytes: 0 })],
+        min_broadcast_bytes: usize::MAX,
+        ..Scenario::new(1, 13)
+    });
+    simulation.run_to_window(10 * 13).unwrap();
+    let mut windows = simulation.list_missed_windows();
+    windows.retain(|window| *window >= 6 * 13);
+    assert!(windows.is_empty(), "the marginal leader still misses windows {windows:?} after six rotations");
+}
+
+#[test]
+#[should_panic(expected = "a wrong veto delays a confirmation by")]
+fn known_issue_a_wrong_veto_delays_confirmations_beyond_150_ms() {
+    let mut simulation = Simulation::new(Scenario::new_reference(1, vec![(7, BehaviorKind::DeepWrongVeto)]));
+    let max = simulation.measure_latency(from_millis(RUN_DURATION_MS)).unwrap().max;
+    assert!(max < from_millis(150), "a wrong veto delays a confirmation by {max:.0?}, expected under 150 ms");
+}
+
+#[test]
+#[should_panic(expected = "a dead leader stops confirmations for")]
+fn known_issue_a_dead_leader_repeats_a_stall_that_preceded_a_change() {
+    let mut simulation = Simulation::new(Scenario {
+        later_stakes: vec![vec![0, 1, 1, 1, 1]],
+        epoch_length_windows: 16,
+        transaction_interval: from_millis(500),
+        read_interval: from_millis(500),
+        ..Scenario::new(1, 4)
+    });
+    simulation.run_to_window(2).unwrap();
+    let duration = from_millis(400_000);
+    simulation.inject_fault(Fault::Stall(vec![0, 1, 2, 3], StallScope::Executor, duration)).unwrap();
+    simulation.run_for(duration).unwrap();
+    simulation.inject_fault(Fault::Kill(vec![1])).unwrap();
+    let mut idle_seconds = 0;
+    while simulation.get_latest_set().number == 0 {
+        let block_count = simulation.list_confirmed_headers().len();
+        simulation.run_for(from_millis(1_000)).unwrap();
+        idle_seconds =
+            if simulation.list_confirmed_headers().len() > block_count { 0 } else { idle_seconds + 1 };
+        assert!(idle_seconds < 30, "a dead leader stops confirmations for {idle_seconds} s after the stall");
+    }
+}
