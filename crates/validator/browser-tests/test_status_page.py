@@ -254,7 +254,9 @@ def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> No
 
     legs = ["1,2,100,USD", "1,3,200,USD", "2,1,50,USD", "3,1,30,EUR"]
     key_options = [f"--key={cluster.directory}/wallets/{name}.json" for name in ["alice", "bob", "carol"]]
-    run_program("settle", "create", draft_path, "--reference=DEAL", *[f"--leg={leg}" for leg in legs])
+    run_program(
+        "settle", "create", draft_path, "--reference=DEAL", "--allow-wallet-ids", *[f"--leg={leg}" for leg in legs]
+    )
     for option in key_options:
         run_program("settle", "sign", draft_path, option, "--yes")
     run_program("settle", "submit", draft_path)

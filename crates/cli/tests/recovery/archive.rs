@@ -460,7 +460,9 @@ fn a_conflicting_history_halts_the_archive_and_permits_no_pruning() {
     let status = archive.wait_until_status(&network, |status| {
         status.node.readiness == Readiness::Halted && status.finalized_height > 0
     });
-    assert!(status.node.halt_reason.unwrap().contains("a quorum confirmed a block"));
+    // The follower or the freshness check finds the conflict first.
+    let reason = status.node.halt_reason.unwrap();
+    assert!(reason.starts_with("a quorum confirmed") && reason.contains(" at height "), "{reason}");
     let error =
         archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Halted), "{error}");

@@ -94,6 +94,8 @@ fn repaired_log_damage_and_one_lost_disk_do_not_halt_the_ledger() {
     network.cluster.kill_all().unwrap();
     network.cluster.wipe_validator(1).unwrap();
     network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.cluster.wait_until_status(0, |status| !status.is_repairing).unwrap();
     network.assert_has_payments(0);
 }
 

@@ -54,10 +54,12 @@ fn wait_for_ready_state(network: &mut PaymentCluster, index: usize) {
     network.cluster.wait_until_status(index, |_| fetch_state().contains(r#""state":"ready""#)).unwrap();
 }
 
-fn halve_file(path: &Path) {
+/// Removes the second half of a log segment, and every payment before that.
+fn halve_file(network: &PaymentCluster, path: &Path) {
     let bytes = std::fs::read(path).unwrap();
     let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
-    std::fs::write(path, &bytes[..length / 2]).unwrap();
+    let end = network.find_first_payment(&bytes[..length]).unwrap_or(length).min(length / 2);
+    std::fs::write(path, &bytes[..end]).unwrap();
 }
 
 #[test]
@@ -67,7 +69,7 @@ fn a_halved_segment_on_each_validator_in_turn_loses_no_payment() {
     for index in 0..VALIDATOR_COUNT {
         network.cluster.kill_validator(index).unwrap();
         let segment = &list_files(&network.get_data_path(index).join("log"), "segment")[0];
-        halve_file(segment);
+        halve_file(&network, segment);
         let remainder = std::fs::read(segment).unwrap();
         assert!(!remainder.windows(last_payment.len()).any(|window| window == last_payment));
         network.cluster.restart_validator(index).unwrap();
@@ -108,7 +110,7 @@ fn a_validator_is_not_ready_while_no_peer_can_repair_it() {
         .map(|index| list_files(&network.get_data_path(index).join("log"), "segment").remove(0))
         .collect();
     let backup = std::fs::read(&segments[1]).unwrap();
-    segments.iter().for_each(|segment| halve_file(segment));
+    segments.iter().for_each(|segment| halve_file(&network, segment));
     network.cluster.start_stopped().unwrap();
     network.wait_for_log_line(0, "no connected peer supplies");
     let fetch_state = build_fetcher(&network, 0, "/health/ready");

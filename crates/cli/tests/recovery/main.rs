@@ -7,6 +7,7 @@ mod catch_up;
 mod guard;
 mod history;
 mod replacement;
+mod restart;
 mod support;
 mod upgrade;
 

@@ -2,9 +2,6 @@
 
 mod liveness;
 
-#[path = "restart/mod.rs"]
-mod restart;
-
 use std::process::Command;
 use std::time::Duration;
 

@@ -139,6 +139,13 @@ impl PaymentCluster {
         self.payments.last().unwrap().1.transaction.0.to_vec()
     }
 
+    /// Returns the lowest offset in `bytes` at which a confirmed payment starts.
+    pub fn find_first_payment(&self, bytes: &[u8]) -> Option<usize> {
+        let transactions = Vec::from_iter(self.payments.iter().map(|(_, record)| &record.transaction.0[..]));
+        (0..bytes.len())
+            .find(|offset| transactions.iter().any(|payment| bytes[*offset..].starts_with(payment)))
+    }
+
     pub fn get_data_path(&self, index: usize) -> PathBuf {
         self.cluster.get_config(index).data_directory.clone()
     }
