@@ -76,11 +76,19 @@ pub(crate) fn convert_page(
     })
 }
 
+/// Ends a page that would be the last, although `error` says that earlier records are unavailable. As at a gap in the
+/// history, the page keeps its records, and the next call reports the error.
+pub(crate) fn defer_page_error(page: &mut Page<TransactionRecord>, error: RpcError) -> RpcResult<()> {
+    let last_item = page.items.last().ok_or(error)?;
+    page.next_cursor = Some(format_cursor((last_item.height, last_item.entry_index)));
+    Ok(())
+}
+
 /// Fails on a restored chain, whose history cannot show that no transaction applied before its genesis.
-fn check_not_restored(backend: &Backend) -> RpcResult<()> {
+pub(crate) fn check_not_restored(backend: &Backend) -> RpcResult<()> {
     let Some(chain_id) = mesa_api::parse_predecessor(&backend.genesis) else { return Ok(()) };
     let message = format!(
-        "this chain has no such transaction yet, but one may have applied before the restore, so ask an archive of chain {chain_id}"
+        "this chain has no further such transaction, but one may have applied before the restore, so ask an archive of chain {chain_id}"
     );
     Err(RpcError::new(ErrorCode::HistoryUnavailable, message))
 }
@@ -220,10 +228,10 @@ impl HistoryRead for FindTransactions {
             ));
         }
         let request = build_page_request(context, self.cursor.as_deref(), self.limit)?;
-        let page =
+        let mut page =
             convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))?;
-        if page.items.is_empty() && page.next_cursor.is_none() && self.cursor.is_none() {
-            check_not_restored(backend)?;
+        if page.next_cursor.is_none() {
+            check_not_restored(backend).or_else(|error| defer_page_error(&mut page, error))?;
         }
         Ok(page)
     }

@@ -7,7 +7,7 @@ use mesa_storage::{EXTENDED_INDEX_RULES_VERSION, StateView};
 use mesa_types::{AccountId, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
-use crate::history::{HistoryRead, build_page_request, convert_page};
+use crate::history::{HistoryRead, build_page_request, check_not_restored, convert_page, defer_page_error};
 use crate::state::{StateRead, format_cursor, parse_cursor, read_state};
 
 /// A scan of this many takes a few milliseconds. An index would cost every validator memory and startup time.
@@ -20,17 +20,17 @@ impl HistoryRead for GetFills {
         let wallet = backend.store.read_state(request.level).get_wallet(self.wallet);
         wallet.ok_or_else(|| build_not_found_error("wallet", self.wallet))?;
         let mut page = convert_page(backend, backend.store.list_by_trader(self.wallet, &request))?;
-        if page.next_cursor.is_none() && may_have_unindexed_fills(backend, self.wallet, context)? {
-            // As at a gap in the history, the next call reports what is missing.
-            let last_item = page.items.last().ok_or_else(|| {
+        if page.next_cursor.is_none() {
+            if may_have_unindexed_fills(backend, self.wallet, context)? {
                 let message = format!(
                     "wallet {} may have traded before rules version {EXTENDED_INDEX_RULES_VERSION}, whose fills have no \
                      index; replay the topic fills with afterHeight",
                     self.wallet
                 );
-                RpcError::new(ErrorCode::HistoryUnavailable, message)
-            })?;
-            page.next_cursor = Some(format_cursor((last_item.height, last_item.entry_index)));
+                defer_page_error(&mut page, RpcError::new(ErrorCode::HistoryUnavailable, message))?;
+            } else if has_sent_before_restore(backend, self.wallet)? {
+                check_not_restored(backend).or_else(|error| defer_page_error(&mut page, error))?;
+            }
         }
         Ok(page)
     }
@@ -40,6 +40,13 @@ impl HistoryRead for GetFills {
 fn has_extended_index(backend: &Backend, height: u64) -> RpcResult<bool> {
     let summary = backend.store.read_summary(height).map_err(|error| backend.convert_storage_error(error))?;
     Ok(summary.is_none_or(|summary| summary.header.rules_version >= EXTENDED_INDEX_RULES_VERSION))
+}
+
+fn has_sent_before_restore(backend: &Backend, wallet: WalletId) -> RpcResult<bool> {
+    if mesa_api::parse_predecessor(&backend.genesis).is_none() {
+        return Ok(false);
+    }
+    Ok(backend.node.read_genesis_nonce(wallet).map_err(|error| backend.convert_storage_error(error))? > 0)
 }
 
 /// A wallet trades only from its first transaction on.

@@ -110,3 +110,51 @@ async fn cursor_above_the_context_skips_no_record() {
         );
     }
 }
+
+#[tokio::test]
+async fn records_of_a_previous_chain_are_not_reported_as_absent() {
+    let name = format!("second, after height 9 of chain {0} with result {0}", "1".repeat(64));
+    let fixture = Fixture::start_on(TestChain::with_first_nonce(&name, 4, 5), build_config()).await;
+    fixture.chain.controls.lock().genesis_nonce = 5;
+    fixture.chain.controls.lock().rules_version = Some(3);
+    fixture.chain.confirm_block(&[
+        fixture.sign_transfer(1, 5, 1),
+        fixture.sign_instruction(1, 6, build_order(0, Side::Buy, 1, 1)),
+        fixture.sign_instruction(2, 5, build_order(0, Side::Sell, 1, 1)),
+    ]);
+    let mut actual = Vec::new();
+    for (method, mut params) in
+        [("findTransactions", json!({ "reference": "invoice" })), ("getFills", json!({ "wallet": 1 }))]
+    {
+        let mut page = read_confirmed(&fixture, method, params.clone()).await;
+        assert_eq!(page["items"].as_array().unwrap().len(), 1, "{method}");
+        params["cursor"] = page["nextCursor"].take();
+        actual.push(read_confirmed(&fixture, method, params).await == "history_unavailable");
+    }
+    actual.push(read_confirmed(&fixture, "getFills", json!({ "wallet": 3 })).await == "history_unavailable");
+    assert_eq!(actual, [true; 3]);
+    // A wallet that sent nothing before the restore has not traded.
+    fixture.chain.controls.lock().genesis_nonce = 0;
+    let page = read_confirmed(&fixture, "getFills", json!({ "wallet": 1 })).await;
+    assert_eq!((page["items"].as_array().unwrap().len(), &page["nextCursor"]), (1, &Value::Null));
+}
+
+/// `mesa balances --at` exports the state before this height. Release 0.3.0 stored such times under one wrong clock.
+#[tokio::test]
+#[should_panic(expected = "findHeight omits blocks that precede the time")]
+async fn known_issue_unsorted_block_times_give_a_wrong_height_without_an_error() {
+    let fixture = Fixture::start().await;
+    for height in 1..=200 {
+        fixture.chain.controls.lock().clock_offset_ms =
+            if (80..120).contains(&height) { 3_600_000 } else { 0 };
+        fixture.chain.confirm_block(&[]);
+    }
+    let timestamp_ms = 170_000;
+    let block = read_confirmed(&fixture, "getBlock", json!({ "height": 160 })).await;
+    assert!(block["timestampMs"].as_u64().unwrap() < timestamp_ms);
+    let actual = read_confirmed(&fixture, "findHeight", json!({ "timestampMs": timestamp_ms })).await;
+    assert!(
+        actual.as_u64().is_none_or(|height| height > 160),
+        "findHeight omits blocks that precede the time: it returned {actual}"
+    );
+}

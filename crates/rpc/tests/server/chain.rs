@@ -52,6 +52,8 @@ pub struct Controls {
     pub root_depth: Option<u64>,
     /// That of the next blocks. The default is 1.
     pub rules_version: Option<u8>,
+    /// What is added to the timestamps of the next blocks.
+    pub clock_offset_ms: u64,
     /// What the node reports as every wallet's nonce in the genesis.
     pub genesis_nonce: u64,
 }
@@ -227,13 +229,14 @@ impl TestChain {
         let mut builder = PayloadBuilder::default();
         entries.iter().for_each(|entry| builder.push(entry));
         let payload = builder.finish();
+        let clock_offset_ms = self.controls.lock().clock_offset_ms;
         let header = BlockHeader {
             rules_version: self.controls.lock().rules_version.unwrap_or(1),
             slot: Slot(parent.slot.0 + 2),
             height: parent.height + 1,
             parent_id: parent.block_id,
             confirmed_id: parent.block_id,
-            timestamp_ms: 1000 * (parent.height + 1),
+            timestamp_ms: 1000 * (parent.height + 1) + clock_offset_ms,
             payload_hash: Hash::digest(&[&payload]),
         };
         let block = Block::new(&self.chain_id, header, payload).unwrap();
