@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use mesa_api::methods::{GetStatus, GetWallet};
-use mesa_api::{AssetInfo, ErrorCode, HoldInfo, ReadOptions};
+use mesa_api::{AssetInfo, ErrorCode, EventInfo, HoldInfo, ReadOptions};
 use mesa_client::Client;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
-use mesa_types::{AssetId, Instruction, WalletId};
+use mesa_types::{AssetId, Instruction, Slot, WalletId};
 use serde_json::json;
 
 use super::transfer::PaymentArguments;
@@ -80,6 +80,8 @@ struct ResolvedHold<'a> {
     from: WalletId,
     to: WalletId,
     asset: &'a AssetInfo,
+    /// A confirmed slot at which the hold is live.
+    slot: Slot,
 }
 
 async fn list_holds<'a>(
@@ -98,6 +100,7 @@ async fn list_holds<'a>(
             from: accounts[&hold.from].wallet,
             to: accounts[&hold.to].wallet,
             asset,
+            slot,
         };
         resolved.extend(holds.into_iter().map(resolve));
     }
@@ -111,6 +114,22 @@ impl HoldArguments {
         let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
         let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
         hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
+    }
+}
+
+impl ResolvedHold<'_> {
+    /// Returns the amount in the proven receipt that placed the hold. A capture of less would release the rest.
+    async fn prove_amount(&self, client: &Client) -> anyhow::Result<u64> {
+        let HoldInfo { from, to, hold_id, amount, expiry_slot } = self.hold;
+        let options = ReadOptions::CONFIRMED.with_min_slot(self.slot);
+        let receipt = client.get_verified_nonce_receipt(self.from, hold_id, options).await;
+        let receipt =
+            receipt.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
+        ensure!(
+            receipt.value.events.contains(&EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot }),
+            "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt"
+        );
+        Ok(amount)
     }
 }
 
@@ -156,10 +175,16 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             }
             Command::Capture { hold, amount, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let ResolvedHold { hold, asset, .. } = hold.find_hold(&sender).await?;
-                let amount = amount.map_or(Ok(hold.amount), |text| parse_positive_amount(&text, asset))?;
+                let found = hold.find_hold(&sender).await?;
+                let amount = match amount {
+                    Some(text) => parse_positive_amount(&text, found.asset)?,
+                    None => found.prove_amount(sender.get_client()).await?,
+                };
                 sender
-                    .execute_instruction(build_capture(sender.get_client(), &hold, amount).await?, output)
+                    .execute_instruction(
+                        build_capture(sender.get_client(), &found.hold, amount).await?,
+                        output,
+                    )
                     .await
             }
             Command::Void { hold, signer } => {
@@ -178,7 +203,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
 async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> anyhow::Result<()> {
     let catalog = Catalog::read(client).await?;
     let (mut objects, mut rows) = (Vec::new(), Vec::new());
-    for ResolvedHold { hold, from, to, asset } in list_holds(client, &catalog, wallet).await? {
+    for ResolvedHold { hold, from, to, asset, .. } in list_holds(client, &catalog, wallet).await? {
         let (id, amount, expiry_slot) =
             (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
         objects.push(json!({

@@ -6,6 +6,7 @@ mod banks;
 mod exports;
 mod failover;
 mod freezes;
+mod holds;
 mod interruptions;
 mod later_versions;
 mod payees;

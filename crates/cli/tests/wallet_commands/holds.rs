@@ -1,0 +1,51 @@
+//! Commands that read live holds from a validator that misreports them.
+
+use serde_json::json;
+
+use crate::proxy::{Faults, Proxy};
+use crate::shell::Shell;
+
+fn start_with_hold() -> (Shell, Proxy) {
+    let shell = Shell::start(1);
+    shell
+        .run_text("hold place --key alice --to bob --amount 20 --asset EUR --reference held --expires-in 1h");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    (shell, proxy)
+}
+
+#[test]
+fn capture_of_a_whole_hold_proves_its_amount() {
+    let (shell, proxy) = start_with_hold();
+    let command = format!("hold capture --key bob --from alice --id 0 --rpc {}", proxy.address);
+    let faults = Faults {
+        alteration: Some(("getHolds", |page| {
+            page["items"].as_array_mut().unwrap().iter_mut().for_each(|hold| hold["amount"] = json!("1"))
+        })),
+        ..Faults::default()
+    };
+    proxy.set_faults(faults);
+    shell.assert_failure(&command, "differs from its proven receipt");
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getTransactionByNonce", |response| {
+            let name = "history_unavailable";
+            response.as_object_mut().unwrap().remove("result");
+            response["error"] = json!({ "code": 2005, "message": name, "data": { "name": name } });
+        })),
+        ..faults
+    });
+    shell.assert_failure(&command, "pass --amount");
+    shell.run_text(&format!("{command} --amount 20"));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
+}
+
+#[test]
+#[should_panic(expected = "the row of the hidden hold was paid")]
+fn known_issue_validator_hides_a_live_hold_from_a_payout() {
+    let (shell, proxy) = start_with_hold();
+    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,20,EUR,held\n");
+    let command = format!("payout pay.csv --key alice --rpc {}", proxy.address);
+    shell.assert_failure(&command, "held for capture");
+    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
+    shell.build_command(&command).output().unwrap();
+    assert!(shell.read_balance("bob", "EUR") != "1000020.00", "the row of the hidden hold was paid");
+}
