@@ -81,3 +81,18 @@ async def test_address_that_drops_packets_does_not_hide_the_next(
         monkeypatch.setattr(socket, "getaddrinfo", lambda *_: entries)
         async with await Client.connect("localhost:1") as client:
             assert client.genesis.chain_id == cluster.chain_id
+
+
+async def test_subscription_with_several_addresses_outlasts_its_client(cluster: Cluster) -> None:
+    async with (
+        open_wallet(cluster, 2) as (wallet, proxies),
+        await wallet.client.subscribe(models.SlotsTopic()) as updates,
+    ):
+        wallet.client.close()
+        # The pause exceeds the delay after which the next address is tried.
+        for proxy in proxies:
+            proxy.delay_seconds = 1
+        assert updates.cursor is not None
+        last_height = updates.cursor + 500
+        while (await anext(updates)).context.height < last_height:
+            pass

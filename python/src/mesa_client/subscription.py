@@ -6,7 +6,7 @@ from typing import Self
 
 from .checks import check_notification
 from .connection import Socket, decode_json
-from .errors import MesaError
+from .errors import MesaError, TransportError
 from .failover import Endpoints
 from .models import (
     BookSnapshot,
@@ -111,6 +111,9 @@ class Subscription:
         """Stores the notification after the cursor from the validator at `index`, subscribing if needed."""
         try:
             if index not in self._sockets:
+                # A closed client opens no socket, but the attempt on an open one must continue.
+                if self._endpoints.is_closed and self._sockets:
+                    raise TransportError("the client is closed")
                 await self._subscribe_at(index)
             if self._is_closed:
                 return self.close()
