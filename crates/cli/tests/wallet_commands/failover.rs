@@ -3,6 +3,7 @@
 mod nonces;
 mod outcomes;
 mod recovery;
+mod sponsors;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -470,3 +470,16 @@ fn an_unreadable_block_of_a_segment_is_damage_and_the_other_batches_are_kept() {
         assert_eq!(fixture.open(0).1.safety_state, StoredSafetyState::Intact(build_state(9)));
     }
 }
+
+/// A start cannot tell which acked blocks the damaged batch held, so it discards the intact state that follows.
+#[test]
+#[should_panic(expected = "damage in an earlier batch cost the safety state")]
+fn known_issue_damage_that_a_start_finds_first_costs_the_safety_state() {
+    let fixture = Fixture::new();
+    let steps = fixture.write_batches(4, SEGMENT_BYTES);
+    let mut files = fixture.read_files();
+    get_last_segment(&mut files)[steps[1].1.start + SECTOR_BYTES] ^= 1;
+    let recovered = fixture.recover_from(&files);
+    assert_eq!(recovered.records, [1, 3, 4].map(|height| build_proposal(height, 1200)));
+    assert!(!is_lost(&recovered), "damage in an earlier batch cost the safety state");
+}

@@ -127,6 +127,17 @@ impl ChainModel {
         self
     }
 
+    /// Replaces the events of the block receipt at `height`. No result changes.
+    pub fn with_block_events(mut self, height: u64, events: &[Event]) -> Self {
+        let (executed, mut receipts) = (self.get_block(height), ReceiptList::default());
+        for receipt in executed.receipts.iter().take(executed.block.get_entry_count()) {
+            receipts.push(receipt.get_id(), receipt.get_code(), 0, &Vec::from_iter(receipt.iter_events()));
+        }
+        receipts.push(TransactionId(executed.block.get_id().0), Code::Applied, 0, events);
+        self.blocks[height as usize - 1] = Arc::new(ExecutedBlock { receipts, ..(**executed).clone() });
+        self
+    }
+
     pub fn get_block(&self, height: u64) -> &Arc<ExecutedBlock> {
         &self.blocks[height as usize - 1]
     }

@@ -17,6 +17,8 @@ const MAX_ERROR_MS: u64 = MAX_RAISE_MS + CLOCK_TOLERANCE_MS;
 struct TestValidator {
     clock: LeaderClock,
     offset_ms: i64,
+    /// What it adds to each planned timestamp.
+    forged_offset_ms: u64,
     is_paused: bool,
     /// The number of blocks that it has received.
     received_count: usize,
@@ -52,6 +54,7 @@ impl TestChain {
         let validators = Vec::from_iter((0..count).map(|index| TestValidator {
             clock: LeaderClock::new(rule, ValidatorId(index), START_MS),
             offset_ms: random.random_range(-200..=200),
+            forged_offset_ms: 0,
             is_paused: false,
             received_count: 0,
         }));
@@ -106,6 +109,7 @@ impl TestChain {
             let (now_ms, slot) = (self.now_ms.saturating_add_signed(validator.offset_ms), Slot(height + 3));
             let BlockTiming { timestamp_ms, is_suspended } =
                 validator.clock.plan_block(now_ms, &self.stakes, slot, height);
+            let timestamp_ms = timestamp_ms + validator.forged_offset_ms;
             let header = BlockHeader {
                 rules_version: 3,
                 slot,
@@ -288,4 +292,20 @@ fn known_issue_a_restarted_wrong_clock_dates_an_empty_block_if_the_window_is_1()
     chain.run_blocks(400, &[]);
     chain.assert_payments_are_dated(first_index);
     chain.assert_times_ascend(first_index);
+}
+
+/// The median counts blocks, and a minority of the stake can lead most of a window's blocks.
+#[test]
+#[should_panic(expected = "the time falls")]
+fn known_issue_forged_timestamps_of_a_minority_reverse_block_times() {
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[33]);
+        let first_index = chain.run_start();
+        for index in chain.choose_minority() {
+            chain.validators[index].forged_offset_ms = HOUR_MS as u64;
+        }
+        let demoted = chain.choose_minority();
+        chain.run_blocks(800, &demoted);
+        chain.assert_times_ascend(first_index);
+    }
 }

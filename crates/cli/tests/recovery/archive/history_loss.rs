@@ -239,3 +239,55 @@ fn a_new_archive_takes_pruned_blocks_but_no_abandoned_ones_from_a_halted_archive
     assert_eq!(status.node.halt_reason, None);
     new_archive.assert_has_payments(&network);
 }
+
+/// A file size limit stands in for the full disk. Only a running validator reads its expired blocks back from an archive.
+#[test]
+#[should_panic(expected = "the validator exited before it pruned archived blocks")]
+fn known_issue_a_start_on_a_full_disk_prunes_nothing_if_an_archive_is_listed() {
+    // The first listed archive never runs, so the expired blocks accumulate.
+    let (absent_archive, mut archive) = (Archive::new(), Archive::new());
+    let archive_addresses = vec![absent_archive.get_address()];
+    let tuning = Tuning { history_retention_blocks: Some(100), archive_addresses, ..build_tuning() };
+    let cluster = LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(1) });
+    let mut network = PaymentCluster::resume(cluster.unwrap(), Vec::new());
+    let (data_path, config_path) =
+        (network.get_data_path(0), network.cluster.get_directory().get_config_path(0));
+    archive.start_process(&network.cluster, &[]);
+    let has_expired_blocks = |_: &_| {
+        let oldest = list_files(&data_path.join("snapshots"), "snapshot").into_iter().next();
+        oldest
+            .and_then(|path| mesa_storage::SnapshotHeader::read(&path).ok())
+            .is_some_and(|header| header.height > 200)
+    };
+    let height = network.cluster.wait_until_status(0, has_expired_blocks).unwrap().finalized_height;
+    archive.wait_until_status(&network, |status| status.finalized_height >= height);
+    network.cluster.kill_all().unwrap();
+    archive.kill_process();
+    let text = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(&config_path, text.replace(&absent_archive.get_address(), &archive.get_address()))
+        .unwrap();
+
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$0" validator --config "$1""#, PROGRAM]);
+    command.arg(&config_path).stderr(std::process::Stdio::piped());
+    let mut validator = spawn_child(command).unwrap();
+    let mut wait_for_exit = || {
+        let start_time = Instant::now();
+        while validator.try_wait().unwrap().is_none() && start_time.elapsed() < WAIT_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(25));
+        }
+    };
+    // The archive answers late, as after a long read, so that it does not race with the first failed write.
+    wait_for_exit();
+    archive.start_process(&network.cluster, &[]);
+    wait_for_exit();
+    validator.kill().unwrap();
+    let log = String::from_utf8(validator.wait_with_output().unwrap().stderr).unwrap();
+    assert!(log.contains("too large"), "{log}");
+    let is_pruned = read_first_stored_height(&data_path) > 1;
+
+    // The same directory is pruned once writes succeed.
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_status(0, |_| read_first_stored_height(&data_path) > 1).unwrap();
+    assert!(is_pruned, "the validator exited before it pruned archived blocks");
+}

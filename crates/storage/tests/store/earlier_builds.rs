@@ -1,0 +1,98 @@
+//! Wrong history that an earlier build left on the disk.
+
+use mesa_storage::*;
+use mesa_types::receipt::OrderChange;
+use mesa_types::{Event, Hash, MarketId, ReceiptList, Side, WalletId};
+
+use crate::chain_model::*;
+use crate::history::list_volume_files;
+
+const MAKER: WalletId = WalletId(7);
+const FILL_HEIGHT: u64 = 10;
+const SNAPSHOT_HEIGHT: u64 = 30;
+const LAST_HEIGHT: u64 = SNAPSHOT_HEIGHT + ROOT_DEPTH;
+
+fn build_model_with_fill(rules_version: u8) -> ChainModel {
+    let maker = OrderChange {
+        market: MarketId(0),
+        wallet: MAKER,
+        client_order_id: 1,
+        side: Side::Buy,
+        price: 1,
+        quantity: 1,
+    };
+    ChainModel::with_rules_version(rules_version, LAST_HEIGHT, 3)
+        .with_block_events(FILL_HEIGHT, &[Event::Fill { maker, remaining: 0 }])
+}
+
+/// The history of the directory is durable up to `SNAPSHOT_HEIGHT`.
+fn write_directory(model: &ChainModel) -> tempfile::TempDir {
+    let path = tempfile::tempdir().unwrap();
+    let config = StoreConfig {
+        snapshot_interval_blocks: SNAPSHOT_HEIGHT,
+        index_memory_entries: 1 << 20,
+        ..build_config()
+    };
+    Node::start(path.path(), model, config).advance_to_snapshot(model, SNAPSHOT_HEIGHT);
+    path
+}
+
+/// A build without rules version 3 indexes every block as one of version 2, and no file records which build wrote a run.
+#[test]
+#[should_panic(expected = "the fill is omitted without an error")]
+fn known_issue_an_outdated_index_omits_the_fills_of_version_3_blocks() {
+    let model = build_model_with_fill(3);
+    let (path, outdated_path) = (write_directory(&model), write_directory(&build_model_with_fill(2)));
+    let count_fills = || {
+        let request = PageRequest {
+            level: ReadLevel::Finalized,
+            heights: 1..=SNAPSHOT_HEIGHT,
+            cursor: None,
+            is_descending: true,
+            limit: 10,
+        };
+        let node = Node::start(path.path(), &model, build_config());
+        node.store.list_by_trader(MAKER, &request).map(|page| page.records.len())
+    };
+    assert_eq!(count_fills(), Ok(1));
+    for source in
+        [".run", "manifest"].into_iter().flat_map(|name| list_volume_files(outdated_path.path(), name))
+    {
+        std::fs::copy(&source, path.path().join(source.strip_prefix(outdated_path.path()).unwrap())).unwrap();
+    }
+    assert_ne!(count_fills(), Ok(0), "the fill is omitted without an error");
+}
+
+/// Only a replay recomputes receipts, and it starts at a snapshot. Release 0.3.0 published snapshots above wrong ones.
+#[test]
+#[should_panic(expected = "no restart recomputed the wrong receipts")]
+fn known_issue_wrong_receipts_below_every_snapshot_are_not_recomputed() {
+    // Every result of the model has the hash zero, and its receipts have no fill.
+    fn compute_hash(receipts: &ReceiptList) -> Hash {
+        let mut events = receipts.iter().flat_map(|receipt| receipt.iter_events());
+        if events.any(|event| matches!(event, Event::Fill { .. })) {
+            Hash::digest(&[b"fill"])
+        } else {
+            Hash::ZERO
+        }
+    }
+    let (path, model) = (write_directory(&build_model_with_fill(1)), ChainModel::new(LAST_HEIGHT, 3));
+    let read_after_restart = || {
+        let config = StoreConfig { compute_receipts_hash: Some(compute_hash), ..build_config() };
+        let mut node = Node::start(path.path(), &model, config);
+        node.advance_to(&model, LAST_HEIGHT);
+        node.store.flush().unwrap();
+        assert_eq!(
+            node.store.read_block(FILL_HEIGHT + 1),
+            Ok(Some(model.build_stored_block(FILL_HEIGHT + 1)))
+        );
+        node.store.read_block(FILL_HEIGHT)
+    };
+    let expected = Ok(Some(model.build_stored_block(FILL_HEIGHT)));
+    let is_recomputed = (0..3).any(|_| {
+        let actual = read_after_restart();
+        assert!(actual.is_err() || actual == expected, "the wrong receipts were served");
+        actual.is_ok()
+    });
+    assert!(is_recomputed, "no restart recomputed the wrong receipts");
+}
