@@ -12,12 +12,16 @@ use crate::history::run_backfill;
 const SNAPSHOT_INTERVAL: u64 = 90;
 
 fn assert_serves_peers(node: &Node, model: &ChainModel, context: &str) {
-    let snapshot_height =
-        node.directory.list_snapshots().unwrap().first().map_or(0, |stored| stored.header.height);
-    assert!(node.store.get_first_proposal_height() <= snapshot_height + 1, "{context}");
-    for height in snapshot_height + 1..=node.store.get_position(ReadLevel::Finalized).height {
-        let actual = node.store.read_proposal(height);
-        assert_eq!(actual, Ok(Some(model.build_proposal(height))), "height {height}, {context}");
+    let read_snapshot_height =
+        || node.directory.list_snapshots().unwrap().first().map_or(0, |stored| stored.header.height);
+    // A snapshot may be published, and the blocks below it pruned, at any time. So each is listed after the read.
+    assert!(node.store.get_first_proposal_height() <= read_snapshot_height() + 1, "{context}");
+    for height in read_snapshot_height() + 1..=node.store.get_position(ReadLevel::Finalized).height {
+        let (actual, expected) = (node.store.read_proposal(height), Ok(Some(model.build_proposal(height))));
+        assert!(
+            actual == expected || height <= read_snapshot_height(),
+            "height {height}, {context}: {actual:?}"
+        );
     }
 }
 
