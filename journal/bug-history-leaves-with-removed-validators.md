@@ -11,3 +11,5 @@ A refusal alone was the first idea. It misses the reproduced case, in which the 
 **Cost.** A removed validator runs until the backfill ends, and until it is stopped if the history is lost everywhere. The replies are not authenticated, so a faulty network path can release it early.
 
 **Test.** `a_removed_validator_serves_history_while_its_successor_lacks_it` in `crates/cli/tests/recovery/replacement/liveness.rs`.
+
+**A defect of the fix.** A model tester read that a release from an address that one member has now and another had before could count for the latter. It now counts for the current one (`a_reused_address_belongs_to_its_current_member`).

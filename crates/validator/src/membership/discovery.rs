@@ -188,13 +188,33 @@ impl Discovery {
             .chain(self.announced_addresses.clone())
             .map(|address| (address, None))
             .collect();
-        for id in super::list_members(&latest).into_iter().choose_multiple(random, QUERIED_PEER_COUNT) {
-            let addresses = super::peers::list_addresses(sets, id, &self.configured_addresses);
-            targets.extend(addresses.into_iter().map(|address| (address, Some(id))));
+        let list_addresses = |id| (id, super::peers::list_addresses(sets, id, &self.configured_addresses));
+        let members: Vec<_> = super::list_members(&latest).into_iter().map(list_addresses).collect();
+        for (_, addresses) in members.iter().choose_multiple(random, QUERIED_PEER_COUNT) {
+            targets.extend(addresses.iter().map(|address| (address.clone(), find_owner(&members, address))));
         }
         self.runtime.block_on(join_all(targets.into_iter().map(async |(address, member)| {
             let reply = mesa_network::query_peer(&address, first_number.into(), QUERY_TIMEOUT).await;
             (address, member, reply.and_then(|bytes| borsh::from_slice(&bytes)))
         })))
+    }
+}
+
+/// Returns the member that has `address`. Each lists its newest first, and that wins over another's previous one.
+fn find_owner(members: &[(ValidatorId, Vec<String>)], address: &str) -> Option<ValidatorId> {
+    let find_index = |addresses: &[String]| addresses.iter().position(|candidate| candidate == address);
+    members.iter().filter_map(|(id, addresses)| Some((find_index(addresses)?, *id))).min().map(|(_, id)| id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reused_address_belongs_to_its_current_member() {
+        let members = [(0, ["b:1", "a:1"]), (1, ["a:1", "c:1"]), (2, ["d:1", "a:1"])]
+            .map(|(id, addresses)| (ValidatorId(id), addresses.map(String::from).to_vec()));
+        assert_eq!(find_owner(&members, "a:1"), Some(ValidatorId(1)));
+        assert_eq!(find_owner(&members, "c:1"), Some(ValidatorId(1)));
     }
 }
