@@ -273,7 +273,7 @@ impl ChainStore {
         self.shared.history.find_expired_heights(first_height, self.shared.get_history_height())
     }
 
-    /// Spares the backfill of `heights`, which a quorum lacks, until the next start. That applies only to the lowest
+    /// Spares the backfill of `heights`, of which no holder remains, durably. That applies only to the lowest
     /// of [`Self::list_backfill_heights`], and only beyond the retention. Returns whether it applied.
     pub fn record_pruned_heights(&self, heights: Range<u64>) -> bool {
         self.shared.history.record_pruned_heights(heights, self.shared.get_history_height())

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 
 use super::History;
 use crate::error::Result;
@@ -30,6 +31,8 @@ pub(super) struct RetentionHeights {
     archive_tip: AtomicU64,
     /// The highest height that this node or a quorum has pruned.
     pruned: AtomicU64,
+    /// Orders the writes of `PRUNED_HEIGHT_FILE`.
+    file_lock: Mutex<()>,
 }
 
 impl RetentionHeights {
@@ -41,7 +44,12 @@ impl RetentionHeights {
                 result => result?.height,
             };
         let archived_height = if config.prunes_only_archived { 0 } else { u64::MAX };
-        Ok(Self { archived: archived_height.into(), archive_tip: 0.into(), pruned: pruned_height.into() })
+        Ok(Self {
+            archived: archived_height.into(),
+            archive_tip: 0.into(),
+            pruned: pruned_height.into(),
+            file_lock: Mutex::default(),
+        })
     }
 
     /// Returns the highest height that the archives are known or reported to store.
@@ -104,15 +112,17 @@ impl History {
         let Some(lowest) = defects.into_iter().min_by_key(|defect| defect.start) else { return false };
         let end_height = heights.end.min(lowest.end).min(self.get_first_retained_height(finalized_height));
         let is_pruned = heights.start == lowest.start && heights.start < end_height;
-        if is_pruned {
-            self.retention.pruned.fetch_max(end_height - 1, Ordering::Relaxed);
+        // The validators that denied the blocks may have left by the next start.
+        if is_pruned && let Err(error) = self.store_pruned_height(end_height - 1) {
+            tracing::warn!(%error, "cannot store the pruned height");
         }
         is_pruned
     }
 
     /// Call it before the blocks up to `height` are deleted, so that no backfill fetches them again.
     pub(super) fn store_pruned_height(&self, height: u64) -> Result<()> {
-        self.retention.pruned.fetch_max(height, Ordering::Relaxed);
+        let _guard = self.retention.file_lock.lock();
+        let height = self.retention.pruned.fetch_max(height, Ordering::Relaxed).max(height);
         PrunedHeight { height }
             .write_file(&self.context.directory.get_history_path().join(PRUNED_HEIGHT_FILE))
     }

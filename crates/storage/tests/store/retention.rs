@@ -177,3 +177,19 @@ fn known_issue_a_new_retention_frees_nothing_in_a_single_volume() {
     let node = Node::start(path.path(), &model, config);
     assert!(!node.store.list_history_gaps().is_empty(), "no expired block of the only volume is pruned");
 }
+
+#[test]
+fn heights_without_a_holder_stay_pruned_after_a_restart() {
+    let model = ChainModel::new(100, 6);
+    let path = write_directory(&model);
+    zero_rows(path.path(), &(1..20));
+    let config =
+        || StoreConfig { history_retention_blocks: Some(10), prunes_only_archived: true, ..build_config() };
+    let node = Node::start(path.path(), &model, config());
+    (1..20).for_each(|height| assert!(node.store.read_block(height).is_err()));
+    assert!(node.store.record_pruned_heights(1..20), "{:?}", node.store.list_backfill_heights());
+    drop(node);
+    let node = Node::start(path.path(), &model, config());
+    (1..20).for_each(|height| assert!(node.store.read_block(height).is_err()));
+    assert_eq!(node.store.list_backfill_heights(), []);
+}

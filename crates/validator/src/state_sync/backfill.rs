@@ -1,5 +1,6 @@
 //! Fetches damaged and missing history from several peers at once, and stores it in order.
 
+mod denials;
 pub(super) mod verification;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use mesa_storage::{ChainStore, StoredBlock};
 use mesa_types::ValidatorId;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::denials::Denials;
 use self::verification::verify_batch;
 use super::chain_conflict::check_adjacent_blocks;
 use super::fetcher::Fetcher;
@@ -39,16 +41,13 @@ pub(super) trait BackfillTarget {
     /// Returns the heights to fetch, as ascending disjoint ranges.
     fn list_heights(&self) -> Vec<Range<u64>>;
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
-    /// Reports that no connected peer supplied `heights`, and that `lacking_peers` denied having them. Returns whether
-    /// they count as pruned from now on.
-    fn record_unavailable_heights(&self, heights: Range<u64>, lacking_peers: &[ValidatorId]) -> bool;
+    /// Reports that no holder of `heights` remains. Returns whether they count as pruned from now on.
+    fn record_unavailable_heights(&self, heights: Range<u64>) -> bool;
 }
 
-/// The history of `validator`.
+/// This validator's history.
 pub(super) struct LocalHistory<'a> {
     pub store: &'a std::sync::Arc<ChainStore>,
-    pub sets: &'a SetHistory,
-    pub validator: ValidatorId,
 }
 
 impl BackfillTarget for LocalHistory<'_> {
@@ -61,12 +60,8 @@ impl BackfillTarget for LocalHistory<'_> {
         Ok(self.store.backfill_blocks(blocks)?)
     }
 
-    fn record_unavailable_heights(&self, heights: Range<u64>, lacking_peers: &[ValidatorId]) -> bool {
-        // Every ready validator has the blocks that await an archive, so a quorum never lacks them.
-        let committee = self.sets.get_latest();
-        let lacking = BTreeSet::from_iter(lacking_peers.iter().chain([&self.validator]));
-        let stake: u64 = lacking.into_iter().map(|validator| committee.get_stake(*validator)).sum();
-        stake >= committee.get_quorum_stake() && self.store.record_pruned_heights(heights)
+    fn record_unavailable_heights(&self, heights: Range<u64>) -> bool {
+        self.store.record_pruned_heights(heights)
     }
 }
 
@@ -77,16 +72,14 @@ struct Task {
     /// The verified blocks, or none yet.
     blocks: Vec<StoredBlock>,
     failed_peers: BTreeSet<ValidatorId>,
-    /// Where the histories of some of the failed peers resume.
-    resume_heights: Vec<u64>,
-    /// Those peers.
-    lacking_peers: Vec<ValidatorId>,
+    denials: Denials,
 }
 
 /// The tasks of a step, by first height.
 type Tasks = BTreeMap<u64, Task>;
 
 pub(super) struct Backfill {
+    own_id: ValidatorId,
     /// The time per block of each peer's last transfer. Faster peers are asked first, after those not yet measured.
     block_durations: BTreeMap<ValidatorId, Duration>,
     /// The number of recent blocks that fill a batch.
@@ -108,8 +101,9 @@ struct Progress {
 }
 
 impl Backfill {
-    pub fn new() -> Self {
+    pub fn new(own_id: ValidatorId) -> Self {
         Self {
+            own_id,
             block_durations: BTreeMap::new(),
             batch_block_count: MAX_BATCH_BLOCKS as u64,
             min_height: 0,
@@ -130,8 +124,9 @@ impl Backfill {
         let mut tasks = self.plan_tasks(target.list_heights());
         if peers.is_empty()
             && let Some(&first_height) = tasks.keys().next()
+            && Denials::default().proves_absence(sets, self.own_id)
         {
-            target.record_unavailable_heights(first_height..u64::MAX, &[]);
+            target.record_unavailable_heights(first_height..u64::MAX);
         }
         if tasks.is_empty() || peers.is_empty() {
             return Ok(self.end_pass(tasks.is_empty()));
@@ -145,15 +140,26 @@ impl Backfill {
             tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * timeout)
         {
             if peers.iter().all(|peer| first.get().failed_peers.contains(peer)) {
-                let (first_height, task) = first.remove_entry();
-                if let Some(&end_height) = task.resume_heights.iter().min()
-                    && target.record_unavailable_heights(first_height..end_height, &task.lacking_peers)
+                let (first_height, mut task) = first.remove_entry();
+                // Only the lowest defect can count as pruned. In an overlay, the connected peers are not a quorum.
+                if self.min_height == 0 && !task.denials.resume_heights.is_empty() {
+                    task.denials.query_remaining_peers(
+                        &mut transfers,
+                        sets,
+                        self.own_id,
+                        first_height,
+                        peers,
+                    );
+                }
+                let resume_heights = &task.denials.resume_heights;
+                if let Some(&end_height) = resume_heights.iter().min()
+                    && task.denials.proves_absence(sets, self.own_id)
+                    && target.record_unavailable_heights(first_height..end_height)
                 {
                     break;
                 }
                 // The choice is random, because a faulty peer could name the lowest or the highest height.
-                let next_height =
-                    task.resume_heights.choose(&mut rand::rng()).copied().unwrap_or(task.end_height);
+                let next_height = resume_heights.choose(&mut rand::rng()).copied().unwrap_or(task.end_height);
                 if self.min_height == 0 {
                     tracing::warn!(
                         first_height,
@@ -161,7 +167,7 @@ impl Backfill {
                         "no connected peer supplies these damaged or missing blocks"
                     );
                 }
-                (self.min_height, has_timed_out) = (next_height, task.resume_heights.is_empty());
+                (self.min_height, has_timed_out) = (next_height, resume_heights.is_empty());
                 break;
             }
             let overdue_delay = min_overdue_delay.max(self.estimate_max_duration());
@@ -273,9 +279,8 @@ impl Backfill {
             BlockBatch::Blocks { blocks, results, confirmation } => {
                 verify_batch(sets, &heights, blocks, &results, &confirmation)
             }
-            BlockBatch::Gap { next_height } => {
-                task.resume_heights.push(next_height.max(heights.start + 1));
-                task.lacking_peers.push(peer);
+            denial @ (BlockBatch::Gap { next_height } | BlockBatch::GapWhileRepairing { next_height }) => {
+                task.denials.record_reply(peer, heights.start, &denial);
                 anyhow::bail!("the peer's history resumes at height {next_height}")
             }
         });

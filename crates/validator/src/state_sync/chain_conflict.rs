@@ -183,7 +183,7 @@ fn request_block(
             BlockBatch::Blocks { blocks, results, confirmation } => {
                 Ok(verify_batch(sets, &(height..height + 1), blocks, &results, &confirmation)?.pop())
             }
-            BlockBatch::Gap { .. } => Ok(None),
+            BlockBatch::Gap { .. } | BlockBatch::GapWhileRepairing { .. } => Ok(None),
         });
         Some((completion.peer, block))
     })

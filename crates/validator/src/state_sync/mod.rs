@@ -111,8 +111,8 @@ impl StateSync {
     }
 
     fn run_client(self, mut fetcher: Fetcher, lag_reports: Receiver<()>) -> anyhow::Result<()> {
-        let mut backfill = Backfill::new();
-        let target = LocalHistory { store: &self.store, sets: &self.sets, validator: self.validator };
+        let mut backfill = Backfill::new(self.validator);
+        let target = LocalHistory { store: &self.store };
         let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
         let (mut confirmed_height, mut progress_time) = (0, Instant::now());
         loop {

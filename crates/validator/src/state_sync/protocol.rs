@@ -95,4 +95,6 @@ pub(super) enum BlockBatch {
     Blocks { blocks: Vec<BatchBlock>, results: Vec<BlockResult>, confirmation: Confirmation },
     /// The server's history lacks the first height, and resumes at `next_height`.
     Gap { next_height: u64 },
+    /// Replaces `Gap` while the server's history is incomplete, so it does not show that the block is archived or pruned.
+    GapWhileRepairing { next_height: u64 },
 }

@@ -176,6 +176,9 @@ impl SyncServer {
         // Without this height, the client would skip the intact blocks above the damage too.
         let next_height = resume_height
             .with_context(|| format!("block {} is not readable with a confirmation", heights.start))?;
-        Ok(BlockBatch::Gap { next_height })
+        Ok(match self.store.get_health().is_complete() {
+            true => BlockBatch::Gap { next_height },
+            false => BlockBatch::GapWhileRepairing { next_height },
+        })
     }
 }

@@ -476,7 +476,7 @@ impl BackfillTarget for MissingHeights {
         Ok(())
     }
 
-    fn record_unavailable_heights(&self, _: std::ops::Range<u64>, _: &[ValidatorId]) -> bool {
+    fn record_unavailable_heights(&self, _: std::ops::Range<u64>) -> bool {
         false
     }
 }
@@ -516,7 +516,8 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
     };
     let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(2));
     let target = MissingHeights(Mutex::new(vec![1..3, UNAVAILABLE_HEIGHTS, 30..31, 100..LAST_HEIGHT + 1]));
-    let (mut backfill, peers): (_, Vec<_>) = (Backfill::new(), (0..40).map(ValidatorId).collect());
+    let (mut backfill, peers): (_, Vec<_>) =
+        (Backfill::new(ValidatorId(40)), (0..40).map(ValidatorId).collect());
     for step_count in 0.. {
         if target.list_heights() == [UNAVAILABLE_HEIGHTS] {
             break;
@@ -531,6 +532,112 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
         "{} requests; peers that send single blocks are avoided",
         asked_peers.len()
     );
+}
+
+/// Lacks block 1 until it is stored or given up.
+#[derive(Default)]
+struct MissingBlock(Mutex<Option<BackfillResult>>);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum BackfillResult {
+    Stored,
+    Pruned,
+}
+
+impl BackfillTarget for MissingBlock {
+    fn list_heights(&self) -> Vec<std::ops::Range<u64>> {
+        self.0.lock().is_none().then_some(1..2).into_iter().collect()
+    }
+
+    fn store_blocks(&self, _: &[StoredBlock]) -> anyhow::Result<()> {
+        *self.0.lock() = Some(BackfillResult::Stored);
+        Ok(())
+    }
+
+    fn record_unavailable_heights(&self, _: std::ops::Range<u64>) -> bool {
+        *self.0.lock() = Some(BackfillResult::Pruned);
+        true
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PeerHistory {
+    Unreachable,
+    Pruned,
+    Repairing,
+    HasBlock,
+}
+
+/// Backfills block 1 on validator 0, which has `own_stake`. `peers` has the stakes and histories of the ids from 1 on, and
+/// the first `connected_count` of them are connected. A request connects any other that is reachable.
+fn backfill_first_block(
+    own_stake: u64,
+    peers: &[(u64, PeerHistory)],
+    connected_count: u16,
+) -> Option<BackfillResult> {
+    let chain = Chain::with_height(1);
+    let mut set = chain.committee.get_set().clone();
+    set.members[0].info.stake = own_stake;
+    for (seed, (stake, _)) in (2..).zip(peers) {
+        let keys = ValidatorKeys::new(SigningKey::from_seed([seed; 32]));
+        let info = keys.to_validator_info(*stake, SignatureScheme::Ed25519);
+        set.members.push(validator_set::Member { info, address: Default::default() });
+    }
+    let chain = Chain { committee: chain.committee.with_proven_set(set).unwrap(), ..chain };
+    let (sets, (handle, queues)) = (chain.build_sets(), SyncHandle::new());
+    let connected_peers: std::collections::BTreeSet<_> = (1..=connected_count).map(ValidatorId).collect();
+    let connected_peers = Arc::new(Mutex::new(connected_peers));
+    let (peers, dialed_peers) = (peers.to_vec(), connected_peers.clone());
+    let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
+        let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
+            panic!("expected a request")
+        };
+        let bytes = encode(&match peers[peer.to_index() - 1].1 {
+            PeerHistory::Unreachable => return,
+            PeerHistory::Pruned => BlockBatch::Gap { next_height: 2 },
+            PeerHistory::Repairing => BlockBatch::GapWhileRepairing { next_height: 2 },
+            PeerHistory::HasBlock => BlockBatch::Blocks {
+                blocks: chain.blocks.clone(),
+                results: vec![chain.blocks[0].summary.result],
+                confirmation: chain.build_confirmation(),
+            },
+        });
+        dialed_peers.lock().insert(peer);
+        let chunk = Some(Chunk { object_length: bytes.len() as u64, bytes });
+        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
+    };
+    // Replies are queued before the fetcher waits, so only an unreachable peer reaches the timeout.
+    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(2));
+    let (mut backfill, target) = (Backfill::new(ValidatorId(0)), MissingBlock::default());
+    for _ in 0..3 {
+        let peers: Vec<_> = connected_peers.lock().iter().copied().collect();
+        backfill.run_step(&target, &mut fetcher, &sets, &peers).unwrap();
+    }
+    target.0.into_inner()
+}
+
+#[test]
+fn a_block_is_not_given_up_while_a_possible_holder_is_unreachable() {
+    use PeerHistory::*;
+    assert_eq!(backfill_first_block(1, &[(0, Unreachable)], 0), None);
+    assert_eq!(backfill_first_block(1, &[(0, Repairing), (0, Unreachable)], 1), None);
+    assert_eq!(backfill_first_block(1, &[(1, Repairing), (1, Repairing), (1, Unreachable)], 2), None);
+}
+
+#[test]
+fn a_block_is_given_up_if_every_id_or_a_quorum_with_complete_history_denies_it() {
+    use PeerHistory::*;
+    let expected = Some(BackfillResult::Pruned);
+    assert_eq!(backfill_first_block(1, &[], 0), expected);
+    assert_eq!(backfill_first_block(1, &[(1, Repairing), (0, Repairing)], 2), expected);
+    assert_eq!(backfill_first_block(1, &[(1, Pruned), (1, Pruned), (1, Unreachable)], 2), expected);
+}
+
+#[test]
+fn a_backfill_dials_the_validators_that_are_not_its_neighbors() {
+    use PeerHistory::*;
+    assert_eq!(backfill_first_block(1, &[(1, Pruned); 120], 16), Some(BackfillResult::Pruned));
+    assert_eq!(backfill_first_block(1, &[(0, Repairing), (0, HasBlock)], 1), Some(BackfillResult::Stored));
 }
 
 #[test]
@@ -564,7 +671,7 @@ fn a_backfill_on_a_saturated_link_requests_few_batches_twice() {
     let send_frame = Arc::new(move |peer, frame| link.send((peer, frame)).unwrap());
     let mut fetcher = Fetcher::new(send_frame, queues.replies, 16 * REPLY_DURATION);
     let target = MissingHeights(Mutex::new(vec![1..2, 2..256 * BATCH_COUNT + 1]));
-    let (mut backfill, peers) = (Backfill::new(), [0, 1, 2, 3].map(ValidatorId));
+    let (mut backfill, peers) = (Backfill::new(ValidatorId(40)), [0, 1, 2, 3].map(ValidatorId));
     while !target.list_heights().is_empty() {
         backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers).unwrap();
     }
