@@ -25,3 +25,8 @@ Clients must accept fragmented messages, as RFC 6455 requires. Under memory pres
 
 **Tests.** `crates/rpc/tests/memory` counts the heap with its own allocator. Without the fixes it grew by 149 to 275 MB, against a bound of 94 MB for the tests' capacities.
 The last two rows have the `*_capacity` unit tests and `one_address_leaves_most_of_the_proof_queue_to_others`.
+
+**Regression.** A model tester of these fixes found that the single job looked up 2,048 retried transactions in one turn, so eight connections held every read thread, and `accounts` notifications came up to 10 s late.
+A response is now built in slices of 64 records, one per turn, and each is checked, encoded and charged before it waits. A connection builds four such responses at once, so that bytes that it cannot read do not fill its share.
+A subscription that is behind also scans up to the latest block in one turn. Ending the lookups at a deadline was rejected, because executed payments would be reported as `pending`.
+The test is `retried_batch_takes_a_turn_of_a_read_thread_per_slice`.

@@ -18,6 +18,8 @@ use crate::backend::{RETRY_AFTER_MS, RpcResult};
 use crate::client_table::ClientTable;
 use crate::fair_queue::{QUEUE_COUNT, ServiceTimes};
 
+/// The responses that one connection builds in slices at once. More would fill its share with bytes that it cannot read.
+const PARTIAL_RESPONSE_LIMIT: usize = 4;
 /// The connections of one address may hold this multiple of what is free, which is at most 80% of the capacity.
 const SOURCE_SHARE_FACTOR: usize = 4;
 /// Closed connections can leave awaited transactions behind, so reserves too end at this multiple of the capacity.
@@ -93,6 +95,7 @@ pub(crate) struct ClientConnection {
     /// The number of its transactions that one signature check takes at most.
     pub slice_size: AtomicUsize,
     pub proof_permits: Semaphore,
+    pub partial_response_permits: Semaphore,
     /// The total length of its `LargeMessage` values.
     pub message_bytes: AtomicUsize,
     /// When the last request arrived, on the table's clock.
@@ -126,6 +129,7 @@ impl ClientConnection {
             virtual_times: Default::default(),
             slice_size: INITIAL_SLICE_SIZE.into(),
             proof_permits: Semaphore::new(CONCURRENT_PROOF_LIMIT),
+            partial_response_permits: Semaphore::new(PARTIAL_RESPONSE_LIMIT),
             message_bytes: 0.into(),
             activity_time_us: table.read_clock().into(),
             eviction: SetOnce::new(),

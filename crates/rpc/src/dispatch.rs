@@ -178,19 +178,38 @@ impl Route<'_> {
         }
     }
 
-    /// Builds, checks and encodes the results in one step, so that no record exists without a thread or a charge.
+    /// Builds the response one slice at a time. Unless it is small, each slice takes its own turn of a read thread.
     async fn encode_submissions(&self, call: SubmissionCall) -> RpcResult<Bytes> {
-        let is_small = call.is_small();
-        let (backend, responder) = (self.backend.clone(), self.responder.clone());
-        let encode = move || {
-            let staleness = backend.get_staleness();
-            let result = call.build_results(&backend).map(|response| backend.check_results(response));
-            responder.encode_response(result, staleness)
+        let (is_small, permits) = (call.is_small(), &self.responder.client.partial_response_permits);
+        let _permit = match is_small {
+            true => None,
+            false => Some(permits.acquire().await.expect("the semaphore is never closed")),
         };
-        if is_small {
-            return Ok(encode());
+        let staleness = self.backend.get_staleness();
+        let mut builder = self.run_step(is_small, move |backend, _| call.start_response(backend)).await?;
+        loop {
+            let advance = move |backend: &Backend, responder: &Responder| {
+                let progress = builder.advance_response(backend, &responder.client)?;
+                Ok(progress.map_break(|response| responder.encode_response(Ok(response), staleness)))
+            };
+            match self.run_step(is_small, advance).await? {
+                ControlFlow::Continue(next_builder) => builder = next_builder,
+                ControlFlow::Break(response) => return Ok(response),
+            }
         }
-        Ok(self.backend.read_pool.run_job(&self.responder.client, encode).await)
+    }
+
+    /// Runs `step` on this task if `is_inline`, and otherwise on a read thread.
+    async fn run_step<T: Send + 'static>(
+        &self,
+        is_inline: bool,
+        step: impl FnOnce(&Backend, &Responder) -> RpcResult<T> + Send + 'static,
+    ) -> RpcResult<T> {
+        if is_inline {
+            return step(self.backend, self.responder);
+        }
+        let (backend, responder) = (self.backend.clone(), self.responder.clone());
+        self.backend.read_pool.run_job(&self.responder.client, move || step(&backend, &responder)).await
     }
 
     async fn answer_call(&self) -> RpcResult<Bytes> {

@@ -3,6 +3,8 @@
 //! A call can wait for minutes, so until its response is encoded it holds only what it is charged for: a fixed amount
 //! per transaction, and the short receipts of its blocks. Other records are read from the history at the end.
 
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +15,14 @@ use mesa_api::methods::{Submit, SubmitAndWait};
 use mesa_api::{Commitment, Context, Response, RpcError, TransactionStatus};
 use mesa_served_check::{AuditedStatus, Submission};
 use mesa_types::{Block, ReceiptView, Slot, TransactionId};
+use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outdated};
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::records::EventBudget;
-use crate::statuses::{PENDING, UncheckedResult, has_ended, is_open};
+use crate::statuses::{LOOKUP_BATCH_SIZE, NonceAudit, PENDING, UncheckedResult, has_ended, is_open};
 use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
 
 /// What each transaction of a call counts against the request memory: its [`Progress`], with an error or an audit.
@@ -266,7 +269,7 @@ impl SubmissionCall {
         Ok(())
     }
 
-    /// Whether [`Self::build_results`] reads no history and has little to check.
+    /// Whether the [`ResponseBuilder`] reads no history and has little to check.
     pub fn is_small(&self) -> bool {
         let get_receipt_length = |state: &Progress| match state {
             Progress::Ended(_) => None,
@@ -278,54 +281,111 @@ impl SubmissionCall {
             && receipt_bytes.is_some_and(|byte_count| byte_count <= MAX_INLINE_RECEIPT_BYTES)
     }
 
-    /// Returns a result for each transaction. Unless [`Self::is_small`], this may read the disk.
-    ///
-    /// An ended transaction for which the response has no room is `pending`, so its client submits it again. A refusal
-    /// would tell the client that this validator does not have it.
-    pub fn build_results(self, backend: &Backend) -> RpcResult<Response<Vec<UncheckedResult>>> {
-        let (commitment, mut budget) = (self.commitment, EventBudget::new());
+    /// Fixes the context of the response. This reads no history.
+    pub fn start_response(self, backend: &Backend) -> RpcResult<ResponseBuilder> {
         let ended = Vec::from_iter(self.transactions.iter().filter_map(|state| match state {
             Progress::Ended(submission) => Some(*submission),
             _ => None,
         }));
         let (context, mut audits) = retry_outdated(|| {
-            let (context, audits) = backend.audit_nonces(&ended, commitment)?;
+            let (context, audits) = backend.audit_nonces(&ended, self.commitment)?;
             backend.reference.check_context(context).map(|()| (context, audits))
         })?;
         audits.retain(|audit| !(self.awaits_finality && is_open(audit)));
-        let mut results = Vec::from_iter(self.transactions.into_iter().map(|state| {
-            let build_open = |submission: Submission, status| {
-                UncheckedResult::from_open_status(Some(submission.get_key().id), status)
-            };
-            let find_status = |submission: Submission| backend.find_open_status(&submission.get_key().id);
-            match state {
-                Progress::Refused(id, error) => UncheckedResult::from_error(id, error),
-                Progress::Pending(submission) => {
-                    build_open(submission, find_status(submission).unwrap_or(PENDING))
+        Ok(ResponseBuilder {
+            context,
+            transactions: self.transactions.into(),
+            audits: audits.into(),
+            budget: EventBudget::new(),
+            results: Vec::new(),
+            charges: vec![self._charge],
+        })
+    }
+}
+
+/// Builds the results of a call in slices, so that other connections get a read thread between them.
+pub(crate) struct ResponseBuilder {
+    context: Context,
+    /// The transactions that have no result yet.
+    transactions: VecDeque<Progress>,
+    /// The audits of those to look up in the history, in the same order.
+    audits: VecDeque<NonceAudit>,
+    budget: EventBudget,
+    results: Vec<Box<RawValue>>,
+    charges: Vec<Charge>,
+}
+
+impl ResponseBuilder {
+    /// Builds, checks and encodes the next results, with at most [`LOOKUP_BATCH_SIZE`] records. Unless
+    /// [`SubmissionCall::is_small`], this may read the disk.
+    ///
+    /// An ended transaction for which the response has no room is `pending`, so its client submits it again. A refusal
+    /// would tell the client that this validator does not have it.
+    fn build_slice(&mut self, backend: &Backend) {
+        let (context, first_index) = (self.context, self.results.len());
+        let (mut results, mut record_count) = (Vec::new(), 0);
+        while record_count < LOOKUP_BATCH_SIZE
+            && let Some(state) = self.transactions.pop_front()
+        {
+            let has_record = matches!(state, Progress::Ended(_) | Progress::Audited(..));
+            record_count += usize::from(has_record && !self.budget.is_spent());
+            results.push(self.build_result(backend, state));
+        }
+        let get_index = |(submission, _): &NonceAudit| submission.get_sequence() as usize - first_index;
+        let audit_count = self.audits.partition_point(|audit| get_index(audit) < results.len());
+        let audits = Vec::from_iter(self.audits.drain(..audit_count));
+        for (audit, result) in audits.iter().zip(backend.find_final_statuses(&audits, &mut self.budget)) {
+            let build_refusal = |error| UncheckedResult::from_error(Some(audit.0.get_key().id), error);
+            results[get_index(audit)] = result.unwrap_or_else(build_refusal);
+        }
+        let checked = backend.check_results(Response { context, value: results }).value;
+        self.results
+            .extend(checked.iter().map(|result| to_raw_value(result).expect("API types are valid JSON")));
+    }
+
+    /// Returns the result of `state` without the history, which is `pending` if it has ended there.
+    fn build_result(&mut self, backend: &Backend, state: Progress) -> UncheckedResult {
+        let build_open = |submission: Submission, status| {
+            UncheckedResult::from_open_status(Some(submission.get_key().id), status)
+        };
+        let find_status = |submission: Submission| backend.find_open_status(&submission.get_key().id);
+        match state {
+            Progress::Refused(id, error) => UncheckedResult::from_error(id, error),
+            Progress::Pending(submission) => {
+                build_open(submission, find_status(submission).unwrap_or(PENDING))
+            }
+            Progress::Watched(submission) => {
+                build_open(submission, find_status(submission).unwrap_or(TransactionStatus::Unknown))
+            }
+            Progress::Ended(submission) => build_open(submission, PENDING),
+            Progress::Audited(submission, ending, audit) => {
+                let id = Some(submission.get_key().id);
+                if !ending.is_reached(&submission, self.context) {
+                    return UncheckedResult { id, status: PENDING, audit: Some(audit) };
                 }
-                Progress::Watched(submission) => {
-                    build_open(submission, find_status(submission).unwrap_or(TransactionStatus::Unknown))
-                }
-                Progress::Ended(submission) => build_open(submission, PENDING),
-                Progress::Audited(submission, ending, audit) => {
-                    let id = Some(submission.get_key().id);
-                    if !ending.is_reached(&submission, context) {
-                        return UncheckedResult { id, status: PENDING, audit: Some(audit) };
-                    }
-                    match ending.build_status(backend, commitment, &mut budget) {
-                        Ok(Some(status)) => UncheckedResult { id, status, audit: Some(audit) },
-                        Ok(None) => build_open(submission, PENDING),
-                        Err(error) => UncheckedResult::from_error(id, error),
-                    }
+                match ending.build_status(backend, self.context.commitment, &mut self.budget) {
+                    Ok(Some(status)) => UncheckedResult { id, status, audit: Some(audit) },
+                    Ok(None) => build_open(submission, PENDING),
+                    Err(error) => UncheckedResult::from_error(id, error),
                 }
             }
-        }));
-        for ((submission, _), result) in audits.iter().zip(backend.find_final_statuses(&audits, &mut budget))
-        {
-            let build_refusal = |error| UncheckedResult::from_error(Some(submission.get_key().id), error);
-            results[submission.get_sequence() as usize] = result.unwrap_or_else(build_refusal);
         }
-        Ok(Response { context, value: results })
+    }
+
+    /// Builds the next slice. Returns the response if that was the last, and otherwise charges it to `client`.
+    pub fn advance_response(
+        mut self,
+        backend: &Backend,
+        client: &Arc<ClientConnection>,
+    ) -> RpcResult<ControlFlow<Response<Vec<Box<RawValue>>>, Self>> {
+        let first_index = self.results.len();
+        self.build_slice(backend);
+        if self.transactions.is_empty() {
+            return Ok(ControlFlow::Break(Response { context: self.context, value: self.results }));
+        }
+        let byte_count = self.results[first_index..].iter().map(|result| result.get().len()).sum();
+        self.charges.push(client.try_charge(Resource::ResponseBytes, byte_count)?);
+        Ok(ControlFlow::Continue(self))
     }
 }
 

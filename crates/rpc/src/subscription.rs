@@ -200,12 +200,13 @@ struct Cursor {
 }
 
 impl Cursor {
-    /// Reads blocks from `height` on until one has a notification, as that at `start_height` does. Returns the last height.
+    /// Reads blocks from `height` on until one has a notification or is the latest. Returns the last height.
     fn scan_blocks(&self, backend: &Backend, mut height: u64) -> RpcResult<(u64, Option<Bytes>)> {
         let deadline = Instant::now() + MAX_SCAN_TIME;
+        let tip_height = backend.get_context(self.request.commitment).height;
         loop {
             let message = self.encode_block(backend, &*read_block(backend, height)?)?;
-            if message.is_some() || height >= self.start_height || Instant::now() >= deadline {
+            if message.is_some() || height >= tip_height || Instant::now() >= deadline {
                 return Ok((height, message));
             }
             height += 1;

@@ -8,6 +8,7 @@ use mesa_api::methods::GetGenesisBalance;
 use mesa_api::{Commitment, TransactionStatus};
 use mesa_rpc::{Resource, RpcConfig};
 use mesa_types::{AccountId, AssetId, Instruction, MarketId};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
@@ -184,4 +185,38 @@ async fn one_address_leaves_most_of_the_proof_queue_to_others() {
     let count_proofs = || Arc::strong_count(&counter) - 2;
     wait_until(|| count_proofs() >= 64).await;
     assert_eq!(count_proofs(), 64);
+}
+
+/// A connection's jobs run in order, so at most one turn of the submission passes between two queued reads.
+#[tokio::test]
+async fn retried_batch_takes_a_turn_of_a_read_thread_per_slice() {
+    let fixture = start_with_one_read_thread().await;
+    let batch = Vec::from_iter((0..2048).map(|nonce| fixture.sign_transfer(1, nonce, 1)));
+    fixture.chain.confirm_block(&batch);
+    let (permit_sender, permits) = std::sync::mpsc::channel::<()>();
+    let (permits, submitted_count) = (Mutex::new(permits), Arc::new(Mutex::new(0)));
+    let hook_count = submitted_count.clone();
+    fixture.chain.controls.lock().read_hook = Some(Arc::new(move || _ = permits.lock().recv()));
+    fixture.chain.controls.lock().submit_hook =
+        Some(Arc::new(move |_, transactions| *hook_count.lock() += transactions.len()));
+    let mut socket = open_socket(&fixture).await;
+    let queue_read = async |socket: &mut Socket| {
+        send_call(socket, 1, "getGenesisBalance", json!({ "account": 7, "commitment": "confirmed" })).await;
+        send_call(socket, 2, "getSlot", json!({ "commitment": "confirmed" })).await;
+        assert_eq!(receive_json(socket).await["id"], 2, "the submission ended in too few turns");
+    };
+    queue_read(&mut socket).await;
+    send_call(&mut socket, 0, "submit", json!({ "transactions": encode_all(&batch) })).await;
+    wait_until(|| *submitted_count.lock() == batch.len()).await;
+    for _ in 0..24 {
+        queue_read(&mut socket).await;
+        permit_sender.send(()).unwrap();
+        assert_eq!(receive_json(&mut socket).await["id"], 1, "the submission ended in too few turns");
+    }
+    drop(permit_sender);
+    assert_eq!(receive_json(&mut socket).await["id"], 1);
+    let response = receive_json(&mut socket).await;
+    let results = response["result"]["value"].as_array().unwrap();
+    let nonces = Vec::from_iter(results.iter().map(|result| result["nonce"].as_u64()));
+    assert_eq!(nonces, Vec::from_iter((0..2048).map(Some)));
 }
