@@ -15,3 +15,7 @@ Reserving the lost ids in the successor's state was rejected: nobody knows how m
 The old archive still cannot prove an absence, because it does not know that its chain has ended.
 
 Tests: `a_restored_chain_refers_to_the_old_archive_which_answers_without_validators`, and the address tests of both clients.
+
+**Regression.** A model tester of this fix found that the 0.3.0 `mesa transaction ID` retries `history_unavailable` for 15 s, and then cannot report its own unapplied payment.
+An id covers the chain id, so `getTransaction` now returns null for a transaction in the mempool or above the requested commitment. Otherwise the error has `isPermanent`, which ends the current clients' retries.
+The id of a transaction that the node does not hold shows no chain, so the 0.3.0 command still reports an unknown status for it. The test is `restored_chain_reports_the_absence_of_its_own_open_transaction`.

@@ -14,3 +14,7 @@ A hold that was placed under version 3 and has no indexed ending is a contradict
 **Cost.** One more lookup for an absent hold. Old fills are only available by replaying the topic `fills`.
 
 **Tests.** `crates/rpc/tests/server/absences.rs`.
+
+**Regression.** A model tester of this fix found that `getFills` failed for every wallet with any transaction before version 3, and only after the client's 15 s of retries.
+The server now reads up to 64 of those transactions, and the list is complete if there are no more and none is an order. A missing seat proves nothing, because an order can be funded from accounts.
+The remaining errors carry `isPermanent`, which ends both clients' retries. The tests are `fills_are_complete_if_no_unindexed_transaction_is_an_order` and `python/tests/test_retries.py`.

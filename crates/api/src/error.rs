@@ -118,6 +118,9 @@ define_objects! {
         /// If the unavailable history is pruned: the highest block time that the node pruned, in Unix milliseconds.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub pruned_timestamp_ms: Option<u64>,
+        /// True if no node of this chain stores or indexes the unavailable history, so a retry does not help.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub is_permanent: Option<bool>,
     }
 }
 
@@ -138,8 +141,14 @@ impl RpcError {
 
     /// Builds an error without values.
     pub fn new(name: ErrorCode, message: impl Into<String>) -> Self {
-        let data =
-            ErrorData { name, expected: None, actual: None, retry_after_ms: None, pruned_timestamp_ms: None };
+        let data = ErrorData {
+            name,
+            expected: None,
+            actual: None,
+            retry_after_ms: None,
+            pruned_timestamp_ms: None,
+            is_permanent: None,
+        };
         Self { code: name as i32, message: message.into(), data }
     }
 
@@ -164,6 +173,13 @@ impl RpcError {
         let mut error =
             Self::new(ErrorCode::Overloaded, format!("{queue_name} is full, retry in {retry_after_ms} ms"));
         error.data.retry_after_ms = Some(retry_after_ms);
+        error
+    }
+
+    /// Builds a `history_unavailable` error for history that no node of this chain can serve.
+    pub fn from_permanent_gap(message: String) -> Self {
+        let mut error = Self::new(ErrorCode::HistoryUnavailable, message);
+        error.data.is_permanent = Some(true);
         error
     }
 

@@ -209,7 +209,7 @@ impl Client {
     }
 
     /// Runs `attempt` on one validator after another until it succeeds, fails permanently or `retry_timeout` passes.
-    /// A contradiction is returned once every validator has been tried.
+    /// A contradiction or an error with `isPermanent` is returned once every validator has been tried.
     pub(crate) async fn retry_call<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         attempt: impl Fn(Connection) -> F,
@@ -225,9 +225,7 @@ impl Client {
         let deadline = compute_deadline(self.0.options.retry_timeout);
         loop {
             match self.race_calls(&attempt).await {
-                Err(error)
-                    if error.is_retryable() && !error.is_contradiction() && Instant::now() < deadline =>
-                {
+                Err(error) if error.is_retryable() && !error.is_permanent() && Instant::now() < deadline => {
                     tokio::time::sleep(RETRY_DELAY).await
                 }
                 result => return result,

@@ -46,6 +46,11 @@ impl ClientError {
         matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
     }
 
+    /// Whether waiting cannot help once every validator has been tried.
+    pub(crate) fn is_permanent(&self) -> bool {
+        self.is_contradiction() || matches!(self, Self::Rpc(error) if error.data.is_permanent == Some(true))
+    }
+
     /// Whether a validator of another release may accept the request.
     pub(crate) fn is_unsupported(&self) -> bool {
         matches!(self.get_code(), Some(ErrorCode::MethodNotFound | ErrorCode::InvalidParams))

@@ -90,11 +90,13 @@ pub(crate) fn check_not_restored(backend: &Backend) -> RpcResult<()> {
     let message = format!(
         "this chain has no further such transaction, but one may have applied before the restore, so ask an archive of chain {chain_id}"
     );
-    Err(RpcError::new(ErrorCode::HistoryUnavailable, message))
+    Err(RpcError::from_permanent_gap(message))
 }
 
 impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
+        // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
+        let is_pending = backend.node.find_pending(&self.id).is_some();
         let record =
             backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
         // Only a complete history shows an absence, whatever the lookup says.
@@ -105,12 +107,16 @@ impl HistoryRead for GetTransaction {
                 format!("the history lacks heights {gap:?}, which may hold transaction {}", self.id);
             return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
         }
+        let is_of_this_chain = is_pending || record.is_some();
         match record.filter(|record| record.block.height <= context.height) {
             Some(record) if record.get_receipt().get_id() != self.id => Err(backend
                 .report_contradiction(format!("the lookup of {} returned another transaction", self.id))),
             Some(record) => Ok(Some(backend.build_checked_record(&record)?.0)),
             None => {
-                check_not_restored(backend)?;
+                // An id covers the chain id, so no other chain has a transaction that this one has admitted.
+                if !is_of_this_chain {
+                    check_not_restored(backend)?;
+                }
                 backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
                 backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None)
             }

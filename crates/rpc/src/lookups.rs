@@ -2,13 +2,14 @@
 
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{FindWallets, GetFills, GetHold, GetTransactionByNonce};
-use mesa_api::{Commitment, Context, ErrorCode, EventInfo, HoldInfo, HoldState, Page, Response, RpcError};
+use mesa_api::{Commitment, Context, EventInfo, HoldInfo, HoldState, Page, Response, RpcError};
 use mesa_storage::{EXTENDED_INDEX_RULES_VERSION, StateView};
-use mesa_types::{AccountId, WalletId};
+use mesa_types::{AccountId, Instruction, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::history::{HistoryRead, build_page_request, check_not_restored, convert_page, defer_page_error};
 use crate::state::{StateRead, format_cursor, parse_cursor, read_state};
+use crate::statuses::LOOKUP_BATCH_SIZE;
 
 /// A scan of this many takes a few milliseconds. An index would cost every validator memory and startup time.
 const SCANNED_WALLETS_PER_PAGE: u32 = 1 << 17;
@@ -27,7 +28,7 @@ impl HistoryRead for GetFills {
                      index; replay the topic fills with afterHeight",
                     self.wallet
                 );
-                defer_page_error(&mut page, RpcError::new(ErrorCode::HistoryUnavailable, message))?;
+                defer_page_error(&mut page, RpcError::from_permanent_gap(message))?;
             } else if has_sent_before_restore(backend, self.wallet)? {
                 check_not_restored(backend).or_else(|error| defer_page_error(&mut page, error))?;
             }
@@ -49,13 +50,37 @@ fn has_sent_before_restore(backend: &Backend, wallet: WalletId) -> RpcResult<boo
     Ok(backend.node.read_genesis_nonce(wallet).map_err(|error| backend.convert_storage_error(error))? > 0)
 }
 
-/// A wallet trades only from its first transaction on.
+/// A wallet trades only from its first order on. One with over [`LOOKUP_BATCH_SIZE`] unindexed transactions may have.
 fn may_have_unindexed_fills(backend: &Backend, wallet: WalletId, context: Context) -> RpcResult<bool> {
     if context.height == 0 || has_extended_index(backend, 1)? {
         return Ok(false);
     }
-    let first_record = GetTransactionByNonce { wallet, nonce: 0 }.read_chain(backend, context)?;
-    first_record.map_or(Ok(false), |record| Ok(!has_extended_index(backend, record.height)?))
+    let view = backend.store.read_state(to_level(context.commitment));
+    let (height, next_nonce) = (view.get_position().height, view.get_nonces(&[wallet])[0]);
+    drop(view);
+    backend.reference.check_nonce(height, wallet.0, next_nonce)?;
+    for nonce in 0..next_nonce.unwrap_or(0) {
+        let record =
+            backend.check_nonce_record((wallet, nonce), backend.store.find_by_nonce(wallet, nonce))?;
+        if has_extended_index(backend, record.block.height)? {
+            break;
+        }
+        if nonce == LOOKUP_BATCH_SIZE as u64 || may_place_order(&record.entry) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn may_place_order(entry: &[u8]) -> bool {
+    Transaction::decode(entry).ok().is_none_or(|transaction| {
+        matches!(
+            transaction.body.instruction,
+            Instruction::PlaceOrder { .. }
+                | Instruction::PlaceExpiringOrder { .. }
+                | Instruction::ReplaceQuotes { .. }
+        )
+    })
 }
 
 impl StateRead for GetHold {
@@ -117,7 +142,7 @@ fn check_never_placed(
     let message = format!(
         "{description} before rules version {EXTENDED_INDEX_RULES_VERSION}, whose endings have no index"
     );
-    Err(RpcError::new(ErrorCode::HistoryUnavailable, message))
+    Err(RpcError::from_permanent_gap(message))
 }
 
 impl StateRead for FindWallets {

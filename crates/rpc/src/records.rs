@@ -213,7 +213,7 @@ impl Backend {
             let message = format!(
                 "nonce {nonce} of wallet {wallet} was consumed before this chain's genesis; ask an archive of the previous chain"
             );
-            return Err(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, message));
+            return Err(mesa_api::RpcError::from_permanent_gap(message));
         }
         let record = record.ok_or_else(|| build_error("has no transaction with it"))?;
         if self.decode_key(&record.entry).is_none_or(|key| (key.wallet, key.nonce) != (wallet, nonce)) {

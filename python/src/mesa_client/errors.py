@@ -12,6 +12,8 @@ class MesaError(Exception):
     is_retryable = True
     is_contradiction = False
     """Whether an answer contradicts its request, its proof or itself."""
+    is_permanent = False
+    """Whether waiting cannot help once every validator has been tried."""
     is_unsupported = False
     """Whether a validator of another release may accept the request."""
 
@@ -24,6 +26,7 @@ class RpcError(MesaError):
         self.name = error.data.name
         self.details = error.data
         self.is_retryable = error.is_retryable
+        self.is_permanent = bool(error.data.is_permanent)
         self.is_unsupported = self.name in ("method_not_found", "invalid_params")
 
 

@@ -181,7 +181,12 @@ class Endpoints:
                 )
             except MesaError as error:
                 is_retryable = error.is_retryable or (retries_unsupported and error.is_unsupported)
-                if not is_retryable or error.is_contradiction or time.monotonic() >= deadline:
+                if (
+                    not is_retryable
+                    or error.is_contradiction
+                    or error.is_permanent
+                    or time.monotonic() >= deadline
+                ):
                     raise
             first_index = None
             await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -52,6 +52,7 @@ class ErrorData(_Model):
     actual: str | None = None
     retry_after_ms: int | None = None
     pruned_timestamp_ms: int | None = None
+    is_permanent: bool | None = None
 
 
 class ErrorObject(_Model):

@@ -1,6 +1,9 @@
 //! A null or a last page never hides a record.
 
-use mesa_types::{AccountId, Instruction, Leg, Side, Slot};
+use mesa_api::methods::GetFills;
+use mesa_api::{ErrorCode, ReadOptions};
+use mesa_client::{Client, ClientOptions};
+use mesa_types::{AccountId, Instruction, Leg, Side, Slot, WalletId};
 use serde_json::{Value, json};
 
 use crate::chain::{ROOT_DEPTH, TestChain};
@@ -157,4 +160,45 @@ async fn known_issue_unsorted_block_times_give_a_wrong_height_without_an_error()
         actual.as_u64().is_none_or(|height| height > 160),
         "findHeight omits blocks that precede the time: it returned {actual}"
     );
+}
+
+#[tokio::test]
+async fn fills_are_complete_if_no_unindexed_transaction_is_an_order() {
+    let fixture = Fixture::start().await;
+    let sign_transfers =
+        |wallet, count| Vec::from_iter((0..count).map(|nonce| fixture.sign_transfer(wallet, nonce, 1)));
+    let sign_order =
+        |wallet, nonce, side| fixture.sign_instruction(wallet, nonce, build_order(nonce, side, 1, 1));
+    fixture
+        .chain
+        .confirm_block(&[sign_transfers(1, 64), sign_transfers(2, 70), sign_transfers(0, 5)].concat());
+    fixture.chain.confirm_block(&[sign_order(0, 5, Side::Buy), sign_order(2, 70, Side::Sell)]);
+    fixture.chain.controls.lock().rules_version = Some(3);
+    fixture.chain.confirm_block(&[sign_order(1, 64, Side::Buy), sign_order(3, 0, Side::Sell)]);
+    let page = read_confirmed(&fixture, "getFills", json!({ "wallet": 1 })).await;
+    assert_eq!((page["items"].as_array().unwrap().len(), &page["nextCursor"]), (1, &Value::Null));
+    // A client that retried would exceed the timeout.
+    let options = ClientOptions { retry_timeout: 100 * TEST_TIMEOUT, ..build_options() };
+    let client = Client::connect(&[&fixture.server.address], options).await.unwrap();
+    for wallet in [0, 2] {
+        let method = GetFills { wallet: WalletId(wallet), cursor: None, limit: None };
+        let result = tokio::time::timeout(TEST_TIMEOUT, client.read(&method, ReadOptions::CONFIRMED)).await;
+        assert_eq!(result.unwrap().unwrap_err().get_code(), Some(ErrorCode::HistoryUnavailable));
+    }
+}
+
+#[tokio::test]
+async fn restored_chain_reports_the_absence_of_its_own_open_transaction() {
+    let name = format!("second, after height 9 of chain {0} with result {0}", "1".repeat(64));
+    let fixture = Fixture::start_on(TestChain::with_first_nonce(&name, 4, 5), build_config()).await;
+    let transactions = [fixture.sign_transfer(1, 5, 1)];
+    let params = json!({ "id": fixture.compute_key(&transactions[0]).id, "commitment": "finalized" });
+    let read_transaction = async || fixture.call_json("getTransaction", params.clone()).await;
+    assert_eq!(read_transaction().await["error"]["data"]["isPermanent"], true);
+    fixture.submit_transactions(&transactions).await;
+    assert_eq!(read_transaction().await["result"].get("value"), Some(&Value::Null));
+    fixture.chain.confirm_block(&transactions);
+    assert_eq!(read_transaction().await["result"].get("value"), Some(&Value::Null));
+    fixture.confirm_empty_blocks(ROOT_DEPTH);
+    assert_eq!(read_transaction().await["result"]["value"]["nonce"], 5);
 }
