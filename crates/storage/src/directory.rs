@@ -202,6 +202,8 @@ impl DataDirectory {
 
     /// Returns the published snapshots, newest first. One with a damaged header or sidecar is omitted.
     pub fn list_snapshots(&self) -> Result<Vec<StoredSnapshot>> {
+        // A snapshot that is being removed would look damaged.
+        let _guard = self.snapshot_lock.lock();
         let mut snapshots = Vec::new();
         for height in self.list_snapshot_heights()? {
             match self.read_stored_snapshot(height) {
@@ -305,6 +307,18 @@ fn remove_snapshot(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_waits_for_the_removal_of_a_snapshot() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path(), ChainId([1; 32])).unwrap();
+        let (guard, (sender, listing)) = (directory.snapshot_lock.lock(), std::sync::mpsc::sync_channel(1));
+        let reader = directory.clone();
+        std::thread::spawn(move || sender.send(reader.list_snapshots()));
+        assert!(listing.recv_timeout(std::time::Duration::from_millis(200)).is_err());
+        drop(guard);
+        assert_eq!(listing.recv().unwrap().unwrap(), []);
+    }
 
     #[test]
     fn the_last_clone_releases_the_lock_despite_a_copy_of_its_descriptor() {

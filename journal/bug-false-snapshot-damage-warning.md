@@ -1,0 +1,13 @@
+# Pruning logged a damaged snapshot that was only being removed
+
+**Found** by a model tester of the storage fixes, a few times per 100 s on a pruning validator. Only the log was affected.
+
+**Cause.** The new bound on pruning lists the snapshots while another thread removes the oldest, and a missing file counts as damage.
+
+**Fix.** The listing takes the lock that publishing and removal hold.
+
+**Cost.** Pruning can wait for one removal.
+
+**Test.** `a_listing_waits_for_the_removal_of_a_snapshot` in `crates/storage/src/directory.rs`.
+
+The same tester found that a directory which only `772eec4` has pruned fails every dated statement, where 0.3.0 took its pruned time for 0. That time is really unknown, and 0 omits misdated postings silently, so the refusal stays. An operator command that accepts the stored range would end it, and was not built.
