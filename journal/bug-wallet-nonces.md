@@ -17,3 +17,7 @@ Nothing tells an abandoned transaction from one that is being stored. Waiting fo
 **Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s. Signing waits for at most half a lifetime.
 
 **Tests.** Seeded models in `crates/client/src/nonces/tests.rs` and `python/tests/test_nonce_model.py`; `failover::nonces` and `python/tests/test_nonces.py` on a validator.
+
+**Regression,** found by a model tester of this fix. After an `Expired` outcome, a Python `Wallet` could sign one consumed nonce permanently, so every payment was `Superseded`.
+`replace_state` raised the first unconsumed nonce before the removal that starts there, so a confirmed submission that had not yet returned stayed live. It now only lowers that nonce. Rust removes every lower entry, and was correct.
+The random operations do not reach this state, so both models have `refresh_after_an_expiry_removes_a_consumed_submission`. The Rust model also asserts again, as the tests that it replaced did, that a refused last nonce is assigned next, and the exact list of gaps.

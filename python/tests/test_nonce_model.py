@@ -114,6 +114,7 @@ def test_random_operations_keep_the_invariants() -> None:
                     model.send_noops([])
                 case _ if model.payments:
                     model.advance_payment(generator.choice(model.payments[-6:]), generator.randrange(6))
+            assert model.tracker.next_nonce >= model.tracker.first_unconsumed, seed
         model.slot += LIFETIME_SLOTS
         for payment in model.payments:
             if payment.stage == "submitting":
@@ -121,3 +122,23 @@ def test_random_operations_keep_the_invariants() -> None:
         assert not model.tracker.has_open_gap(), seed
         assert model.sign_payment() == model.chain_nonce, seed
     assert noop_count > 300
+
+
+def test_refresh_after_an_expiry_removes_a_consumed_submission() -> None:
+    model = Model()
+    model.sign_payment()
+    model.slot += LIFETIME_SLOTS
+    model.sign_payment()
+    expired, confirmed = model.payments
+    for payment in (expired, expired, confirmed, confirmed):
+        model.advance_payment(payment, 3)
+    model.send_noops([])
+    # The chain has consumed nonce 7, and its submission has not returned.
+    for expected_nonce in (8, 9):
+        assert model.sign_payment() == expected_nonce
+        payment = model.payments[-1]
+        model.advance_payment(confirmed, 3)
+        model.advance_payment(payment, 3)
+        model.advance_payment(payment, 3)
+        model.send_noops([])
+        model.advance_payment(payment, 3)

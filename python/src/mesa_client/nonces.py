@@ -111,7 +111,8 @@ class NonceTracker:
         if self._expired_slot is not None and self._expired_slot <= slot:
             self._expired_slot = None
             if self.first_unconsumed == previous_nonce:
-                self.first_unconsumed = chain_nonce
+                # Only `_observe_chain_nonce` raises it, because that removes the consumed transactions.
+                self.first_unconsumed = min(previous_nonce, chain_nonce)
         self.observe_state(chain_nonce, slot)
 
     def find_refresh_slot(self, current_slot: int) -> int | None:

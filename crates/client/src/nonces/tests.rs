@@ -40,6 +40,18 @@ struct Model {
 }
 
 impl Model {
+    fn new(chain_nonce: u64) -> Self {
+        let tracker = NonceTracker::new(chain_nonce);
+        Self { tracker, start_time: Instant::now(), slot: 0, chain_nonce, payments: Vec::new() }
+    }
+
+    /// Signs a payment, starts its submission, and returns its nonce.
+    fn submit_payment(&mut self) -> u64 {
+        let nonce = self.sign_payment();
+        self.advance_payment(self.payments.len() - 1, 2);
+        nonce
+    }
+
     fn get_time(&self, slot: u64) -> Instant {
         self.start_time + Duration::from_secs(slot)
     }
@@ -149,13 +161,7 @@ fn random_operations_keep_the_invariants() {
     let mut noop_count = 0;
     for seed in 0..300 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut model = Model {
-            tracker: NonceTracker::new(7),
-            start_time: Instant::now(),
-            slot: 0,
-            chain_nonce: 7,
-            payments: Vec::new(),
-        };
+        let mut model = Model::new(7);
         for _ in 0..200 {
             let (now, count) = (model.get_time(model.slot), model.payments.len());
             match random.random_range(0..16) {
@@ -191,4 +197,44 @@ fn random_operations_keep_the_invariants() {
         assert_eq!(model.sign_payment(), model.chain_nonce, "seed {seed}");
     }
     assert!(noop_count > 300, "the operations left only {noop_count} gaps");
+}
+
+#[test]
+fn last_nonce_is_assigned_again_only_after_an_outcome() {
+    for (choice, expected_stage, expected_nonce) in [(1, Stage::Ended, 11), (0, Stage::Interrupted, 12)] {
+        let mut model = Model::new(10);
+        assert_eq!([model.submit_payment(), model.submit_payment()], [10, 11]);
+        model.advance_payment(1, choice);
+        assert_eq!(model.payments[1].stage, expected_stage);
+        assert_eq!(model.sign_payment(), expected_nonce);
+    }
+}
+
+#[test]
+fn gaps_exclude_active_consumed_and_trailing_nonces() {
+    let mut model = Model::new(10);
+    (0..6).for_each(|_| _ = model.submit_payment());
+    for index in [0, 1, 3, 5] {
+        model.tracker.finish_submission(&model.payments[index].transaction, None);
+    }
+    model.tracker.observe_chain_nonce(11);
+    assert_eq!(Vec::from_iter(model.tracker.list_gaps(0, model.start_time)), [11, 13]);
+}
+
+#[test]
+fn refresh_after_an_expiry_removes_a_consumed_submission() {
+    let mut model = Model::new(7);
+    model.sign_payment();
+    model.slot += LIFETIME_SLOTS;
+    model.sign_payment();
+    [0, 0, 1, 1].into_iter().for_each(|index| model.advance_payment(index, 3));
+    model.execute_next(&[]);
+    // The chain has consumed nonce 7, and its submission has not returned.
+    for (index, expected_nonce) in [(2, 8), (3, 9)] {
+        assert_eq!(model.submit_payment(), expected_nonce);
+        model.advance_payment(1, 3);
+        model.advance_payment(index, 3);
+        model.execute_next(&[]);
+        model.advance_payment(index, 3);
+    }
 }
