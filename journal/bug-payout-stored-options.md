@@ -14,3 +14,6 @@ A version 2 journal has no height, so its confirmations cover the payments below
 **Cost.** Payout journals have version 3, which 0.3.0 refuses. The unexpired batch of an older journal is cancelled and signed again, for up to one `noop` per row.
 
 **Tests.** `payouts/duplicates.rs` and `payouts/model.rs` in the commands' tests.
+
+**Regression,** found by a model tester of this fix. Once a confirmation's height was pruned, the payout could not resume with either option that its error named: the height overrode `--since`, and `--pay-again` had counted.
+The search now starts at the later of the two heights, and the error names `--pay-again=LINE,...`. As for any row, a payment before `--since` is then not found. Test: `since_limits_the_search_after_a_journaled_confirmation`.

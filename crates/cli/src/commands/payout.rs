@@ -363,10 +363,15 @@ impl<'a> Payout<'a> {
             Some(Cutoff::Height(height)) => Some(*height),
             _ => None,
         };
+        let since_height = find_first_height(&self.sender, self.arguments.since, options);
         match cutoffs.iter().map(get_height).min() {
             None => Ok(u64::MAX),
+            // `--since` only narrows this search, so a time that has no height, such as a pruned one, is not an error.
+            Some(Some(height)) if self.arguments.since.is_some() => {
+                Ok(since_height.await.map_or(height, |since_height| since_height.max(height)))
+            }
             Some(Some(height)) => Ok(height),
-            Some(None) => find_first_height(&self.sender, self.arguments.since, options).await,
+            Some(None) => since_height.await,
         }
     }
 
@@ -377,7 +382,8 @@ impl<'a> Payout<'a> {
         contents: &Contents,
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, u64)> {
-        const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, or pass --pay-again";
+        const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
+                                    or pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
         let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await;
         let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
         let (end_height, options) =
