@@ -10,3 +10,6 @@ A row with extra cells is refused if it is also valid when shifted, with any del
 **Cost.** None for ordinary files.
 
 **Tests.** `total_rows_are_refused_and_similar_payments_are_not`, `shifted_row_is_refused_with_every_delimiter`, `leg_whose_amount_may_contain_a_comma_is_refused`.
+
+**Regression,** found by a model tester of this fix. A row with an address was refused for the name `Soma Das` or the reference `Lump sum`, if its amount equalled the sum above it, because one of two words made a label.
+With an address, every word must now belong to a label, and the given names `Soma` and `Suma` do not count. Test: `row_with_an_address_is_a_total_only_with_an_unambiguous_label`.

@@ -8,14 +8,30 @@ use mesa_types::{AssetId, WalletId};
 use super::sheet::Payment;
 
 const TOTAL_LABELS: &str = "total totals subtotal sum count trailer summe gesamt gesamtsumme zwischensumme totale totaal somme suma soma итого 合計 合计";
+/// The labels that are also common given names.
+const AMBIGUOUS_LABELS: [&str; 2] = ["soma", "suma"];
+
+fn split_words(cell: &str) -> Vec<String> {
+    let words = cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
+    words.map(str::to_lowercase).collect()
+}
+
+fn is_label_word(word: &str) -> bool {
+    TOTAL_LABELS.split(' ').any(|label| label == word)
+}
 
 /// Whether `cell` is a label such as `Total` or `Grand total:`, and not a text that mentions one.
 pub fn is_total_label(cell: &str) -> bool {
-    let text = cell.to_lowercase();
-    let words = Vec::from_iter(
-        text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()),
-    );
-    words.len() <= 2 && words.iter().any(|word| TOTAL_LABELS.split(' ').any(|label| label == *word))
+    let words = split_words(cell);
+    words.len() <= 2 && words.iter().any(|word| is_label_word(word))
+}
+
+/// Whether `cell` is a label that cannot be a name or a reference, as `Soma Das` and `Lump sum` can.
+fn is_unambiguous_label(cell: &str) -> bool {
+    let is_allowed = |word: &String| {
+        word == "grand" || word == "sub" || is_label_word(word) && !AMBIGUOUS_LABELS.contains(&word.as_str())
+    };
+    is_total_label(cell) && split_words(cell).iter().all(is_allowed)
 }
 
 /// What distinguishes a total row from a payment.
@@ -26,6 +42,7 @@ pub struct RowShape {
     amount: u128,
     has_address: bool,
     has_label: bool,
+    has_unambiguous_label: bool,
     filled_cell_count: usize,
 }
 
@@ -38,6 +55,7 @@ impl RowShape {
             amount: payment.amount.into(),
             has_address,
             has_label: record.iter().any(is_total_label),
+            has_unambiguous_label: record.iter().any(is_unambiguous_label),
             filled_cell_count: record.iter().filter(|cell| !cell.is_empty()).count(),
         }
     }
@@ -72,9 +90,10 @@ impl Totals {
         let is_unusual = self.address_count == self.row_count
             || self.min_cell_count > Some(row.filled_cell_count)
             || is_count && !self.wallets.contains(&row.wallet);
+        // An address has a checksum, so it is never a count.
+        let has_label = if row.has_address { row.has_unambiguous_label } else { row.has_label };
         self.amount == row.amount
-            && (row.has_label && self.label_count == 0
-                || self.row_count >= 2 && !row.has_address && is_unusual)
+            && (has_label && self.label_count == 0 || self.row_count >= 2 && !row.has_address && is_unusual)
     }
 }
 
@@ -100,4 +119,28 @@ pub fn find_total_rows(rows: &[RowShape]) -> Vec<(u64, String)> {
     let cause = "the row may be a total, with a count in its wallet column; remove it or, if it is a payment, \
                  give it an address and no label such as Total";
     lines.into_iter().map(|line| (line, cause.into())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_with_an_address_is_a_total_only_with_an_unambiguous_label() {
+        let build_row = |line, name, has_address| {
+            let payment =
+                Payment { wallet: WalletId(7), asset: AssetId::FEE, amount: 500, reference: String::new() };
+            RowShape::new(line, &StringRecord::from(vec![name, "7", "500"]), &payment, has_address)
+        };
+        let is_refused = |name, has_address| {
+            !find_total_rows(&[build_row(2, "Ann Lee", true), build_row(3, name, has_address)]).is_empty()
+        };
+        for name in ["Soma Das", "Soma", "Suma", "Lump sum", "Total SA"] {
+            assert!(!is_refused(name, true), "{name}");
+            assert!(is_refused(name, false), "{name}");
+        }
+        for name in ["Total", "Grand total:", "Sub-total", "Sum total", "合計"] {
+            assert!(is_refused(name, true), "{name}");
+        }
+    }
 }
