@@ -194,7 +194,8 @@ impl Arguments {
         output: OutputFormat,
         build_instruction: impl AsyncFn(&T, &Sender, &MarketInfo) -> anyhow::Result<Instruction>,
     ) -> anyhow::Result<()> {
-        let sender = signed.signer.open_sender(&self.network).await?;
+        let has_amount = !matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_));
+        let sender = signed.signer.open_sender_with(&self.network, has_amount).await?;
         let instruction =
             build_instruction(&signed.arguments, &sender, self.select_market(&sender.catalog)?).await?;
         sender.execute_instruction(instruction, output).await

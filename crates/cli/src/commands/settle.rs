@@ -65,13 +65,9 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Create(arguments) => {
                 let (client, id_policy) =
                     (network.connect_client().await?, IdPolicy::new(network.allow_wallet_ids, None));
-                create_draft_file(
-                    &client,
-                    &build_draft(&client, &arguments, &id_policy).await?,
-                    &arguments.file,
-                    output,
-                )
-                .await
+                let catalog = Catalog::read_compared(&client).await?;
+                let draft = build_draft(&client, &catalog, &arguments, &id_policy).await?;
+                create_draft_file(&client, &catalog, &draft, &arguments.file, output).await
             }
             Command::Draft(command) => draft::run_subcommand(command, &network, true, output).await,
         }
@@ -80,10 +76,10 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
 
 async fn build_draft(
     client: &Client,
+    catalog: &Catalog,
     arguments: &CreateArguments,
     id_policy: &IdPolicy,
 ) -> anyhow::Result<Draft> {
-    let catalog = Catalog::read_compared(client).await?;
     let (mut legs, mut payers) = (Vec::new(), Vec::new());
     for text in &arguments.leg {
         let resolve_leg = async {

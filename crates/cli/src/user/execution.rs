@@ -67,16 +67,37 @@ pub struct Sender {
 
 impl SignerArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
+        self.open_sender_with(network, true).await
+    }
+
+    /// Without `compares_assets`, this waits for no second validator, and the instruction must contain no amount.
+    pub async fn open_sender_with(
+        &self,
+        network: &NetworkArguments,
+        compares_assets: bool,
+    ) -> anyhow::Result<Sender> {
         let draft = self.draft.clone().map(|path| (path, self.draft_expires_in));
-        Ok(Sender { draft, ..self.keys.open_sender(network).await? })
+        Ok(Sender { draft, ..self.keys.open_sender_with(network, compares_assets).await? })
     }
 }
 
 impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
+        self.open_sender_with(network, true).await
+    }
+
+    async fn open_sender_with(
+        &self,
+        network: &NetworkArguments,
+        compares_assets: bool,
+    ) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
-        let catalog = Catalog::read_compared(&client).await?;
+        let catalog = if compares_assets {
+            Catalog::read_compared(&client).await?
+        } else {
+            Catalog::read(&client).await?
+        };
         let state = network.open_state_directory(&client)?;
         if let Some(slot) = state.read_last_slot(id) {
             // After a timeout the nonce may be stale, and the transaction is then superseded without an effect.
@@ -386,7 +407,7 @@ impl Sender {
         if let Some((path, lifetime)) = &self.draft {
             let draft = self.wallet.prepare_draft(instruction, *lifetime).await?;
             self.state.check_unproven(self.get_client(), draft.get_body(), None).await?;
-            return create_draft_file(self.get_client(), &draft, path, output).await;
+            return create_draft_file(self.get_client(), &self.catalog, &draft, path, output).await;
         }
         self.submit_instruction(instruction)
             .await?

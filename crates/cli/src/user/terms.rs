@@ -18,13 +18,15 @@ use crate::output::OutputFormat;
 /// Writes `draft` to a new file, and prints its terms.
 pub async fn create_draft_file(
     client: &Client,
+    catalog: &Catalog,
     draft: &Draft,
     path: &Path,
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     let write = || std::fs::File::create_new(path)?.write_all(&draft.encode_json());
     write().with_context(|| format!("cannot create {}", path.display()))?;
-    print_terms(client, draft, output).await
+    let (object, text) = describe_terms_with(client, catalog, draft).await?;
+    output.print_result(&object, || text)
 }
 
 pub async fn print_terms(client: &Client, draft: &Draft, output: OutputFormat) -> anyhow::Result<()> {
@@ -34,9 +36,17 @@ pub async fn print_terms(client: &Client, draft: &Draft, output: OutputFormat) -
 
 /// Returns the terms as JSON and as text.
 pub async fn describe_terms(client: &Client, draft: &Draft) -> anyhow::Result<(serde_json::Value, String)> {
-    let (id, body, catalog) = (draft.compute_id(), draft.get_body(), Catalog::read_compared(client).await?);
+    describe_terms_with(client, &Catalog::read_compared(client).await?, draft).await
+}
+
+async fn describe_terms_with(
+    client: &Client,
+    catalog: &Catalog,
+    draft: &Draft,
+) -> anyhow::Result<(serde_json::Value, String)> {
+    let (id, body) = (draft.compute_id(), draft.get_body());
     let slot = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value;
-    let action = describe_instruction(client, &catalog, &body.instruction, slot).await?;
+    let action = describe_instruction(client, catalog, &body.instruction, slot).await?;
     let legs = list_legs(&body.instruction);
     let accounts =
         read_verified_accounts(client, legs.iter().flat_map(|leg| [leg.from, leg.to]), slot).await?;

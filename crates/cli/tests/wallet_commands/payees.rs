@@ -87,6 +87,20 @@ fn false_decimals_are_found_by_a_second_validator() {
 }
 
 #[test]
+fn only_order_commands_with_an_amount_need_the_second_validator() {
+    let (shell, proxy) = start_with_false_decimals();
+    shell.run_text("order deposit --key alice --amount 100 --asset ACME");
+    let options = format!("--key alice --rpc {},{}", proxy.address, shell.cluster.get_rpc_address(0));
+    // The comparison fails with these validators, so a command that succeeds has not waited for it.
+    for command in ["cancel --all", "schedule-cancel --after 1h", "cancel --all --draft cancel.json"] {
+        shell.run_text(&format!("order {command} {options}"));
+    }
+    for command in ["withdraw --amount 1 --asset ACME", "replace --ask 1@100"] {
+        shell.assert_failure(&format!("order {command} {options}"), "two validators disagree on an asset");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the only listed validator scaled the amount")]
 fn known_issue_only_listed_validator_sets_the_decimals() {
     let (shell, proxy) = start_with_false_decimals();
