@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::*;
 use mesa_consensus::*;
-use mesa_types::{BlockId, SignatureScheme, Slot, ValidatorId};
+use mesa_types::{BlockId, Confirmation, Hash, SignatureScheme, Slot, ValidatorId, Vote};
 
 /// Returns a network with a certified block at slot 4 and its uncertified child, and a survivor that acked both.
 fn build_survivor() -> (Harness, [Proposal; 2], RestartPoint) {
@@ -351,23 +351,79 @@ fn a_replay_links_blocks_that_precede_their_parent() {
     assert_eq!(read_point(&harness, None, &log), read_point(&harness, None, &chain));
 }
 
+/// Starts a validator whose state a plan has rebuilt with the fence at slot 11, and returns the plan's certified block.
+fn start_rebuilt_validator() -> (Harness, Proposal) {
+    let (mut harness, [certified, _], _) = build_survivor();
+    let plan = build_plan(&harness, &[build_certified_point(&harness, &certified)]).unwrap();
+    replay_log(&mut harness, plan.build_state(None), std::slice::from_ref(&certified));
+    assert_eq!(harness.core.get_status().last_acked_slot, Slot(11));
+    (harness, certified)
+}
+
+fn build_restart_reply(certificate: Arc<BlockCertificate>, proof: Option<TimeoutCertificate>) -> Message {
+    let (timeout_certificate, history) = (proof.map(Arc::new), SignedHistory::default());
+    Message::RestartReply(Arc::new(RestartReply { nonce: NONCE, certificate, timeout_certificate, history }))
+}
+
 #[test]
-fn a_rebuilt_validator_recovers_if_the_chain_has_passed_its_fence() {
-    for (slot, is_outdated) in [(11, false), (12, true)] {
-        let (mut harness, [certified, _], point) = build_survivor();
-        let plan = build_plan(&harness, &[point]).unwrap();
-        replay_log(&mut harness, plan.build_state(None), &[]);
-        let certificate = harness
-            .build_certificate(&harness.sign_block(&harness.build_template(slot, Some(&certified)), 0));
-        let reply = RestartReply {
-            nonce: NONCE,
-            certificate,
-            timeout_certificate: None,
-            history: Default::default(),
-        };
-        harness.receive_message(1, Message::RestartReply(Arc::new(reply)));
-        assert_eq!(harness.core.get_status().recovery == RecoveryPhase::CollectingReplies, is_outdated);
+fn a_rebuilt_validator_recovers_only_if_it_has_signed_above_its_fence() {
+    for (slot, signers, is_outdated) in [(11, 0..3, false), (12, 0..3, true), (12, 1..4, false)] {
+        for kind in ["acks", "votes", "timeouts"] {
+            let (mut harness, certified) = start_rebuilt_validator();
+            let ack = build_ack(&harness.sign_block(&harness.build_template(slot, Some(&certified)), 0));
+            let reply = match kind {
+                "acks" => {
+                    let quorum = harness.aggregate_shares(signers.clone(), ack);
+                    build_restart_reply(Arc::new(BlockCertificate::Acks(ack, quorum)), None)
+                }
+                "votes" => {
+                    let vote = Vote {
+                        slot: ack.slot,
+                        block_id: ack.block_id,
+                        result_hash: Hash::ZERO,
+                        root_id: BlockId::ZERO,
+                        root_result_hash: Hash::ZERO,
+                    };
+                    let signature = harness.aggregate_shares(signers.clone(), vote);
+                    build_restart_reply(
+                        Arc::new(BlockCertificate::Votes(Confirmation { vote, signature })),
+                        None,
+                    )
+                }
+                _ => {
+                    let (timeout, certificate) = (
+                        Timeout { window: slot / 4, high_slot: Slot(4) },
+                        harness.build_certificate(&certified),
+                    );
+                    let groups = vec![(Slot(4), harness.aggregate_shares(signers.clone(), timeout))];
+                    let proof = TimeoutCertificate {
+                        window: timeout.window,
+                        groups,
+                        certificate: (*certificate).clone(),
+                    };
+                    build_restart_reply(certificate, Some(proof))
+                }
+            };
+            harness.receive_message(1, reply);
+            let is_recovering = harness.core.get_status().recovery == RecoveryPhase::CollectingReplies;
+            assert_eq!(is_recovering, is_outdated, "{kind} of validators {signers:?} at slot {slot}");
+        }
     }
+}
+
+#[test]
+fn a_late_rebuilt_validator_needs_no_other_quorum_and_signs_only_in_later_windows() {
+    let (mut harness, certified) = start_rebuilt_validator();
+    let resumed = harness.sign_block(&harness.build_template(20, Some(&certified)), 0);
+    for peer in 1..3 {
+        harness.receive_message(peer, build_restart_reply(harness.build_certificate(&resumed), None));
+    }
+    harness.advance_time(100);
+    let status = harness.core.get_status();
+    assert_eq!((status.recovery, status.last_acked_slot), (RecoveryPhase::Active, Slot(27)));
+    harness.receive_proposal(&resumed);
+    let child = harness.sign_block(&harness.build_template(21, Some(&resumed)), 0);
+    assert!(!has_ack(&harness.receive_proposal(&child)));
 }
 
 #[test]

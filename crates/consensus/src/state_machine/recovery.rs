@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::{BlockId, Slot, ValidatorId};
+use mesa_types::{BlockId, QuorumSignature, Slot, ValidatorId};
 
 use super::Core;
 
@@ -14,7 +14,7 @@ use crate::message::{Message, RestartReply, SignedHistory};
 use crate::rules::{SafetyRule, check_resumption, compute_fence};
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
-use crate::statement::{Signed, Statement};
+use crate::statement::{BlockCertificate, Signed, Statement};
 use crate::window::{Window, get_last_slot, get_next_slot, get_window};
 
 /// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
@@ -116,7 +116,9 @@ impl Core {
         }
         self.recovery.replied.insert(from);
         // A reply that arrives after we have started to sign proves a stale disk all the same.
-        if !self.state.is_recovering && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated()) {
+        if !self.state.is_recovering
+            && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated(reply))
+        {
             self.recovery.phase = RecoveryPhase::CollectingReplies;
             self.recovery.is_rebuilt = false;
             self.state.is_recovering = true;
@@ -127,21 +129,57 @@ impl Core {
         }
     }
 
-    /// Whether the chain has passed the fence of our rebuilt state without us. We may then have applied the plan
-    /// before, and lost the state that followed it.
-    fn is_plan_outdated(&self) -> bool {
+    /// Whether a certificate in `reply` or in our rebuilt state has a signature of ours that the state does not account
+    /// for. We have then applied the plan before, and lost the state that followed it (R4).
+    fn is_plan_outdated(&self, reply: &RestartReply) -> bool {
+        let (state, verifier) = (&self.state, self.get_verifier());
+        let is_signer =
+            |quorum: &QuorumSignature| quorum.signers.iter().any(|id| id == self.config.validator);
+        let has_unrecorded_signature = |certificate: &BlockCertificate| match certificate {
+            BlockCertificate::Genesis(_) => false,
+            BlockCertificate::Acks(ack, quorum) => ack.slot > state.last_acked.slot && is_signer(quorum),
+            BlockCertificate::Votes(confirmation) => {
+                confirmation.vote.slot > self.get_vote_limit() && is_signer(&confirmation.signature)
+            }
+        };
+        let certificates = [&reply.certificate, &state.highest_certificate];
+        let mut timeout_certificates =
+            reply.timeout_certificate.iter().chain(&state.highest_timeout_certificate);
         self.recovery.is_rebuilt
-            && self.state.last_acked.block_id == BlockId::ZERO
-            && !self.state.is_restart_pending()
+            && (certificates.into_iter().any(|certificate| {
+                has_unrecorded_signature(certificate) && verifier.verify_certificate(certificate)
+            }) || timeout_certificates.any(|proof| {
+                proof.window > state.last_timeout_window.max(state.fence)
+                    && proof.groups.iter().any(|(_, group)| is_signer(group))
+                    && verifier.verify_timeout_groups(proof)
+            }))
+    }
+
+    /// Raises the fence of a rebuilt state that the chain has passed without us (R4). If we have applied the plan
+    /// before, we may have signed messages that are in no certificate.
+    fn update_rebuilt_fence(&mut self) {
+        let state = &mut self.state;
+        if self.recovery.is_rebuilt
+            && state.last_acked.block_id == BlockId::ZERO
+            && !state.is_restart_pending()
+        {
+            state.raise_fence(state.get_window() + 1);
+            self.leader.forfeit_up_to(state.reserved_slot);
+            self.outputs.request_persist();
+        }
+    }
+
+    /// Returns the highest slot for which the disk accounts for a vote of ours.
+    fn get_vote_limit(&self) -> Slot {
+        let slot = self.recovery.stored_certificate_slot.max(get_last_slot(self.state.fence));
+        slot.max(self.voting.last_voted_slot.unwrap_or_default())
     }
 
     /// Whether `history` holds a genuine message of ours that the disk does not account for (R2).
     fn is_ahead_of_disk(&self, history: &SignedHistory) -> bool {
         let state = &self.state;
-        let vote_limit = self.recovery.stored_certificate_slot.max(get_last_slot(state.fence));
-        let vote_limit = vote_limit.max(self.voting.last_voted_slot.unwrap_or_default());
         self.is_own_and_above(&history.ack, state.last_acked.slot.0)
-            || self.is_own_and_above(&history.vote, vote_limit.0)
+            || self.is_own_and_above(&history.vote, self.get_vote_limit().0)
             || self.is_own_and_above(&history.timeout, state.last_timeout_window.max(state.fence))
             || history.proposal.is_some_and(|(header, signature)| {
                 let block_id = header.compute_id(&self.protocol.chain_id);
@@ -195,6 +233,7 @@ impl Core {
                 if !has_all_replies && deadline > self.now {
                     grace_deadline = Some(deadline);
                 } else if self.recovery.is_replayed {
+                    self.update_rebuilt_fence();
                     self.start_signing();
                 }
             }
