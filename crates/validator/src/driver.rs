@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use crossbeam_channel::Sender;
-use mesa_consensus::{Input, ReadTiming};
+use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_replica::{Commit, Effect, Event, Evidence, LogBatch, Outbound, PublishedChain, Replica};
 use mesa_storage::{ChainStore, LogReplay, ReadLevel};
@@ -18,7 +18,7 @@ use crate::execution::Execution;
 use crate::health::Health;
 use crate::inbox::Inbox;
 use crate::log_writer::read_entry;
-use crate::membership::Membership;
+use crate::membership::{Membership, is_abandoned};
 use crate::mempool_service::MempoolHandle;
 use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
@@ -105,6 +105,12 @@ impl Driver {
                     self.replica
                         .handle_event(self.start.elapsed(), Event::Input(Input::ChecksDivided { slot }));
                 }
+            }
+            // The proof stays valid after a restart (rule R4), and the core cannot read the finalized state.
+            Event::Input(Input::Message { message: Message::SetProof(proof), .. })
+                if is_abandoned(&self.store, proof) =>
+            {
+                return;
             }
             Event::Input(Input::Message { from, message }) => self.health.record_veto(*from, message),
             _ => {}

@@ -10,7 +10,7 @@ use mesa_types::SetProof;
 use crate::RestartRequired;
 
 /// Whether the finalized chain shows that it did not schedule the set of `proof`.
-pub(super) fn is_abandoned(store: &ChainStore, proof: &SetProof) -> bool {
+pub(crate) fn is_abandoned(store: &ChainStore, proof: &SetProof) -> bool {
     let state = store.read_state(ReadLevel::Finalized);
     let governance = state.get_governance();
     match governance.as_ref().map_or(0, |governance| governance.set.number).cmp(&proof.set.number) {

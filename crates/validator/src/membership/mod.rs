@@ -17,7 +17,8 @@ use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
 pub use self::abandoned_sets::discard_abandoned_sets;
-use self::abandoned_sets::{discard_sets, get_finalized_set_number, is_abandoned};
+pub(crate) use self::abandoned_sets::is_abandoned;
+use self::abandoned_sets::{discard_sets, get_finalized_set_number};
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
 use crate::evidence::EvidenceStore;
@@ -68,7 +69,7 @@ pub(crate) struct Membership {
     data_directory: PathBuf,
     peer_sender: PeerSender,
     mempool: MempoolHandle,
-    /// The removed validators in the transport's table. It is held while a set is adopted.
+    /// The removed validators in the transport's table. It is held while a set is adopted or discarded.
     former_peers: Mutex<FormerPeers>,
     /// The slot from which transactions are refused.
     drain_slot: AtomicU64,
@@ -145,7 +146,10 @@ impl Membership {
                 }
             }
             std::thread::sleep(window_timeout);
-            discard_abandoned_sets(&self.identity.sets, store, &self.data_directory)?;
+            {
+                let _guard = self.former_peers.lock();
+                discard_abandoned_sets(&self.identity.sets, store, &self.data_directory)?;
+            }
             self.check_key_is_exclusive(store, health)?;
             self.update_handover(server, store);
             if set_number > 0 && announcement_time.elapsed() >= ANNOUNCEMENT_INTERVAL {
@@ -166,6 +170,7 @@ impl Membership {
             // With a wrong set, no later certificate verifies, so the finalized chain may never reach the proof.
             let unfinalized_number = get_finalized_set_number(store) + 1;
             if discovery.has_conflicting_proof(&self.identity.sets, unfinalized_number) {
+                let _guard = self.former_peers.lock();
                 discard_sets(&self.identity.sets, unfinalized_number, &self.data_directory)?;
             }
             discovery.announced_addresses = server.take_announced_addresses();

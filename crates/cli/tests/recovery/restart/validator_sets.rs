@@ -61,3 +61,34 @@ fn the_proof_of_an_abandoned_set_is_dropped() {
     network.assert_votes(3);
     assert!(has_no_proof());
 }
+
+#[test]
+fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
+    let mut network = start_network(VALIDATOR_COUNT);
+    network.cluster.kill_validator(0).unwrap();
+    schedule_change(&network.cluster, "abandoned", "--stake 3=1", &[1, 2, 3]);
+    let path = network.get_data_path(1);
+    network.cluster.wait_until_status(1, |_| !read_set_proofs(&path).unwrap().is_empty()).unwrap();
+    network.cluster.kill_all().unwrap();
+    let start_slot = read_set_proofs(&path).unwrap()[0].set.start_slot;
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let (exports, resumed) = (network.export_validators([0]), [0, 2, 3]);
+    for index in resumed {
+        network.try_recover(index, "apply", &exports).unwrap();
+        network.cluster.restart_validator(index).unwrap();
+    }
+    for index in resumed {
+        network.cluster.wait_until_status(index, |status| status.finalized_slot > start_slot).unwrap();
+    }
+
+    // Validator 1 returns with the proof, and a stalled window makes its peers request the next set.
+    network.cluster.restart_validator(1).unwrap();
+    get_status(&mut network, 1);
+    network.cluster.kill_validator(3).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for index in [0, 2] {
+        let log = std::fs::read_to_string(network.cluster.get_log_path(index)).unwrap();
+        assert!(!log.contains("to drop validator set 1"), "validator {index} adopted the abandoned set");
+        assert!(read_set_proofs(&network.get_data_path(index)).unwrap().is_empty());
+    }
+}
