@@ -9,6 +9,13 @@
 **Fix.** `apply` stores only the sets of the plan's chain. A running node deletes a proof that its finalized state contradicts, and restarts itself.
 With a wrong set the chain may never get that far, so a stalled validator also deletes an unfinalized set for which a peer proves another. Halting, as the report suggested, would need an operator on every validator that had fetched the proof.
 
+**Two later finds**, by a model tester of this fix:
+
+- Only discovery compared a proof with the finalized state, so consensus adopted it again from a peer, and validators restarted in a loop. The driver now drops such a message.
+  Deleting also raced with adopting on one temporary file, and ended the process; both now hold one lock.
+- A validator kept a certificate of the deleted set in its signer state, so `apply` called every export of it invalid. An unverifiable certificate above the exporter's chain now counts as abandoned, and is never resumed from.
+  Omitting it from the export would not do: the survivors would be a quorum, and keep waiting for its block. A forged one only makes `apply` ask for `--accept-slot`.
+
 **Cost.** One more query per round of a stalled validator that has an unfinalized set. A client that fetched such a proof refuses the real set's confirmations until it is created again.
 
-**Test.** `the_proof_of_an_abandoned_set_is_dropped`.
+**Tests.** `the_proof_of_an_abandoned_set_is_dropped`, `consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer`, `a_plan_abandons_the_certificates_of_an_unknown_validator_set`.

@@ -16,7 +16,7 @@ pub use self::plan::RestartPlan;
 pub use self::stored_chain::StoredChain;
 use crate::message::{DecodeError, Proposal, strip_version};
 use crate::safety_state::MAX_RESTART_BLOCKS;
-use crate::statement::{BlockCertificate, TimeoutCertificate, encode};
+use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
 use crate::verification::Verifier;
 use crate::window::get_next_slot;
 
@@ -72,6 +72,10 @@ pub enum RestartError {
     UnrecordedSignature { slot: Slot },
 }
 
+fn get_certified_block(certificate: &BlockCertificate) -> Ack {
+    Ack { slot: certificate.get_slot(), block_id: certificate.get_block_id() }
+}
+
 impl RestartPoint {
     /// Encodes the point for transfer between operators.
     pub fn encode(&self) -> Vec<u8> {
@@ -124,6 +128,23 @@ impl RestartPoint {
         };
         let mut headers = self.iter_proven_headers(chain_id);
         headers.find(|(id, _)| *id == confirmed_id).map(|(id, header)| (header.height, id))
+    }
+
+    /// Removes the unverifiable certificates above `certificate`, and returns their blocks. A validator keeps the
+    /// certificates of an abandoned validator set after it has deleted the set's proof.
+    fn remove_unverifiable_certificates(&mut self, verifier: Verifier) -> Vec<Ack> {
+        let slot = self.certificate.get_slot();
+        let is_unverifiable = |certificate: &&BlockCertificate| {
+            certificate.get_slot() > slot && !verifier.verify_certificate(certificate)
+        };
+        let removed = Vec::from_iter(self.iter_certificates().filter(is_unverifiable).cloned());
+        if !removed.is_empty() {
+            self.higher_certificates.retain(|certificate| !removed.contains(certificate));
+            self.timeout_certificate.take_if(|proof| {
+                removed.contains(&proof.certificate) || !verifier.verify_timeout_groups(proof)
+            });
+        }
+        removed.iter().map(get_certified_block).collect()
     }
 
     fn verify_signatures(&self, verifier: Verifier) -> Result<(), RestartError> {

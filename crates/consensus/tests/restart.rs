@@ -427,6 +427,30 @@ fn a_late_rebuilt_validator_needs_no_other_quorum_and_signs_only_in_later_window
 }
 
 #[test]
+fn a_plan_abandons_the_certificates_of_an_unknown_validator_set() {
+    let (harness, [certified, acked], honest) = build_survivor();
+    let mut state =
+        build_plan(&harness, &[build_certified_point(&harness, &acked)]).unwrap().build_state(None);
+    // Two signers are no quorum of the known set.
+    let ack = build_ack(&acked);
+    let certificate = BlockCertificate::Acks(ack, harness.aggregate_shares(1..3, ack));
+    let timeout = Timeout { window: 1_000, high_slot: Slot(4) };
+    let groups = vec![(timeout.high_slot, harness.aggregate_shares(1..3, timeout))];
+    let proof = TimeoutCertificate { window: 1_000, groups, certificate: certificate.clone() };
+    let point = RestartPoint {
+        higher_certificates: vec![Arc::new(certificate)],
+        timeout_certificate: Some(Arc::new(proof)),
+        ..honest
+    };
+    let plan = build_plan(&harness, std::slice::from_ref(&point)).unwrap();
+    assert_eq!((plan.get_certified_slot(), plan.get_abandoned_slot()), (Slot(4), Some(Slot(5))));
+    assert!(plan.has_block(certified.block.get_id()) && !plan.has_block(ack.block_id));
+    assert_eq!(plan.check_disk(ValidatorId(0), &point, Some(&state)), Ok(()));
+    state = plan.build_state(Some(state));
+    assert_eq!((state.get_certified_slot(), state.get_window()), (Slot(4), 1));
+}
+
+#[test]
 fn a_survivor_that_signs_nothing_contributes_its_logged_blocks() {
     let harness = Harness::start(SignatureScheme::Ed25519, 4);
     let (chain, state) =

@@ -7,7 +7,7 @@ use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
 use mesa_types::{BlockHeader, BlockId, ChainId, Hash, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{RestartError, RestartPoint};
+use super::{RestartError, RestartPoint, get_certified_block};
 use crate::authenticator::{Authenticator, SetAuthenticators};
 use crate::message::Proposal;
 use crate::protocol::Protocol;
@@ -31,10 +31,6 @@ pub struct RestartPlan {
     /// The acked blocks that may be confirmed although no certificate of them survives, lowest first.
     candidates: Vec<Ack>,
     proposals: Vec<Proposal>,
-}
-
-fn get_certified_block(certificate: &BlockCertificate) -> Ack {
-    Ack { slot: certificate.get_slot(), block_id: certificate.get_block_id() }
 }
 
 /// The blocks that a survivor claims to hold with all their ancestors.
@@ -84,11 +80,15 @@ impl RestartPlan {
         let authenticators =
             &SetAuthenticators::new(protocol, authenticator).ok_or((0, RestartError::InvalidSet))?;
         let verifier = Verifier { protocol, authenticators, meter: &Default::default() };
-        for (index, point) in points.iter().enumerate() {
+        let (points, mut unverifiable) = (&mut points.to_vec(), Vec::new());
+        for (index, point) in points.iter_mut().enumerate() {
+            unverifiable.extend(point.remove_unverifiable_certificates(verifier));
             point.verify_signatures(verifier).map_err(|error| (index, error))?;
         }
         let held = HeldBlocks::new(protocol.chain_id, points);
         let mut plan = Self::from_certificates(protocol.chain_id, points, &held);
+        let slot = plan.get_certified_slot();
+        plan.abandoned.extend(unverifiable.into_iter().filter(|block| block.slot > slot));
         for (index, point) in points.iter().enumerate() {
             plan.check_point(point).map_err(|error| (index, error))?;
         }
