@@ -13,3 +13,5 @@ A row with extra cells is refused if it is also valid when shifted, with any del
 
 **Regression,** found by a model tester of this fix. A row with an address was refused for the name `Soma Das` or the reference `Lump sum`, if its amount equalled the sum above it, because one of two words made a label.
 With an address, every word must now belong to a label, and the given names `Soma` and `Suma` do not count. Test: `row_with_an_address_is_a_total_only_with_an_unambiguous_label`.
+
+The next model tester showed that this paid `Total EUR` and `Batch total` again. A cell of two words with `total` or `subtotal` is now always a label. A payee such as `Total SA` is refused if its amount equals the sum above it, and is paid once the row is moved or renamed.

@@ -26,12 +26,14 @@ pub fn is_total_label(cell: &str) -> bool {
     words.len() <= 2 && words.iter().any(|word| is_label_word(word))
 }
 
-/// Whether `cell` is a label that cannot be a name or a reference, as `Soma Das` and `Lump sum` can.
+/// Whether `cell` is a label that is unlikely to be a name or a reference, as `Soma Das` and `Lump sum` are.
 fn is_unambiguous_label(cell: &str) -> bool {
     let is_allowed = |word: &String| {
         word == "grand" || word == "sub" || is_label_word(word) && !AMBIGUOUS_LABELS.contains(&word.as_str())
     };
-    is_total_label(cell) && split_words(cell).iter().all(is_allowed)
+    let words = split_words(cell);
+    let has_total_word = words.iter().any(|word| ["total", "totals", "subtotal"].contains(&word.as_str()));
+    is_total_label(cell) && (has_total_word || words.iter().all(is_allowed))
 }
 
 /// What distinguishes a total row from a payment.
@@ -135,11 +137,12 @@ mod tests {
         let is_refused = |name, has_address| {
             !find_total_rows(&[build_row(2, "Ann Lee", true), build_row(3, name, has_address)]).is_empty()
         };
-        for name in ["Soma Das", "Soma", "Suma", "Lump sum", "Total SA"] {
+        for name in ["Soma Das", "Soma", "Suma", "Lump sum"] {
             assert!(!is_refused(name, true), "{name}");
             assert!(is_refused(name, false), "{name}");
         }
-        for name in ["Total", "Grand total:", "Sub-total", "Sum total", "合計"] {
+        for name in ["Total", "Grand total:", "Sub-total", "Sum total", "Total EUR", "Batch total", "合計"]
+        {
             assert!(is_refused(name, true), "{name}");
         }
     }
