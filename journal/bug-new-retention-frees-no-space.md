@@ -15,3 +15,5 @@ With `archive_addresses`, a volume is deleted only after a running validator has
 **Cost.** A year at 10 ms slots has about 35 volumes, and a lookup of an old or absent transaction reads the runs of each.
 
 **Tests.** `retention::a_new_retention_prunes_when_the_store_opens` and `retention::a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded`.
+
+**A later rerun.** With four full disks and no archive, the model tester's script resumed the network in one of two further runs. In the other, one validator pruned, and the three others still had under 3 MiB free after 60 s. The cause was not traced, and has no test yet.

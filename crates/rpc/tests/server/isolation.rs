@@ -72,7 +72,14 @@ async fn only_a_small_response_to_a_submission_is_built_on_the_runtime() {
         for nonce in 0..10 {
             let small = [fixture.sign_transfer(2, nonce, 1)];
             let payment = fixture.submit_and_wait(&small, Commitment::Confirmed, 60_000);
-            assert!(matches!(fixture.run_with_blocks(payment).await[..], [TransactionStatus::Executed(_)]));
+            // A transaction that executes before it is watched is looked up in the history, on a read thread.
+            let confirm_payment = async {
+                wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == 1).await;
+                fixture.chain.confirm_block(&small);
+            };
+            wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == 0).await;
+            let (statuses, ()) = tokio::join!(payment, confirm_payment);
+            assert!(matches!(statuses[..], [TransactionStatus::Executed(_)]));
         }
         send_call(&mut socket, 2, "getSlot", json!({ "commitment": "confirmed" })).await;
         assert_eq!(receive_json(&mut socket).await["id"], 2);
