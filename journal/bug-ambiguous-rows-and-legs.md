@@ -15,3 +15,5 @@ A row with extra cells is refused if it is also valid when shifted, with any del
 With an address, every word must now belong to a label, and the given names `Soma` and `Suma` do not count. Test: `row_with_an_address_is_a_total_only_with_an_unambiguous_label`.
 
 The next model tester showed that this paid `Total EUR` and `Batch total` again. A cell of two words with `total` or `subtotal` is now always a label. A payee such as `Total SA` is refused if its amount equals the sum above it, and is paid once the row is moved or renamed.
+
+**Still open,** found by a third model tester: with an address, `Grand Total EUR` and `Summe EUR` are paid, as is `Total` below a payee whose name has a label word, and the reference `Invoice 4711 total` is refused. Two changes of the word rules each traded one error for the other. A broad rule with a confirmation per line, like `--pay-again`, would end both. Test: `known_issue_some_total_rows_with_an_address_are_paid`.

@@ -127,13 +127,24 @@ pub fn find_total_rows(rows: &[RowShape]) -> Vec<(u64, String)> {
 mod tests {
     use super::*;
 
+    fn build_row(line: u64, name: &str, has_address: bool) -> RowShape {
+        let payment =
+            Payment { wallet: WalletId(7), asset: AssetId::FEE, amount: 500, reference: String::new() };
+        RowShape::new(line, &StringRecord::from(vec![name, "7", "500"]), &payment, has_address)
+    }
+
+    #[test]
+    #[should_panic(expected = "total rows with an address are paid")]
+    fn known_issue_some_total_rows_with_an_address_are_paid() {
+        let cases = [["Ann Lee", "Grand Total EUR"], ["Ann Lee", "Summe EUR"], ["Soma Das", "Total"]];
+        let is_refused = |[name, label]: [&str; 2]| {
+            !find_total_rows(&[build_row(2, name, true), build_row(3, label, true)]).is_empty()
+        };
+        assert!(cases.into_iter().all(is_refused), "total rows with an address are paid");
+    }
+
     #[test]
     fn row_with_an_address_is_a_total_only_with_an_unambiguous_label() {
-        let build_row = |line, name, has_address| {
-            let payment =
-                Payment { wallet: WalletId(7), asset: AssetId::FEE, amount: 500, reference: String::new() };
-            RowShape::new(line, &StringRecord::from(vec![name, "7", "500"]), &payment, has_address)
-        };
         let is_refused = |name, has_address| {
             !find_total_rows(&[build_row(2, "Ann Lee", true), build_row(3, name, has_address)]).is_empty()
         };
