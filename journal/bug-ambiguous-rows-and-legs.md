@@ -12,8 +12,15 @@ A row with extra cells is refused if it is also valid when shifted, with any del
 **Tests.** `total_rows_are_refused_and_similar_payments_are_not`, `shifted_row_is_refused_with_every_delimiter`, `leg_whose_amount_may_contain_a_comma_is_refused`.
 
 **Regression,** found by a model tester of this fix. A row with an address was refused for the name `Soma Das` or the reference `Lump sum`, if its amount equalled the sum above it, because one of two words made a label.
-With an address, every word must now belong to a label, and the given names `Soma` and `Suma` do not count. Test: `row_with_an_address_is_a_total_only_with_an_unambiguous_label`.
+With an address, every word must now belong to a label, and the given names `Soma` and `Suma` do not count.
 
 The next model tester showed that this paid `Total EUR` and `Batch total` again. A cell of two words with `total` or `subtotal` is now always a label. A payee such as `Total SA` is refused if its amount equals the sum above it, and is paid once the row is moved or renamed.
 
-**Still open,** found by a third model tester: with an address, `Grand Total EUR` and `Summe EUR` are paid, as is `Total` below a payee whose name has a label word, and the reference `Invoice 4711 total` is refused. Two changes of the word rules each traded one error for the other. A broad rule with a confirmation per line, like `--pay-again`, would end both. Test: `known_issue_some_total_rows_with_an_address_are_paid`.
+A third model tester found that, with an address, `Grand Total EUR` and `Summe EUR` were paid, as was `Total` below a payee whose name has a label word. Two changes of the word rules had each traded one error for the other, because a refusal had no remedy but an edit.
+
+**Final rule.** A label word anywhere counts if the row has the sum of the rows directly above it, so subtotals are found too. A cell that is only a label counts with any amount, for an outdated total. In any language, the sum of all rows counts with an empty cell or a wallet column that was filled down.
+`--not-total=LINE` confirms a payment. It fails for a line that needs no confirmation, so a script cannot keep it for next month's file.
+
+**Cost.** `Soma Das` needs a confirmation if the amount equals that of the rows directly above. A total in an unlisted language, with every cell filled and a new address, cannot be told from a payment.
+
+**Tests.** `total_row_with_an_address_is_refused`, whose cases include those of the former expected failure; `label_word_or_sum_alone_is_a_payment`; `confirmation_covers_only_its_line`.

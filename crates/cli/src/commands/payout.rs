@@ -47,6 +47,9 @@ pub struct Arguments {
     /// Confirm that the rows on these lines, or all rows, are new payments although they match an earlier payment or row.
     #[arg(long, value_name = "LINE", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     pay_again: Option<Vec<u64>>,
+    /// Confirm that the rows on these lines are payments although they resemble a total.
+    #[arg(long, value_name = "LINE", value_delimiter = ',')]
+    not_total: Vec<u64>,
     /// Count the rows that equal earlier payments in the ledger as paid, and pay only the others.
     #[arg(long)]
     skip_paid: bool,
@@ -150,7 +153,12 @@ impl<'a> Payout<'a> {
         let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
         let rows = parse_sheet(
             text,
-            &SheetOptions { catalog, asset, decimal_separator: arguments.decimal_separator },
+            &SheetOptions {
+                catalog,
+                asset,
+                decimal_separator: arguments.decimal_separator,
+                not_total_lines: &arguments.not_total,
+            },
         )?;
         let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();

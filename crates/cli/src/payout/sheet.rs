@@ -48,6 +48,8 @@ pub struct SheetOptions<'a> {
     pub catalog: &'a Catalog,
     pub asset: Option<&'a AssetInfo>,
     pub decimal_separator: Option<DecimalSeparator>,
+    /// The lines that resemble a total row, and are payments.
+    pub not_total_lines: &'a [u64],
 }
 
 /// The index of each column that the header names.
@@ -270,14 +272,14 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
                     "asset is {}, but the amount's column is {amount_title:?}",
                     asset.symbol
                 );
-                shapes.push(RowShape::new(line, &record, &payment, has_address));
+                shapes.push(RowShape::new(line, &record, &payment, &asset.symbol, has_address));
                 rows.push(Row { line, payment, has_address });
             }
             anyhow::Ok(())
         };
         errors.extend(parse_record().err().map(|error| (line, format!("{error:#}"))));
     }
-    errors.extend(find_total_rows(&shapes));
+    errors.extend(find_total_rows(&shapes, options.not_total_lines));
     errors.sort();
     report_line_errors(&errors)?;
     ensure!(!rows.is_empty(), "the file has no rows below its header");
@@ -356,7 +358,10 @@ mod tests {
             markets: Vec::new(),
         };
         let asset = asset.map(|index| &catalog.assets[index]);
-        let rows = parse_sheet(text, &SheetOptions { catalog: &catalog, asset, decimal_separator: None });
+        let rows = parse_sheet(
+            text,
+            &SheetOptions { catalog: &catalog, asset, decimal_separator: None, not_total_lines: &[] },
+        );
         let flatten = |Row { line, payment, .. }| (line, payment.wallet.0, payment.amount, payment.reference);
         Ok(rows.map_err(|error| format!("{error:#}"))?.into_iter().map(flatten).collect())
     }

@@ -1,23 +1,28 @@
-//! Refuses the total row of a spreadsheet or a bank file, whose payee count would be read as a wallet id.
+//! Refuses a row that may be the total row of a spreadsheet or a bank file, unless the user confirms its line.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use csv::StringRecord;
 use mesa_types::{AssetId, WalletId};
 
 use super::sheet::Payment;
 
-const TOTAL_LABELS: &str = "total totals subtotal sum count trailer summe gesamt gesamtsumme zwischensumme totale totaal somme suma soma итого 合計 合计";
-/// The labels that are also common given names.
-const AMBIGUOUS_LABELS: [&str; 2] = ["soma", "suma"];
+const TOTAL_LABELS: &str = "total totals subtotal summe gesamt gesamtsumme gesamtbetrag zwischensumme totale totaal totalt \
+                            итого всего 合計 合计 总计 小計";
+/// The labels that are also given names or common words of a reference.
+const AMBIGUOUS_LABELS: &str = "sum count trailer somme suma soma";
 
 fn split_words(cell: &str) -> Vec<String> {
     let words = cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
     words.map(str::to_lowercase).collect()
 }
 
+fn is_listed(list: &str, word: &str) -> bool {
+    list.split_whitespace().any(|label| label == word)
+}
+
 fn is_label_word(word: &str) -> bool {
-    TOTAL_LABELS.split(' ').any(|label| label == word)
+    is_listed(TOTAL_LABELS, word) || is_listed(AMBIGUOUS_LABELS, word)
 }
 
 /// Whether `cell` is a label such as `Total` or `Grand total:`, and not a text that mentions one.
@@ -26,14 +31,23 @@ pub fn is_total_label(cell: &str) -> bool {
     words.len() <= 2 && words.iter().any(|word| is_label_word(word))
 }
 
-/// Whether `cell` is a label that is unlikely to be a name or a reference, as `Soma Das` and `Lump sum` are.
-fn is_unambiguous_label(cell: &str) -> bool {
-    let is_allowed = |word: &String| {
-        word == "grand" || word == "sub" || is_label_word(word) && !AMBIGUOUS_LABELS.contains(&word.as_str())
-    };
-    let words = split_words(cell);
-    let has_total_word = words.iter().any(|word| ["total", "totals", "subtotal"].contains(&word.as_str()));
-    is_total_label(cell) && (has_total_word || words.iter().all(is_allowed))
+/// A cell that has a label word.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Label {
+    /// The cell's words, without numbers and the asset's symbol.
+    words: Vec<String>,
+    /// Whether the cell is only a label, as `Grand total EUR` is, and `Total SA` and `Soma` are not.
+    is_unambiguous: bool,
+}
+
+impl Label {
+    fn parse_cell(cell: &str, symbol: &str) -> Option<Self> {
+        let mut words = split_words(cell);
+        words.retain(|word| !word.eq_ignore_ascii_case(symbol));
+        let is_unambiguous = words.iter().any(|word| is_listed(TOTAL_LABELS, word))
+            && words.iter().all(|word| is_label_word(word) || word == "grand" || word == "sub");
+        words.iter().any(|word| is_label_word(word)).then_some(Self { words, is_unambiguous })
+    }
 }
 
 /// What distinguishes a total row from a payment.
@@ -43,21 +57,19 @@ pub struct RowShape {
     asset: AssetId,
     amount: u128,
     has_address: bool,
-    has_label: bool,
-    has_unambiguous_label: bool,
+    labels: Vec<Label>,
     filled_cell_count: usize,
 }
 
 impl RowShape {
-    pub fn new(line: u64, record: &StringRecord, payment: &Payment, has_address: bool) -> Self {
+    pub fn new(line: u64, record: &StringRecord, payment: &Payment, symbol: &str, has_address: bool) -> Self {
         Self {
             line,
             wallet: payment.wallet,
             asset: payment.asset,
             amount: payment.amount.into(),
             has_address,
-            has_label: record.iter().any(is_total_label),
-            has_unambiguous_label: record.iter().any(is_unambiguous_label),
+            labels: record.iter().filter_map(|cell| Label::parse_cell(cell, symbol)).collect(),
             filled_cell_count: record.iter().filter(|cell| !cell.is_empty()).count(),
         }
     }
@@ -65,96 +77,157 @@ impl RowShape {
 
 /// Sums and counts over rows of one asset.
 #[derive(Default)]
-struct Totals {
+struct Totals<'a> {
     amount: u128,
+    /// The value of `amount` before each row.
+    partial_sums: HashSet<u128>,
     row_count: u64,
     id_sum: u64,
     address_count: u64,
-    label_count: u64,
+    labels: HashSet<&'a Label>,
     min_cell_count: Option<usize>,
     wallets: HashSet<WalletId>,
+    last_wallet: Option<WalletId>,
 }
 
-impl Totals {
-    fn add_row(&mut self, row: &RowShape) {
+impl<'a> Totals<'a> {
+    fn add_row(&mut self, row: &'a RowShape) {
+        self.partial_sums.insert(self.amount);
         self.amount += row.amount;
         self.row_count += 1;
         self.id_sum += u64::from(row.wallet.0);
         self.address_count += u64::from(row.has_address);
-        self.label_count += u64::from(row.has_label);
+        self.labels.extend(&row.labels);
         self.min_cell_count = self.min_cell_count.into_iter().chain([row.filled_cell_count]).min();
         self.wallets.insert(row.wallet);
+        self.last_wallet = Some(row.wallet);
     }
 
-    /// Whether `row` has the sum of these rows, and differs from them as a total row does.
+    fn has_new_label(&self, row: &RowShape) -> bool {
+        row.labels.iter().any(|label| !self.labels.contains(label))
+    }
+
+    /// Whether `row` has the sum of all of these rows, or of the last ones, and differs from them as a total row does.
     fn is_total_row(&self, row: &RowShape) -> bool {
+        let is_subtotal =
+            self.amount.checked_sub(row.amount).is_some_and(|sum| self.partial_sums.contains(&sum));
         let is_count = [self.row_count, self.id_sum].contains(&row.wallet.0.into());
-        let is_unusual = self.address_count == self.row_count
-            || self.min_cell_count > Some(row.filled_cell_count)
-            || is_count && !self.wallets.contains(&row.wallet);
-        // An address has a checksum, so it is never a count.
-        let has_label = if row.has_address { row.has_unambiguous_label } else { row.has_label };
-        self.amount == row.amount
-            && (has_label && self.label_count == 0 || self.row_count >= 2 && !row.has_address && is_unusual)
+        let has_unusual_id =
+            self.address_count == self.row_count || is_count && !self.wallets.contains(&row.wallet);
+        // A wallet column that was filled down repeats the adjacent payee. 10, 20 and 30 to one payee is an ordinary list.
+        let is_filled_down =
+            self.last_wallet == Some(row.wallet) && (self.wallets.len() > 1 || self.row_count > 2);
+        let is_unusual = !row.has_address && has_unusual_id
+            || is_filled_down
+            || self.min_cell_count > Some(row.filled_cell_count);
+        is_subtotal && self.has_new_label(row)
+            || self.amount == row.amount && self.row_count >= 2 && is_unusual
     }
 }
 
-/// Lists an error for each of `rows` that may be the total of the rows above it, or the first if it may be that of the
-/// rows below it.
-pub fn find_total_rows(rows: &[RowShape]) -> Vec<(u64, String)> {
-    let (mut totals, mut lines) = (HashMap::<AssetId, Totals>::new(), Vec::new());
+/// Lists an error for each of `rows` that may be a total and is not in `confirmed_lines`, and for each confirmed line
+/// that needs no confirmation, so that a script cannot keep one for a later file.
+pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, String)> {
+    let confirmed_lines = BTreeSet::from_iter(confirmed_lines.iter().copied());
+    let mut label_counts = HashMap::<&Label, usize>::new();
+    for label in rows.iter().flat_map(|row| HashSet::<_>::from_iter(&row.labels)) {
+        *label_counts.entry(label).or_default() += 1;
+    }
+    // A label of most rows is their reference.
+    let is_rare = |label: &Label| label_counts[label] * 2 <= rows.len();
+    let (mut totals, mut lines) = (HashMap::<AssetId, Totals<'_>>::new(), BTreeSet::new());
     for (index, row) in rows.iter().enumerate() {
         let totals = totals.entry(row.asset).or_default();
-        // A subtotal, or a total of several assets, has another sum.
-        let is_labeled_count = row.has_label && !row.has_address && u64::from(row.wallet.0) <= index as u64;
-        if totals.is_total_row(row) || is_labeled_count && totals.label_count == 0 {
-            lines.push(row.line);
-        } else {
+        // An outdated total, or one of several assets, has another sum. An address has a checksum, so it is no count.
+        let is_count = !row.has_address && u64::from(row.wallet.0) <= index as u64;
+        let is_labeled = row.labels.iter().any(|label| {
+            label.is_unambiguous && is_rare(label)
+                || is_count && label.words.len() <= 2 && totals.labels.is_empty()
+        });
+        let is_total = is_labeled || totals.is_total_row(row);
+        lines.extend(is_total.then_some(row.line));
+        if !is_total || confirmed_lines.contains(&row.line) {
             totals.add_row(row);
         }
     }
     if let [first, others @ ..] = rows {
         let mut totals = Totals::default();
-        others.iter().filter(|row| row.asset == first.asset).for_each(|row| totals.add_row(row));
+        others.iter().rev().filter(|row| row.asset == first.asset).for_each(|row| totals.add_row(row));
         lines.extend(totals.is_total_row(first).then_some(first.line));
     }
-    let cause = "the row may be a total, with a count in its wallet column; remove it or, if it is a payment, \
-                 give it an address and no label such as Total";
-    lines.into_iter().map(|line| (line, cause.into())).collect()
+    let describe_line = |line: &u64| match lines.contains(line) {
+        true => format!("the row may be a total; remove it or, if it is a payment, pass --not-total={line}"),
+        false => {
+            "--not-total names this line, which does not resemble a total; remove it from the option".into()
+        }
+    };
+    lines.symmetric_difference(&confirmed_lines).map(|line| (*line, describe_line(line))).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn build_row(line: u64, name: &str, has_address: bool) -> RowShape {
-        let payment =
-            Payment { wallet: WalletId(7), asset: AssetId::FEE, amount: 500, reference: String::new() };
-        RowShape::new(line, &StringRecord::from(vec![name, "7", "500"]), &payment, has_address)
+    /// Returns the refused lines of `name,wallet,amount` rows with addresses, which begin on line 2.
+    fn find_refused_lines(text: &str, confirmed_lines: &[u64]) -> Vec<u64> {
+        let build_row = |(line, text): (u64, &str)| {
+            let record = StringRecord::from_iter(text.split(','));
+            let (wallet, amount) = (WalletId(record[1].parse().unwrap()), record[2].parse().unwrap());
+            let payment = Payment { wallet, asset: AssetId::FEE, amount, reference: String::new() };
+            RowShape::new(line, &record, &payment, "EUR", true)
+        };
+        let rows: Vec<_> = (2..).zip(text.split(';')).map(build_row).collect();
+        find_total_rows(&rows, confirmed_lines).into_iter().map(|(line, _)| line).collect()
     }
 
     #[test]
-    #[should_panic(expected = "total rows with an address are paid")]
-    fn known_issue_some_total_rows_with_an_address_are_paid() {
-        let cases = [["Ann Lee", "Grand Total EUR"], ["Ann Lee", "Summe EUR"], ["Soma Das", "Total"]];
-        let is_refused = |[name, label]: [&str; 2]| {
-            !find_total_rows(&[build_row(2, name, true), build_row(3, label, true)]).is_empty()
-        };
-        assert!(cases.into_iter().all(is_refused), "total rows with an address are paid");
-    }
-
-    #[test]
-    fn row_with_an_address_is_a_total_only_with_an_unambiguous_label() {
-        let is_refused = |name, has_address| {
-            !find_total_rows(&[build_row(2, "Ann Lee", true), build_row(3, name, has_address)]).is_empty()
-        };
-        for name in ["Soma Das", "Soma", "Suma", "Lump sum"] {
-            assert!(!is_refused(name, true), "{name}");
-            assert!(is_refused(name, false), "{name}");
-        }
-        for name in ["Total", "Grand total:", "Sub-total", "Sum total", "Total EUR", "Batch total", "合計"]
+    fn total_row_with_an_address_is_refused() {
+        let labels = "Total;Grand total:;Sub-total;Sum total;Total EUR;Batch total;合計;Grand Total EUR;Summe EUR;\
+                      Sum EUR;Suma;Total to pay;Totaal bedrag;Subtotal Jan 2027";
+        for (label, payee) in labels
+            .split(';')
+            .flat_map(|label| ["Ann Lee", "Soma Das", "Total SA"].map(|payee| (label, payee)))
         {
-            assert!(is_refused(name, true), "{name}");
+            assert_eq!(
+                find_refused_lines(&format!("{payee},7,10;B,8,20;{label},9,30"), &[]),
+                [4],
+                "{label}, {payee}"
+            );
+            assert!(
+                find_refused_lines(&format!("{payee},7,10;{label},9,10"), &[]).contains(&3),
+                "{label}, {payee}"
+            );
         }
+        for (rows, line) in [
+            ("A,7,10;B,8,20;Razem,8,30", 4),
+            ("A,7,10;A,7,20;A,7,5;Razem,7,35", 5),
+            ("Razem,7,30;A,7,10;B,8,20", 2),
+            ("A,7,10;B,8,20;,9,30", 4),
+            ("A,7,1;B,8,10;C,9,20;Sales total,6,30;D,5,4", 5),
+            ("A,7,10;B,8,25;Grand total EUR,9,30", 4),
+        ] {
+            assert_eq!(find_refused_lines(rows, &[]), [line], "{rows}");
+        }
+    }
+
+    #[test]
+    fn label_word_or_sum_alone_is_a_payment() {
+        for name in ["Soma Das", "Soma", "Suma", "Lump sum", "Total SA", "Invoice 4711 total", "Trailer"] {
+            assert_eq!(find_refused_lines(&format!("A,7,10;B,8,20;{name},9,31"), &[]), [0; 0], "{name}");
+        }
+        for rows in
+            ["A,7,10;B,8,20;TotalEnergies,9,30", "A,7,10;B,8,20;A,7,30", "Total,7,10;Total,8,10;Total,9,20"]
+        {
+            assert_eq!(find_refused_lines(rows, &[]), [0; 0], "{rows}");
+        }
+    }
+
+    #[test]
+    fn confirmation_covers_only_its_line() {
+        let rows = "A,7,10;B,8,20;Soma Das,9,30";
+        assert_eq!(find_refused_lines(rows, &[]), [4]);
+        assert_eq!(find_refused_lines(rows, &[4]), [0; 0]);
+        assert_eq!(find_refused_lines(rows, &[3, 4]), [3]);
+        assert_eq!(find_refused_lines(&format!("{rows};Razem,9,60"), &[4]), [5]);
     }
 }
