@@ -18,7 +18,7 @@ The next model tester showed that this paid `Total EUR` and `Batch total` again.
 
 A third model tester found that, with an address, `Grand Total EUR` and `Summe EUR` were paid, as was `Total` below a payee whose name has a label word. Two changes of the word rules had each traded one error for the other, because a refusal had no remedy but an edit.
 
-**Final rule.** A label word anywhere counts if the row has the sum of the rows directly above it, so subtotals are found too. A cell that is only a label counts with any amount, for an outdated total. In any language, the sum of all rows counts with an empty cell or a wallet column that was filled down.
+**Final rule.** A label word anywhere counts if the row has the sum of the rows directly above it, so subtotals are found too. A cell that is only a label counts with any amount, for an outdated total. In any language, the sum of all rows counts with an empty cell or a wallet column that was filled down. Counting every repeated payee refused the rows 1, 5 and 6 of an existing test, so the text beside it must differ.
 `--not-total=LINE` confirms a payment. It fails for a line that needs no confirmation, so a script cannot keep it for next month's file.
 
 **Cost.** `Soma Das` needs a confirmation if the amount equals that of the rows directly above. A total in an unlisted language, with every cell filled and a new address, cannot be told from a payment.

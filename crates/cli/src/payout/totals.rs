@@ -1,6 +1,7 @@
 //! Refuses a row that may be the total row of a spreadsheet or a bank file, unless the user confirms its line.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use csv::StringRecord;
 use mesa_types::{AssetId, WalletId};
@@ -58,6 +59,8 @@ pub struct RowShape {
     amount: u128,
     has_address: bool,
     labels: Vec<Label>,
+    /// Covers the row's words, without its numbers.
+    text_hash: u64,
     filled_cell_count: usize,
 }
 
@@ -70,6 +73,8 @@ impl RowShape {
             amount: payment.amount.into(),
             has_address,
             labels: record.iter().filter_map(|cell| Label::parse_cell(cell, symbol)).collect(),
+            text_hash: BuildHasherDefault::<DefaultHasher>::new()
+                .hash_one(Vec::from_iter(record.iter().flat_map(split_words))),
             filled_cell_count: record.iter().filter(|cell| !cell.is_empty()).count(),
         }
     }
@@ -87,7 +92,7 @@ struct Totals<'a> {
     labels: HashSet<&'a Label>,
     min_cell_count: Option<usize>,
     wallets: HashSet<WalletId>,
-    last_wallet: Option<WalletId>,
+    last_row: Option<&'a RowShape>,
 }
 
 impl<'a> Totals<'a> {
@@ -100,7 +105,7 @@ impl<'a> Totals<'a> {
         self.labels.extend(&row.labels);
         self.min_cell_count = self.min_cell_count.into_iter().chain([row.filled_cell_count]).min();
         self.wallets.insert(row.wallet);
-        self.last_wallet = Some(row.wallet);
+        self.last_row = Some(row);
     }
 
     fn has_new_label(&self, row: &RowShape) -> bool {
@@ -114,9 +119,9 @@ impl<'a> Totals<'a> {
         let is_count = [self.row_count, self.id_sum].contains(&row.wallet.0.into());
         let has_unusual_id =
             self.address_count == self.row_count || is_count && !self.wallets.contains(&row.wallet);
-        // A wallet column that was filled down repeats the adjacent payee. 10, 20 and 30 to one payee is an ordinary list.
+        // A wallet column that was filled down repeats the adjacent payee beside another name.
         let is_filled_down =
-            self.last_wallet == Some(row.wallet) && (self.wallets.len() > 1 || self.row_count > 2);
+            self.last_row.is_some_and(|last| last.wallet == row.wallet && last.text_hash != row.text_hash);
         let is_unusual = !row.has_address && has_unusual_id
             || is_filled_down
             || self.min_cell_count > Some(row.filled_cell_count);
@@ -215,9 +220,12 @@ mod tests {
         for name in ["Soma Das", "Soma", "Suma", "Lump sum", "Total SA", "Invoice 4711 total", "Trailer"] {
             assert_eq!(find_refused_lines(&format!("A,7,10;B,8,20;{name},9,31"), &[]), [0; 0], "{name}");
         }
-        for rows in
-            ["A,7,10;B,8,20;TotalEnergies,9,30", "A,7,10;B,8,20;A,7,30", "Total,7,10;Total,8,10;Total,9,20"]
-        {
+        for rows in [
+            "A,7,10;B,8,20;TotalEnergies,9,30",
+            "A,7,10;B,8,20;A,7,30",
+            "A,7,1;B 1,8,5;B 2,8,6",
+            "Total,7,10;Total,8,10;Total,9,20",
+        ] {
             assert_eq!(find_refused_lines(rows, &[]), [0; 0], "{rows}");
         }
     }
