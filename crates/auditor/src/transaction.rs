@@ -191,8 +191,12 @@ impl Transaction {
 
     /// Whether `wallet` authorizes the instruction. A sponsor's signature does not.
     pub fn has_signer(&self, wallet: u32) -> bool {
-        self.sender.wallet == wallet
-            || self.cosigners.iter().skip(self.is_sponsored.into()).any(|signer| signer.wallet == wallet)
+        self.sender.wallet == wallet || self.has_cosigner(wallet)
+    }
+
+    /// Whether `wallet` is a cosigner other than the sponsor.
+    pub(crate) fn has_cosigner(&self, wallet: u32) -> bool {
+        self.cosigners.iter().skip(self.is_sponsored.into()).any(|signer| signer.wallet == wallet)
     }
 
     /// Returns the wallet that must own `fee_account`.

@@ -221,6 +221,13 @@ impl<'a> ExpectedBook<'a> {
             .map_or(0, |resting| resting.order.get_expiry_slot())
     }
 
+    /// Whether the order that `event` names is stale, and so must not be filled.
+    #[inline]
+    pub fn is_stale(&mut self, event: &OrderEvent) -> Verdict<bool> {
+        let is_expired = (1..self.get_slot()).contains(&self.get_expiry_slot(event));
+        Ok(is_expired || (self.get_version() > 3 && self.is_suspended(event.wallet)?))
+    }
+
     /// Lowers the order that `event` names to `remaining` lots, and returns its rank. Its owner's free funds gain what
     /// `funds_side` would pay for the event's lots.
     #[inline]

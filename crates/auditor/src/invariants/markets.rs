@@ -179,7 +179,14 @@ fn follow_instruction(
             );
         }
         Instruction::ScheduleCancel { cancel_at_slot, .. } => {
-            book.get_seat(sender)?.cancel_at_slot = cancel_at_slot
+            let must_be_empty = book.get_version() > 3 && book.is_suspended(sender)?;
+            let seat = book.get_seat(sender)?;
+            ensure_invariant!(
+                10,
+                !must_be_empty || seat.order_count == 0,
+                "wallet {sender} changed the cancel_at_slot of a suspended seat that has orders"
+            );
+            seat.cancel_at_slot = cancel_at_slot
         }
         _ => {}
     }
@@ -258,6 +265,9 @@ fn follow_replacement(
     }
     let mut has_skipped = false;
     for quote in iter_quotes(false) {
+        if book.get_version() > 3 && !is_suspended {
+            follow_stale_cancellations(book, quote, events)?;
+        }
         let skipped = describe_quote(book, sender, Quote { quantity: 0, ..quote });
         if !is_atomic && matches!(events.peek_event(), Some(Event::OrderCancelled(order)) if order == skipped)
         {
@@ -268,6 +278,26 @@ fn follow_replacement(
         }
     }
     Ok(has_skipped)
+}
+
+/// Each cancelled order that `quote` crosses is stale, and is the best of its side.
+#[inline]
+fn follow_stale_cancellations(book: &mut ExpectedBook, quote: Quote, events: &mut Events) -> Verdict {
+    while let Some(Event::OrderCancelled(order)) = events.peek_event()
+        && crosses_order(quote, &order)
+    {
+        events.next();
+        ensure_invariant!(10, book.is_stale(&order)?, "{quote:?} cancelled {order:?}, which is not stale");
+        let rank = book.reduce_order(order, 0, order.side)?;
+        book.assert_best(order.side, rank);
+    }
+    Ok(())
+}
+
+#[inline]
+fn crosses_order(quote: Quote, order: &OrderEvent) -> bool {
+    order.side == quote.side ^ 1
+        && !Rank::from_limit(quote.price).outranks(Rank::from_limit(order.price), order.side)
 }
 
 fn describe_quote(book: &ExpectedBook, wallet: u32, quote: Quote) -> OrderEvent {
@@ -316,17 +346,15 @@ fn follow_taker(
         event @ (Event::Fill { order, .. } | Event::OrderCancelled(order) | Event::OrderExpired(order)),
     ) = events.peek_event()
     {
-        let is_within_limit =
-            order.side == maker_side && !limit.outranks(Rank::from_limit(order.price), maker_side);
+        let is_within_limit = crosses_order(quote, &order);
         if !is_within_limit && matches!(event, Event::OrderCancelled(_)) {
             // It can only be an eviction.
             break;
         }
         events.next();
-        let expiry = book.get_expiry_slot(&order);
-        let is_expired = (1..book.get_slot()).contains(&expiry);
-        let is_timely = is_expired == matches!(event, Event::OrderExpired(_));
-        ensure_invariant!(10, is_timely, "{event:?} contradicts the order's expiry_slot {expiry}");
+        let is_stale = book.is_stale(&order)?;
+        let is_timely = is_stale == matches!(event, Event::OrderExpired(_));
+        ensure_invariant!(10, is_timely, "{event:?} names an order with is_stale = {is_stale}");
         let rank = if let Event::Fill { remaining, .. } = event {
             let is_largest = order.quantity == unfilled || (order.quantity < unfilled && remaining == 0);
             ensure_invariant!(
@@ -340,12 +368,12 @@ fn follow_taker(
             book.reduce_order(order, remaining, quote.side)?
         } else {
             let is_permitted =
-                (is_expired || (order.wallet == sender && !taker.cancels_taking)) && unfilled > 0;
+                (is_stale || (order.wallet == sender && !taker.cancels_taking)) && unfilled > 0;
             ensure_invariant!(7, is_permitted, "{event:?} is no self-trade of {taker:?}");
             book.reduce_order(order, 0, order.side)?
         };
 
-        let may_take = taker.time_in_force != TimeInForce::PostOnly;
+        let may_take = taker.time_in_force != TimeInForce::PostOnly || (is_stale && book.get_version() > 3);
         ensure_invariant!(9, is_within_limit && may_take, "{event:?} is outside the limits of {taker:?}");
         book.assert_best(maker_side, rank);
         step_count += 1;

@@ -102,8 +102,10 @@ impl PaymentCheck<'_> {
         let (slot, expiry_slot) = (self.execution.block.header.slot, transaction.expiry_slot);
         ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
         ensure_invariant!(7, *receipt.id == entry.id, "the receipt has another id than the transaction");
-        let min_fee = self.execution.changes.settings[0].min_fee;
-        let is_approved = follow_signers(&mut self.wallets, &self.policies, transaction, min_fee)?;
+        let (min_fee, version) =
+            (self.execution.changes.settings[0].min_fee, self.execution.block.header.version);
+        let exact_fee = if version < 4 { min_fee } else { min_fee.saturating_mul(entry.fee_units.into()) };
+        let is_approved = follow_signers(&mut self.wallets, &self.policies, transaction, exact_fee, version)?;
         let code = receipt.code;
         ensure_invariant!(
             5,
@@ -113,7 +115,7 @@ impl PaymentCheck<'_> {
         if !is_approved {
             return expect_no_event(events);
         }
-        self.follow_fee(transaction, receipt.code, &mut events)?;
+        self.follow_fee(transaction, exact_fee, receipt.code, &mut events)?;
         if receipt.code == Code::Applied as u16 {
             self.follow_instruction(transaction, &mut events)?;
         }
@@ -121,16 +123,22 @@ impl PaymentCheck<'_> {
     }
 
     /// The whole signed fee is taken, unless its account is unusable or has less available. The transaction then
-    /// fails with the code that says so, except for an exit.
+    /// fails with the code that says so, except for an exit, whose fee is `exact_fee`.
     #[inline]
-    fn follow_fee(&mut self, transaction: &Transaction, code: u16, events: &mut Events) -> Verdict {
+    fn follow_fee(
+        &mut self,
+        transaction: &Transaction,
+        exact_fee: u64,
+        code: u16,
+        events: &mut Events,
+    ) -> Verdict {
         let id = transaction.fee_account;
         let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.execution.fault).into());
         let is_exit = match &transaction.instruction {
             Instruction::Withdraw { .. } | Instruction::CancelOrder { .. } => true,
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
-        } && transaction.fee == self.execution.changes.settings[0].min_fee
+        } && transaction.fee == exact_fee
             && self.execution.block.header.version > 1;
         let is_fee_failure =
             [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code);
@@ -296,7 +304,7 @@ impl PaymentCheck<'_> {
             RecoverWallet { wallet, key } => {
                 let record = self.wallets.get_written_record(wallet)?;
                 let policy = record.policy.checked_sub(1).and_then(|index| self.policies.find_record(index));
-                let is_approved = policy.is_some_and(|policy| has_guardian_quorum(policy, transaction));
+                let is_approved = policy.is_some_and(|policy| has_guardian_quorum(policy, is_signer));
                 ensure_invariant!(5, is_approved, "wallet {wallet} was recovered without its guardians");
                 (record.key, record.trade_key) = (key, ZERO);
                 expect_event(events, Event::WalletRecovered { wallet })?;

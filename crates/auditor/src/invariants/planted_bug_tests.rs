@@ -381,3 +381,38 @@ fn set_and_min_fee_change_only_as_approved() {
         approvals[1] = approvals[0];
     });
 }
+
+fn create_version_4_case(slot: u64, wallet: u32, instruction: Vec<u8>) -> Case {
+    let mut case = Case::new(slot, &[(wallet, instruction)]);
+    case.chain.version = 4;
+    case
+}
+
+#[test]
+fn suspended_seat_is_neither_filled_nor_resumed_with_its_orders() {
+    for (wallet, instruction) in [(3, encode_order((9, BUY, 10, 5), IOC)), (2, encode_schedule_cancel(0))] {
+        create_version_4_case(DEADLINE_SLOT + 10, wallet, instruction)
+            .assert_bug_violates(10, |_, block| block.header.version = 3);
+    }
+}
+
+#[test]
+fn maker_removes_only_stale_orders() {
+    // The orders of wallet 1, whose seat has index 0, outrank the suspended seat's.
+    for instruction in [encode_order((9, BUY, 10, 1), POST_ONLY), encode_replace_quotes(&[(9, BUY, 10, 1)])] {
+        create_version_4_case(DEADLINE_SLOT + 10, 3, instruction)
+            .assert_run_violates(10, ignore_field!(state => state.books[0].seats, 0, cancel_at_slot = 1));
+    }
+}
+
+#[test]
+fn approval_by_a_trade_key_is_detected() {
+    let setup = [(3, encode_set_trade_key(derive_key(9)))];
+    let mut case = Case::from_draft(&setup, encode_noop(), |draft| {
+        (draft.is_sponsored, draft.fee_account, draft.signers) = (true, 0, vec![(3, 9), (0, 0)])
+    });
+    let add_guardian = |draft: &mut Draft| draft.signers.push((1, 1));
+    case.chain.run_adjusted(0, encode_set_guardians(&[1, 3], 1, true), add_guardian);
+    case.chain.version = 4;
+    case.assert_bug_violates(5, |_, block| block.header.version = 3);
+}

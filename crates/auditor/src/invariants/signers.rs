@@ -8,19 +8,26 @@ use crate::records::{Policy, Wallet};
 use crate::transaction::{Instruction, NewOrder, Transaction};
 
 /// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce. Returns whether
-/// every signer has the approval that its policy requires.
+/// every signer has the approval that its policy requires. `exact_fee` is the only fee that a trade key may sign.
 #[inline]
 pub fn follow_signers(
     wallets: &mut ExpectedRecords<Wallet>,
     policies: &ExpectedRecords<Policy>,
     transaction: &Transaction,
-    min_fee: u64,
+    exact_fee: u64,
+    version: u8,
 ) -> Verdict<bool> {
     use Instruction::*;
+    let (id, key) = (transaction.sender.wallet, &transaction.sender.key);
+    // No wallet is its own guardian, so only a cosigner can need the sender's approval.
+    let may_sender_approve = version < 4
+        || transaction.cosigners.is_empty()
+        || wallets.find_record(id).is_some_and(|wallet| wallet.key == *key);
+    let is_approver = |guardian| transaction.has_cosigner(guardian) || (guardian == id && may_sender_approve);
     let has_approval = |wallet: &Wallet| {
         wallet.policy == 0
             || policies.find_record(wallet.policy - 1).is_some_and(|policy| {
-                policy.requires_approval == 0 || has_guardian_quorum(policy, transaction)
+                policy.requires_approval == 0 || has_guardian_quorum(policy, is_approver)
             })
     };
     let mut is_approved = true;
@@ -29,7 +36,6 @@ pub fn follow_signers(
         ensure_invariant!(5, wallet.is_some(), "the key of cosigner {} did not sign", cosigner.wallet);
         is_approved &= wallet.is_some_and(has_approval);
     }
-    let (id, key) = (transaction.sender.wallet, &transaction.sender.key);
     let wallet = wallets.get_written_record(id)?;
     let moves_no_account_funds = || {
         matches!(
@@ -45,7 +51,7 @@ pub fn follow_signers(
     let has_key = *key == wallet.key
         || (*key == wallet.trade_key
             && *key != ZERO
-            && transaction.fee == min_fee
+            && transaction.fee == exact_fee
             && moves_no_account_funds());
     ensure_invariant!(5, has_key, "the key of sender {id} did not sign");
     ensure_invariant!(
@@ -59,8 +65,8 @@ pub fn follow_signers(
     Ok(is_approved && (has_approval(wallet) || *key != wallet.key))
 }
 
-pub fn has_guardian_quorum(policy: &Policy, transaction: &Transaction) -> bool {
-    let mut signers = policy.iter_guardians().filter(|guardian| transaction.has_signer(*guardian));
+pub fn has_guardian_quorum(policy: &Policy, is_approver: impl Fn(u32) -> bool) -> bool {
+    let mut signers = policy.iter_guardians().filter(|guardian| is_approver(*guardian));
     policy.threshold.checked_sub(1).is_some_and(|position| signers.nth(position.into()).is_some())
 }
 

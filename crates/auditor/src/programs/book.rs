@@ -12,6 +12,7 @@ use crate::transaction::{NewOrder, Quote};
 
 const MAX_MATCH_STEPS: usize = 4096;
 const MAX_FILL_OR_KILL_STEPS: usize = 256;
+const MAX_POST_ONLY_STEPS: usize = 256;
 
 pub fn get_opposite(side: u8) -> u8 {
     side ^ 1
@@ -98,10 +99,31 @@ impl MarketContext<'_> {
         })
     }
 
-    /// Whether `quote` crosses an order, whoever owns it.
-    pub fn would_cross(&self, quote: &Quote) -> bool {
+    /// Returns the best opposite order if `quote` crosses it, whoever owns it.
+    pub fn find_crossed_order(&self, quote: &Quote) -> Option<u32> {
         let best_index = self.book.orders.get_lookup().get_side(get_opposite(quote.side)).find_best();
-        best_index.is_some_and(|index| crosses_price(quote, self.book.orders[index as usize].price))
+        best_index.filter(|index| crosses_price(quote, self.book.orders[*index as usize].price))
+    }
+
+    /// Whether a quote that takes no liquidity may remove the order at `index`, which it crosses.
+    pub fn is_removable_by_maker(&self, index: u32) -> bool {
+        self.version > 3 && self.is_stale(&self.book.orders[index as usize])
+    }
+
+    /// Check 5 of `place_order`. If it holds, `match_order` fills nothing and leaves no crossed order.
+    pub fn check_post_only(&self, quote: &Quote) -> Outcome {
+        // The common case does not allocate the iterator.
+        if self.find_crossed_order(quote).is_none() {
+            return Ok(());
+        }
+        let orders = &self.book.orders;
+        let mut crossed_indexes = (orders.get_lookup().get_side(get_opposite(quote.side)).iter_by_priority())
+            .take_while(|index| crosses_price(quote, orders[*index as usize].price));
+        require_condition(
+            crossed_indexes.by_ref().take(MAX_POST_ONLY_STEPS).all(|index| self.is_removable_by_maker(index)),
+            Code::WouldCross,
+        )?;
+        require_condition(crossed_indexes.next().is_none(), Code::LimitExceeded)
     }
 
     pub fn rest_quote(&mut self, seat: u32, quote: Quote, expiry_slot: u64) {
@@ -195,8 +217,9 @@ impl MarketContext<'_> {
         }
     }
 
-    fn is_expired(&self, order: &Order) -> bool {
+    fn is_stale(&self, order: &Order) -> bool {
         (1..self.slot).contains(&order.get_expiry_slot())
+            || (self.version > 3 && self.is_suspended(&self.book.seats[order.seat as usize]))
     }
 
     /// Whether `match_order` would fill all of `taker` within the step limit of `fok`.
@@ -206,7 +229,7 @@ impl MarketContext<'_> {
         for order in indexes.take(MAX_FILL_OR_KILL_STEPS).map(|index| &orders[index as usize]) {
             match order.wallet == sender {
                 _ if !crosses_price(&taker.quote, order.price) => break,
-                _ if self.is_expired(order) => {}
+                _ if self.is_stale(order) => {}
                 true if taker.cancels_taking => break,
                 true => {}
                 false if order.quantity >= remainder => return true,
@@ -228,7 +251,7 @@ impl MarketContext<'_> {
             if !crosses_price(&taker.quote, order.price) {
                 break;
             }
-            if step_count < MAX_MATCH_STEPS && self.is_expired(&order) {
+            if step_count < MAX_MATCH_STEPS && self.is_stale(&order) {
                 self.expire_order(index);
             } else if step_count == MAX_MATCH_STEPS || (order.wallet == sender && taker.cancels_taking) {
                 result.remainder = 0;

@@ -7,8 +7,8 @@ use crate::receipts::{Code, EventTag};
 use crate::records::Policy;
 use crate::transaction::Transaction;
 
-fn is_approved(policy: &Policy, transaction: &Transaction) -> bool {
-    let signer_count = policy.iter_guardians().filter(|guardian| transaction.has_signer(*guardian)).count();
+fn is_approved(policy: &Policy, is_signer: impl Fn(u32) -> bool) -> bool {
+    let signer_count = policy.iter_guardians().filter(|guardian| is_signer(*guardian)).count();
     policy.threshold != 0 && signer_count >= policy.threshold.into()
 }
 
@@ -16,9 +16,13 @@ impl Interpreter<'_> {
     pub(super) fn check_approvals(&self, transaction: &Transaction) -> Outcome {
         let sender = &transaction.sender;
         let uses_main_key = self.state.wallets[sender.wallet as usize].key == sender.key;
+        let is_signer = |wallet| match uses_main_key || self.version < 4 {
+            true => transaction.has_signer(wallet),
+            false => transaction.has_cosigner(wallet),
+        };
         let has_approvals = (transaction.cosigners.iter().chain(uses_main_key.then_some(sender)))
             .filter_map(|signer| self.state.find_policy(signer.wallet))
-            .all(|policy| policy.requires_approval == 0 || is_approved(policy, transaction));
+            .all(|policy| policy.requires_approval == 0 || is_approved(policy, is_signer));
         require_condition(has_approvals, Code::ApprovalRequired)
     }
 
@@ -45,7 +49,8 @@ impl Interpreter<'_> {
             && threshold <= policy.guardian_count
             && if guardians.is_empty() { !requires_approval } else { threshold != 0 };
         require_condition(is_valid, Code::InvalidParameter)?;
-        require_condition(!requires_approval || is_approved(&policy, transaction), Code::NotAuthorized)?;
+        let is_signer = |wallet| transaction.has_signer(wallet);
+        require_condition(!requires_approval || is_approved(&policy, is_signer), Code::NotAuthorized)?;
         match wallets[sender as usize].policy.checked_sub(1) {
             Some(index) => self.state.policies.update_record(index, |record| *record = policy),
             None => {
@@ -65,7 +70,7 @@ impl Interpreter<'_> {
         self.state.wallets.find_record(wallet).ok_or(Code::UnknownWallet)?;
         let policy = self.state.find_policy(wallet);
         require_condition(
-            policy.is_some_and(|policy| is_approved(policy, transaction)),
+            policy.is_some_and(|policy| is_approved(policy, |wallet| transaction.has_signer(wallet))),
             Code::NotAuthorized,
         )?;
         self.rotate_key(wallet, key)?;

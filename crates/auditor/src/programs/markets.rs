@@ -210,7 +210,9 @@ impl Interpreter<'_> {
 
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
         let context = self.get_market_context(market_id)?;
-        let (seat_index, _) = context.find_seat(sender)?;
+        let (seat_index, seat) = context.find_seat(sender)?;
+        let has_stale_orders = context.version > 3 && context.is_suspended(&seat) && seat.order_count > 0;
+        require_condition(!has_stale_orders, Code::SeatSuspended)?;
         context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
         Ok(())
     }
@@ -233,7 +235,7 @@ impl Interpreter<'_> {
 
 fn check_time_in_force(context: &MarketContext, sender: u32, order: &NewOrder) -> Outcome {
     match order.time_in_force {
-        TimeInForce::PostOnly => require_condition(!context.would_cross(&order.quote), Code::WouldCross),
+        TimeInForce::PostOnly => context.check_post_only(&order.quote),
         TimeInForce::FillOrKill => require_condition(context.would_fill(sender, order), Code::NotFilled),
         TimeInForce::GoodTillCancelled | TimeInForce::ImmediateOrCancel => Ok(()),
     }

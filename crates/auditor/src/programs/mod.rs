@@ -134,16 +134,25 @@ impl Interpreter<'_> {
         if has_policy || !transaction.cosigners.is_empty() {
             self.check_approvals(transaction)?;
         }
-        self.take_fee(transaction)?;
+        self.take_fee(transaction, entry.fee_units)?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
         self.run_instruction(transaction)
     }
 
+    fn compute_required_fee(&self, fee_units: u8) -> u64 {
+        let min_fee = self.state.global.min_fee;
+        if self.version == 1 { min_fee } else { min_fee.saturating_mul(fee_units.into()) }
+    }
+
+    /// Whether `transaction` has the fee that a trade key and an exit must have.
+    fn has_exact_fee(&self, transaction: &Transaction, fee_units: u8) -> bool {
+        transaction.fee == self.compute_required_fee(if self.version > 3 { fee_units } else { 1 })
+    }
+
     fn check_admission(&self, transaction: &Transaction, fee_units: u8) -> Outcome {
-        let (wallets, min_fee) = (&self.state.wallets, self.state.global.min_fee);
+        let wallets = &self.state.wallets;
         require_condition(self.slot <= transaction.expiry_slot, Code::Expired)?;
-        let required_fee = if self.version == 1 { min_fee } else { min_fee.saturating_mul(fee_units.into()) };
-        require_condition(transaction.fee >= required_fee, Code::FeeTooLow)?;
+        require_condition(transaction.fee >= self.compute_required_fee(fee_units), Code::FeeTooLow)?;
         let sender = wallets.find_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
         let mut cosigner_keys_match = true;
         for cosigner in &transaction.cosigners {
@@ -153,7 +162,7 @@ impl Interpreter<'_> {
         let sender_key_matches = transaction.sender.key == sender.key
             || (transaction.sender.key == sender.trade_key
                 && sender.trade_key != ZERO
-                && transaction.fee == min_fee
+                && self.has_exact_fee(transaction, fee_units)
                 && permits_trade_key(&transaction.instruction));
         require_condition(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
         require_condition(
@@ -162,7 +171,7 @@ impl Interpreter<'_> {
         )
     }
 
-    fn take_fee(&mut self, transaction: &Transaction) -> Outcome {
+    fn take_fee(&mut self, transaction: &Transaction, fee_units: u8) -> Outcome {
         let account =
             self.state.accounts.find_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
         require_condition(
@@ -175,15 +184,15 @@ impl Interpreter<'_> {
             self.lower_balance(EventTag::Fee, transaction.fee_account, amount);
             self.collected_fees += amount;
         }
-        require_condition(amount == fee || self.is_exit(transaction), Code::InsufficientFeeFunds)
+        require_condition(amount == fee || self.is_exit(transaction, fee_units), Code::InsufficientFeeFunds)
     }
 
-    fn is_exit(&self, transaction: &Transaction) -> bool {
+    fn is_exit(&self, transaction: &Transaction, fee_units: u8) -> bool {
         let leaves_market = match &transaction.instruction {
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             other => matches!(other, Instruction::Withdraw { .. } | Instruction::CancelOrder { .. }),
         };
-        self.version > 1 && leaves_market && transaction.fee == self.state.global.min_fee
+        self.version > 1 && leaves_market && self.has_exact_fee(transaction, fee_units)
     }
 
     fn run_instruction(&mut self, transaction: &Transaction) -> Outcome {

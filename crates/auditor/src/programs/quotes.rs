@@ -1,4 +1,4 @@
-//! `replace_quotes`, whose two rules versions share only the checks of each quote.
+//! `replace_quotes`, whose rules version 1 shares with the later ones only the checks of each quote.
 
 use bytemuck::Zeroable;
 
@@ -7,6 +7,9 @@ use super::{EVENT_COST, Interpreter, Outcome, require_condition};
 use crate::receipts::{Code, EventTag};
 use crate::records::{BUY, MAX_MARKET_ORDERS, Order, SELL, Seat};
 use crate::transaction::Quote;
+
+/// The stale orders that one instruction cancels, for all of its quotes together.
+const MAX_STALE_CANCELLATIONS: usize = 4096;
 
 /// The position of the failing quote, and its code.
 type QuoteFailure = (usize, Code);
@@ -46,7 +49,7 @@ fn check_listed_quote(context: &MarketContext, quotes: &[Quote], position: usize
     Ok(requirement)
 }
 
-/// Version 2. Returns the code of the first skipped quote, or `Applied`.
+/// From version 2. Returns the code of the first skipped quote, or `Applied`.
 fn replace_individually(
     context: &mut MarketContext,
     seat_index: u32,
@@ -70,14 +73,22 @@ fn replace_individually(
             position.is_none()
         },
     );
-    let mut first_skip_code = None;
+    let (mut first_skip_code, mut stale_count) = (None, 0);
     for (_, &quote) in quotes.iter().enumerate().filter(|(position, _)| kept_mask >> position & 1 == 0) {
+        while !is_suspended
+            && stale_count < MAX_STALE_CANCELLATIONS
+            && let Some(index) = context.find_crossed_order(&quote)
+            && context.is_removable_by_maker(index)
+        {
+            context.cancel_order(index);
+            stale_count += 1;
+        }
         let mut seat = context.book.seats[seat_index as usize];
         let Quote { client_order_id, side, price, quantity } = quote;
         let skip_code = if is_suspended {
             Code::SeatSuspended
-        } else if context.would_cross(&quote) {
-            Code::WouldCross
+        } else if let Some(index) = context.find_crossed_order(&quote) {
+            if context.is_removable_by_maker(index) { Code::LimitExceeded } else { Code::WouldCross }
         } else if !context.can_fit(&quote) {
             Code::LimitExceeded
         } else if seat.get_funds_mut(side).free < context.compute_payment(side, price, quantity) {

@@ -15,3 +15,4 @@ mod snapshots;
 mod validator_changes;
 mod version_2;
 mod version_3;
+mod version_4;

@@ -7,7 +7,7 @@ use crate::support::instructions::*;
 use crate::support::*;
 
 /// Wallets 1 and 2 have seats with `deposit` in each asset.
-fn create_chain(deposit: u64) -> Chain {
+pub fn create_chain(deposit: u64) -> Chain {
     let mut chain = Chain { version: 2, ..Chain::new() };
     for (wallet, account) in [(1, 4), (1, 5), (2, 7), (2, 8)] {
         chain.apply_instruction(wallet, encode_deposit(account, deposit));
@@ -15,12 +15,12 @@ fn create_chain(deposit: u64) -> Chain {
     chain
 }
 
-fn encode_order_event(tag: u8, wallet: u32, (id, side, price, quantity): Quote) -> Vec<u8> {
+pub fn encode_order_event(tag: u8, wallet: u32, (id, side, price, quantity): Quote) -> Vec<u8> {
     encode![tag, 0u32, wallet, id, side, price, quantity]
 }
 
 /// The wallets from 1 have taken their seats in order.
-fn get_seat(chain: &Chain, wallet: u32) -> Seat {
+pub fn get_seat(chain: &Chain, wallet: u32) -> Seat {
     bytemuck::pod_read_unaligned(chain.auditor.get_record(Table::Seats(0), wallet - 1).unwrap())
 }
 

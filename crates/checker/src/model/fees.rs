@@ -31,6 +31,9 @@ impl State {
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
         };
-        self.rules_version >= 2 && body.envelope.fee == self.min_fee && is_exit_instruction
+        let unit_count = if self.rules_version >= 4 { count_fee_units(body) } else { 1 };
+        self.rules_version >= 2
+            && body.envelope.fee == self.min_fee.saturating_mul(unit_count)
+            && is_exit_instruction
     }
 }

@@ -188,10 +188,19 @@ impl State {
 
     /// Cancels or expires the order at `index`. `cause` is that of its order event.
     pub(super) fn remove_order(&mut self, index: usize, cause: &str) {
-        let Order { wallet, quote, .. } = self.book.orders.remove(index);
-        self.unlock_funds(wallet, quote);
         let build_event =
             if cause == "expired" { EventInfo::OrderExpired } else { EventInfo::OrderCancelled };
+        self.remove_order_with_event(index, cause, build_event);
+    }
+
+    pub(super) fn remove_order_with_event(
+        &mut self,
+        index: usize,
+        cause: &str,
+        build_event: fn(OrderEvent) -> EventInfo,
+    ) {
+        let Order { wallet, quote, .. } = self.book.orders.remove(index);
+        self.unlock_funds(wallet, quote);
         self.events.push(build_event(self.build_order_event(wallet, quote)));
         self.push_order_update(wallet, OrderUpdateKind::Cancelled, Some(cause), quote, 0);
     }
@@ -213,9 +222,7 @@ impl State {
 
     pub(super) fn place_order(&mut self, wallet: WalletId, order: NewOrder, slot: Slot) -> Result<(), Code> {
         let NewOrder { mut quote, time_in_force, self_trade, funding, expiry_slot } = order;
-        let is_expired =
-            |expiry_slot: Option<Slot>| expiry_slot.is_some_and(|expiry_slot| expiry_slot < slot);
-        require_condition(!is_expired(expiry_slot), Code::OrderExpired)?;
+        require_condition(expiry_slot.is_none_or(|expiry_slot| expiry_slot >= slot), Code::OrderExpired)?;
         self.check_quote(quote)?;
         let (paid, received) = select_assets(quote.side);
         let accounts = match funding {
@@ -239,11 +246,14 @@ impl State {
         require_condition(!is_duplicate, Code::DuplicateOrderId)?;
         require_condition(available_amount >= self.compute_amounts(quote)[paid], Code::InsufficientFunds)?;
         let is_post_only = time_in_force == TimeInForce::PostOnly;
-        require_condition(!is_post_only || self.book.find_match(quote).is_none(), Code::WouldCross)?;
+        let is_blocking = |order: &Order| {
+            is_crossing(quote, order.quote) && (self.rules_version < 4 || !self.is_stale(order, slot))
+        };
+        require_condition(!is_post_only || !self.book.orders.iter().any(is_blocking), Code::WouldCross)?;
         let mut totals = [0; 2];
         while let Some(index) = self.book.find_match(quote).filter(|_| quote.quantity > 0) {
             let order = self.book.orders[index];
-            if is_expired(order.expiry_slot) {
+            if self.is_stale(&order, slot) {
                 self.remove_order(index, "expired");
             } else if order.wallet != wallet {
                 let quantity = quote.quantity.min(order.quote.quantity);

@@ -25,7 +25,7 @@ pub use self::orders::NewOrder;
 use crate::history::Header;
 
 /// The highest rules version that the model implements. It omits the hold fee, which needs 262,144 live holds.
-pub const MAX_MODEL_RULES_VERSION: u8 = 3;
+pub const MAX_MODEL_RULES_VERSION: u8 = 4;
 
 /// A failure code and the index of the failing leg or quote.
 struct Failure(Code, u16);
@@ -180,7 +180,7 @@ impl State {
                 return self.replace_changed_quotes(sender, quotes, slot);
             }
             Instruction::ScheduleCancel { cancel_at_slot, .. } => {
-                self.schedule_cancel(sender, cancel_at_slot)?
+                self.schedule_cancel(sender, cancel_at_slot, slot)?
             }
             Instruction::SetTradeKey { key } => drop(self.trade_keys.insert(sender, key)),
             Instruction::RotateKey { key } => self.replace_key(sender, key),

@@ -12,6 +12,11 @@ impl State {
         self.rules_version >= 2 && cancel_at_slot.is_some_and(|due_slot| due_slot <= slot)
     }
 
+    pub(super) fn is_stale(&self, order: &Order, slot: Slot) -> bool {
+        order.expiry_slot.is_some_and(|expiry_slot| expiry_slot < slot)
+            || self.rules_version >= 4 && self.is_suspended(order.wallet, slot)
+    }
+
     /// Cancels the orders of `wallet`, oldest first, except those without an expiry that equal one of `kept_quotes`.
     pub(super) fn remove_orders(&mut self, wallet: WalletId, kept_quotes: &[Quote], cause: &str) {
         let is_kept = |order: &Order| order.expiry_slot.is_none() && kept_quotes.contains(&order.quote);
@@ -38,7 +43,7 @@ impl State {
         crossing_index.map_or(Ok(()), |index| Err(Failure(Code::WouldCross, index)))
     }
 
-    /// Runs `replace_quotes` of rules version 2. Returns the code of the first skipped quote, or 0.
+    /// Runs `replace_quotes` from rules version 2 on. Returns the code of the first skipped quote, or 0.
     pub(super) fn replace_changed_quotes(
         &mut self,
         wallet: WalletId,
@@ -61,6 +66,13 @@ impl State {
             if self.book.find_order(wallet, quote.client_order_id).is_some() {
                 continue;
             }
+            while self.rules_version >= 4
+                && !is_suspended
+                && let Some(index) = self.book.find_match(quote)
+                && self.is_stale(&self.book.orders[index], slot)
+            {
+                self.remove_order_with_event(index, "expired", EventInfo::OrderCancelled);
+            }
             let result = require_condition(!is_suspended, Code::SeatSuspended)
                 .and(require_condition(self.book.find_match(quote).is_none(), Code::WouldCross))
                 .and_then(|()| self.rest_quote(wallet, quote, None));
@@ -74,8 +86,16 @@ impl State {
         Ok(first_skip_code.map_or(0, |code| code as u16))
     }
 
-    pub(super) fn schedule_cancel(&mut self, wallet: WalletId, slot: Slot) -> Result<(), Code> {
-        self.book.get_seat(wallet)?.cancel_at_slot = (slot.0 != 0).then_some(slot);
+    pub(super) fn schedule_cancel(
+        &mut self,
+        wallet: WalletId,
+        cancel_at_slot: Slot,
+        slot: Slot,
+    ) -> Result<(), Code> {
+        let has_orders = self.book.orders.iter().any(|order| order.wallet == wallet);
+        let has_stale_orders = self.rules_version >= 4 && has_orders && self.is_suspended(wallet, slot);
+        require_condition(!has_stale_orders, Code::SeatSuspended)?;
+        self.book.get_seat(wallet)?.cancel_at_slot = (cancel_at_slot.0 != 0).then_some(cancel_at_slot);
         Ok(())
     }
 
