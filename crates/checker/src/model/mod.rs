@@ -7,6 +7,8 @@ mod market;
 mod orders;
 mod payments;
 mod quotes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
