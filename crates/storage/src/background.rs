@@ -111,6 +111,35 @@ pub(crate) fn remove_file_gradually(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Frees the first `length` bytes of `path` in the same steps. They then read as zeros.
+#[cfg(target_os = "linux")]
+pub(crate) fn free_prefix_gradually(path: &Path, length: u64) -> Result<()> {
+    use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+
+    use crate::direct_io::ALIGNMENT;
+    use crate::error::IoContext;
+
+    // Zeroing a part of a block would write it.
+    let (file, end) = (NamedFile::open_writable(path)?, length - length % ALIGNMENT as u64);
+    let start = seek(&file.file, SeekFrom::Data(0)).unwrap_or(0);
+    for offset in (start..end).step_by(REMOVAL_STEP_BYTES as usize) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(&file.file, flags, offset, REMOVAL_STEP_BYTES.min(end - offset)) {
+            // The space is freed with the whole file.
+            Err(rustix::io::Errno::OPNOTSUPP) => break,
+            result => result.map_err(std::io::Error::from).add_context("punch a hole in", path)?,
+        }
+        std::thread::sleep(REMOVAL_STEP_INTERVAL);
+    }
+    // A file system reuses freed blocks only after its next commit.
+    file.file.sync_all().add_context("fsync", path)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn free_prefix_gradually(_path: &Path, _length: u64) -> Result<()> {
+    Ok(())
+}
+
 /// Returns the length of `file` if it has no name and no other open descriptor in any process.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither the standard library nor rustix has F_SETLEASE")]

@@ -28,7 +28,7 @@ pub struct StoreConfig {
     /// Prunes history and log segments that are at least this many blocks old and below the older snapshot. `None`
     /// keeps everything.
     pub history_retention_blocks: Option<u64>,
-    /// Whether pruning also waits for [`crate::ChainStore::set_archived_height`].
+    /// Whether pruning also waits for [`crate::ChainStore::set_archived_heights`].
     pub prunes_only_archived: bool,
     /// Gives the time that [`crate::ChainStore::get_pruned_time`] returns.
     pub block_time_rule: BlockTimeRule,

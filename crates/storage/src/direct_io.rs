@@ -16,7 +16,7 @@ use bytemuck::{Pod, Zeroable};
 use crate::error::{IoContext, Result};
 use crate::files::NamedFile;
 
-const ALIGNMENT: usize = 4096;
+pub(crate) const ALIGNMENT: usize = 4096;
 const READ_AHEAD_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Pod, Zeroable)]

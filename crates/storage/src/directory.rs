@@ -293,6 +293,23 @@ impl DataDirectory {
         self.file_system
     }
 
+    /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
+    pub fn is_nearly_full(&self) -> Result<bool> {
+        let path = self.get_snapshot_path(self.list_snapshot_heights()?.first().copied().unwrap_or(0));
+        let byte_count = crate::log::SEGMENT_BYTES + path.metadata().map_or(0, |metadata| metadata.len());
+        let allocate_file = || {
+            let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
+            files::remove_file(&file.path)?;
+            rustix::fs::fallocate(&file.file, rustix::fs::FallocateFlags::empty(), 0, byte_count)
+                .map_err(std::io::Error::from)
+                .add_context("allocate", &file.path)
+        };
+        Ok(allocate_file().is_err_and(|error| {
+            use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+            matches!(error, StorageError::Io { kind: StorageFull | QuotaExceeded | FileTooLarge, .. })
+        }))
+    }
+
     /// Returns a path for a snapshot that is being downloaded. Opening the directory removes that file.
     pub fn get_download_path(&self) -> PathBuf {
         self.get_snapshots_path().join(format!("download{TEMPORARY_SUFFIX}"))

@@ -31,6 +31,7 @@ pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
 pub use error::{Result, StorageError};
 pub use file_system::FileSystemInfo;
 pub use files::{create_directory, replace_file};
+pub use history::height_set::HeightSet;
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use records::*;

@@ -20,8 +20,8 @@ use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::workers::{Shared, Task, wait_for_queue};
 use crate::{
-    ChainPosition, DataDirectory, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView, StorageHealth,
-    StoreConfig, StoreHooks, StoredBlock,
+    ChainPosition, DataDirectory, HeightSet, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView,
+    StorageHealth, StoreConfig, StoreHooks, StoredBlock,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -258,9 +258,15 @@ impl ChainStore {
         self.shared.history.get_pruned_time(*heights.end()).filter(|_| self.is_pruned(&heights))
     }
 
-    /// Limits pruning to the blocks up to `height`. The limit may fall, and is not kept across a restart.
-    pub fn set_archived_height(&self, height: u64) {
-        self.shared.history.set_archived_height(height);
+    /// Limits pruning to the blocks that are in each of `heights`, which has one set per archive. The sets may shrink,
+    /// and are not kept across a restart.
+    pub fn set_archived_heights(&self, heights: Vec<HeightSet>) {
+        self.shared.history.set_archived_heights(heights);
+    }
+
+    /// Deletes the expired history in this call, instead of in the background.
+    pub fn prune_history(&self) -> Result<()> {
+        self.shared.history.prune_now(self.shared.get_history_height())
     }
 
     /// Spares the backfill of the blocks up to `height` that are beyond the retention. The limit may fall.
@@ -268,9 +274,10 @@ impl ChainStore {
         self.shared.history.set_archive_tip_height(height);
     }
 
-    /// Returns the next consecutive heights from `first_height` whose pruning waits only for [`Self::set_archived_height`].
-    pub fn find_expired_heights(&self, first_height: u64) -> Result<Option<Range<u64>>> {
-        self.shared.history.find_expired_heights(first_height, self.shared.get_history_height())
+    /// Returns consecutive heights up to `last_height`, from the lowest one that is not in `verified`, whose pruning waits
+    /// only for [`Self::set_archived_heights`].
+    pub fn find_expired_heights(&self, verified: &HeightSet, last_height: u64) -> Result<Option<Range<u64>>> {
+        self.shared.history.find_expired_heights(verified, last_height, self.shared.get_history_height())
     }
 
     /// Spares the backfill of `heights`, of which no holder remains, durably. That applies only to the lowest

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_storage::{ChainStore, DataDirectory, HeightSet, ReadLevel};
 use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -20,12 +20,12 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What an archive is known to store of this chain.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct ArchiveHeights {
     /// The height of the finalized block that it served last. It reports no damage below it.
     tip: u64,
-    /// Up to this height, it has served every block that this validator is about to delete.
-    verified: u64,
+    /// The expired heights that it has served. A backfill can add stored blocks below them, so one height is not enough.
+    verified: HeightSet,
 }
 
 pub(crate) struct ArchiveWatch {
@@ -56,6 +56,49 @@ impl ArchiveWatch {
         self.heights.lock().iter().map(|heights| heights.tip).min()
     }
 
+    /// While `directory` is nearly full, reads expired blocks back and prunes them. Call it before the first write of the
+    /// log, whose failure would end the process. It returns as soon as an archive fails or has nothing more to verify.
+    pub fn free_full_disk(
+        tuning: &Tuning,
+        directory: &DataDirectory,
+        store: &Arc<ChainStore>,
+    ) -> anyhow::Result<()> {
+        if tuning.history_retention_blocks.is_none()
+            || tuning.archive_addresses.is_empty()
+            || !directory.is_nearly_full()?
+        {
+            return Ok(());
+        }
+        let watch = Self::new(tuning);
+        tracing::warn!(
+            "the disk is nearly full; reading expired blocks back from the archives before the start"
+        );
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut readers = Vec::from_iter(
+            watch
+                .addresses
+                .iter()
+                .map(|address| ArchiveReader::new(address, directory.get_chain_id(), store)),
+        );
+        let mut has_progressed = true;
+        while std::mem::take(&mut has_progressed) && directory.is_nearly_full()? {
+            for (index, reader) in readers.iter_mut().enumerate() {
+                let previous = reader.verified.clone();
+                match runtime.block_on(reader.fetch_heights(Instant::now() + POLL_INTERVAL)) {
+                    Ok(heights) => watch.record_heights(index, heights, store),
+                    Err(error) => {
+                        tracing::warn!(address = reader.address, "an archive suspends pruning: {error:#}");
+                        watch.record_heights(index, ArchiveHeights::default(), store);
+                        return Ok(());
+                    }
+                }
+                has_progressed |= reader.verified != previous;
+            }
+            store.prune_history()?;
+        }
+        Ok(())
+    }
+
     /// Starts one task per archive on `runtime`.
     pub fn start_polling(self: &Arc<Self>, chain_id: ChainId, store: &Arc<ChainStore>, runtime: &Handle) {
         for index in 0..self.addresses.len() {
@@ -65,7 +108,7 @@ impl ArchiveWatch {
 
     async fn poll_archive(self: Arc<Self>, index: usize, chain_id: ChainId, store: Arc<ChainStore>) {
         let (address, mut has_failed) = (&self.addresses[index], false);
-        let mut reader = ArchiveReader { address, chain_id, store: &store, verified_height: 0 };
+        let mut reader = ArchiveReader::new(address, chain_id, &store);
         loop {
             let next_poll_time = Instant::now() + POLL_INTERVAL;
             let result = reader.fetch_heights(next_poll_time).await;
@@ -86,10 +129,8 @@ impl ArchiveWatch {
         // The lock orders the updates of the store.
         let mut heights = self.heights.lock();
         heights[index] = latest;
-        store.set_archive_tip_height(heights.iter().map(|heights| heights.tip).fold(latest.tip, u64::min));
-        store.set_archived_height(
-            heights.iter().map(|heights| heights.verified).fold(latest.verified, u64::min),
-        );
+        store.set_archive_tip_height(heights.iter().map(|heights| heights.tip).min().unwrap_or(0));
+        store.set_archived_heights(heights.iter().map(|heights| heights.verified.clone()).collect());
     }
 }
 
@@ -98,38 +139,44 @@ struct ArchiveReader<'a> {
     chain_id: ChainId,
     store: &'a Arc<ChainStore>,
     /// It outlasts a failed poll, because a volume can take hours to read.
-    verified_height: u64,
+    verified: HeightSet,
 }
 
-impl ArchiveReader<'_> {
+impl<'a> ArchiveReader<'a> {
+    fn new(address: &'a str, chain_id: ChainId, store: &'a Arc<ChainStore>) -> Self {
+        Self { address, chain_id, store, verified: HeightSet::default() }
+    }
+
     /// Compares the archive's tip with the stored chain, and then reads expired blocks back until `deadline`.
     async fn fetch_heights(&mut self, deadline: Instant) -> anyhow::Result<ArchiveHeights> {
         let (connection, tip) =
             timeout(REQUEST_TIMEOUT, fetch_tip_height(self.address, self.store)).await??;
-        self.verified_height = self.verified_height.min(tip);
+        self.verified.retain_range(&(0..tip + 1));
         loop {
-            let (store, first_height) = (self.store.clone(), self.verified_height + 1);
-            let expired =
-                tokio::task::spawn_blocking(move || store.find_expired_heights(first_height)).await??;
-            let Some(heights) = expired.filter(|heights| heights.end <= tip + 1) else { break };
+            let (store, verified) = (self.store.clone(), self.verified.clone());
+            let expired = tokio::task::spawn_blocking(move || store.find_expired_heights(&verified, tip));
+            let Some(heights) = expired.await?? else { break };
             let limit = (heights.end - heights.start).min(mesa_api::limits::MAX_PAGE_ITEMS as u64) as u32;
             let method =
                 GetRawBlocks { first_height: heights.start, limit: Some(limit), omit_receipts: false };
             let blocks = timeout(REQUEST_TIMEOUT, fetch_blocks(&connection, method)).await??;
             let (chain_id, store) = (self.chain_id, self.store.clone());
             let verify_blocks = move || {
-                heights.zip(blocks).try_fold(0, |_, (height, block)| {
+                let verify_height = |(height, block)| {
                     verify_block(&chain_id, &store, height, block)
                         .with_context(|| format!("its block at height {height} is wrong"))
                         .map(|()| height)
-                })
+                };
+                heights.zip(blocks).map(verify_height).collect::<anyhow::Result<Vec<_>>>()
             };
-            self.verified_height = tokio::task::spawn_blocking(verify_blocks).await??;
+            for height in tokio::task::spawn_blocking(verify_blocks).await?? {
+                self.verified.insert(height);
+            }
             if Instant::now() >= deadline {
                 break;
             }
         }
-        Ok(ArchiveHeights { tip, verified: self.verified_height })
+        Ok(ArchiveHeights { tip, verified: self.verified.clone() })
     }
 }
 

@@ -65,7 +65,9 @@ impl Volume {
 
     /// Returns whether the damage at `height` is new.
     pub fn mark_damaged(&self, height: u64) -> bool {
-        let is_new = self.damaged_heights.lock().insert(height);
+        let mut damaged_heights = self.damaged_heights.lock();
+        // A read can overlap the trimming of its block.
+        let is_new = height >= self.get_heights().start && damaged_heights.insert(height);
         if is_new {
             self.context.counters.count_damage();
         }

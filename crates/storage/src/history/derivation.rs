@@ -18,6 +18,9 @@ use crate::files::encode;
 /// Bounds the work of a read, and the blocks that one damaged row makes unreadable.
 const MAX_ANCHOR_DISTANCE: u32 = 31;
 const MAX_CONFIRMED_DISTANCE: u64 = 32;
+/// A derived block depends on no block that is further below it.
+pub(super) const MAX_DEPENDENCY_DISTANCE: u64 = MAX_CONFIRMED_DISTANCE;
+const _: () = assert!(MAX_ANCHOR_DISTANCE as u64 <= MAX_DEPENDENCY_DISTANCE);
 
 /// What the row of a derived block has instead of the lengths of its data. Distances are differences of heights.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

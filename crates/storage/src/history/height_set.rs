@@ -3,18 +3,42 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// The end of each maximal range, by its start.
-#[derive(Clone, Default)]
-pub(crate) struct HeightSet(BTreeMap<u64, u64>);
+/// A set of heights.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HeightSet(
+    /// The end of each maximal range, by its start.
+    BTreeMap<u64, u64>,
+);
+
+impl From<Range<u64>> for HeightSet {
+    fn from(heights: Range<u64>) -> Self {
+        Self(BTreeMap::from_iter((!heights.is_empty()).then_some((heights.start, heights.end))))
+    }
+}
 
 impl HeightSet {
-    pub fn find_range(&self, height: u64) -> Option<Range<u64>> {
+    pub(crate) fn find_range(&self, height: u64) -> Option<Range<u64>> {
         let (start, end) = self.0.range(..=height).next_back()?;
         (height < *end).then_some(*start..*end)
     }
 
-    pub fn contains(&self, height: u64) -> bool {
+    pub(crate) fn contains(&self, height: u64) -> bool {
         self.find_range(height).is_some()
+    }
+
+    /// Returns the lowest height from `height` on that is not in the set.
+    pub(crate) fn find_next_absent(&self, height: u64) -> u64 {
+        self.find_range(height).map_or(height, |range| range.end)
+    }
+
+    /// Returns the highest height, or 0 for an empty set.
+    pub(crate) fn get_last_height(&self) -> u64 {
+        self.0.last_key_value().map_or(0, |(_, end)| end - 1)
+    }
+
+    /// Removes the heights outside `bounds`.
+    pub fn retain_range(&mut self, bounds: &Range<u64>) {
+        self.0 = self.list_ranges(bounds).into_iter().map(|range| (range.start, range.end)).collect();
     }
 
     /// Returns whether `height` is new.
@@ -31,7 +55,7 @@ impl HeightSet {
         true
     }
 
-    pub fn remove(&mut self, height: u64) {
+    pub(crate) fn remove(&mut self, height: u64) {
         if let Some(range) = self.find_range(height) {
             self.0.remove(&range.start);
             self.0.extend(
@@ -43,7 +67,7 @@ impl HeightSet {
     }
 
     /// Returns the parts of the ranges that lie in `bounds`, ascending.
-    pub fn list_ranges(&self, bounds: &Range<u64>) -> Vec<Range<u64>> {
+    pub(crate) fn list_ranges(&self, bounds: &Range<u64>) -> Vec<Range<u64>> {
         let ranges = self.0.iter().map(|(start, end)| intersect_ranges(&(*start..*end), bounds));
         ranges.filter(|range| !range.is_empty()).collect()
     }

@@ -60,6 +60,9 @@ impl ChainStore {
                         let mut cursor = run.open_cursor();
                         lookup.search_index(source, |key| cursor.find_ordinals(&IndexScan::for_key(key)));
                     }
+                    if let Err(error) = source.check_untrimmed(heights) {
+                        lookup.search_index(source, |_| Err(error.clone()));
+                    }
                 }
             }
         }

@@ -8,12 +8,13 @@ mod chunk_cache;
 mod damage;
 mod data_file;
 mod derivation;
-mod height_set;
+pub(crate) mod height_set;
 pub(crate) mod keys;
 mod lookup;
 mod manifest;
 pub(crate) mod memory;
 mod pruned_time;
+mod pruning;
 pub(crate) mod query;
 mod receipt_check;
 mod retention;
@@ -23,9 +24,9 @@ pub(crate) mod scrub;
 mod sort;
 #[cfg(test)]
 mod tests;
+mod trimming;
 mod volume;
 
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -44,10 +45,10 @@ use self::pruned_time::PrunedRange;
 use self::retention::RetentionHeights;
 use self::row::Row;
 use self::volume::Volume;
-use crate::background::{StopSignal, remove_file_gradually};
+use crate::background::StopSignal;
 use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::{self, Metadata, NamedFile};
+use crate::files::{self, Metadata};
 use crate::{DataDirectory, LogReader, StoreConfig};
 
 /// The extension of a volume that is being deleted.
@@ -89,6 +90,8 @@ pub(crate) struct History {
     scrub_record: Mutex<ScrubRecord>,
     /// Held during a backfill, which pruning must not deprive of its volume.
     pub backfill_lock: Mutex<()>,
+    /// Held while volumes are pruned or their runs are replaced.
+    maintenance_lock: Mutex<()>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
     maintenance_sender: Sender<()>,
 }
@@ -141,7 +144,7 @@ impl History {
                 std::fs::remove_dir_all(&path).add_context("remove", &path)?;
             }
         }
-        let first_stored_height = volumes.first().map_or(1, |volume| volume.files.first_height);
+        let first_stored_height = volumes.first().map_or(1, |volume| volume.get_heights().start);
         let (config, volumes) = (config.clone(), RwLock::new(volumes));
         let retention = RetentionHeights::open(directory, &config)?;
         let history = Self {
@@ -152,10 +155,11 @@ impl History {
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
+            maintenance_lock: Mutex::default(),
             maintenance_sender,
         };
         // On a full disk, any write of the replay would fail before the maintenance thread has freed space.
-        history.prune_expired(history.get_end_height().saturating_sub(1), &StopSignal::default())?;
+        history.prune_now(history.get_end_height().saturating_sub(1))?;
         history.check_structure()?;
         Ok(history)
     }
@@ -166,6 +170,13 @@ impl History {
 
     fn get_end_height(&self) -> u64 {
         self.volumes.read().last().map_or(0, |volume| volume.get_heights().end)
+    }
+
+    /// Returns the lowest height that can be stored. A trimmed volume still occupies the heights below its first block.
+    fn get_first_storable_height(&self) -> u64 {
+        let volumes = self.volumes.read();
+        let trimmed = volumes.iter().rfind(|volume| volume.get_heights().start > volume.files.first_height);
+        trimmed.map_or(1, |volume| volume.get_heights().start)
     }
 
     fn find_volume(&self, height: u64) -> Option<Arc<Volume>> {
@@ -193,7 +204,7 @@ impl History {
                 .volumes
                 .read()
                 .iter()
-                .map(|volume| volume.files.first_height)
+                .map(|volume| volume.get_heights().start)
                 .find(|first| *first > height);
             let first_height = self.list_gaps(height).last().map_or(height, |gap| gap.start);
             StorageError::HistoryUnavailable {
@@ -215,7 +226,9 @@ impl History {
         while let Some(first) = blocks.first() {
             let first_height = first.block.get_header().height;
             let Some(volume) = self.find_volume(first_height) else {
-                self.append_block(*first, index_entries, stop)?;
+                if first_height >= self.get_first_storable_height() {
+                    self.append_block(*first, index_entries, stop)?;
+                }
                 blocks = &blocks[1..];
                 continue;
             };
@@ -268,7 +281,7 @@ impl History {
     /// most of the history at once.
     fn compute_max_volume_blocks(&self, height: u64) -> u64 {
         let first_stored_height =
-            self.volumes.read().first().map_or(height, |volume| volume.files.first_height);
+            self.volumes.read().first().map_or(height, |volume| volume.get_heights().start);
         let Some(retention_blocks) = self.config.history_retention_blocks else {
             return MIN_UNPRUNED_VOLUME_BLOCKS.max(height.saturating_sub(first_stored_height) / 3);
         };
@@ -309,7 +322,7 @@ impl History {
     pub fn find_first_proposal_height(&self, last_height: u64) -> u64 {
         let mut first_height = self.context.log.get_first_finalized_height().unwrap_or(last_height + 1);
         while let Some(volume) = self.find_volume(first_height - 1) {
-            let heights = volume.files.first_height..first_height;
+            let heights = volume.get_heights().start..first_height;
             // A block can be finalized before it is logged, so one block without a proposal proves nothing.
             let has_proposal =
                 |height| volume.files.read_row(height).is_ok_and(|row| row.get_proposal().is_some());
@@ -337,8 +350,15 @@ impl History {
         let _ = self.maintenance_sender.try_send(());
     }
 
+    /// Prunes, also after a background thread has stopped the store.
+    pub fn prune_now(&self, finalized_height: u64) -> Result<()> {
+        let _guard = self.maintenance_lock.lock();
+        self.prune_expired(finalized_height, &StopSignal::default())
+    }
+
     /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
+        let _guard = self.maintenance_lock.lock();
         self.prune_expired(finalized_height, stop)?;
         let volumes = self.list_volumes();
         let mut has_worked = false;
@@ -365,71 +385,5 @@ impl History {
         Ok(result
             .inspect_err(|error| tracing::warn!(%error, "cannot compact a log segment"))
             .unwrap_or(false))
-    }
-
-    fn prune_expired(&self, finalized_height: u64, stop: &StopSignal) -> Result<()> {
-        if self.config.history_retention_blocks.is_none() {
-            return Ok(());
-        }
-        let first_unarchived_height = self.get_first_unarchived_height();
-        self.prune_volumes(
-            self.get_first_retained_height(finalized_height).min(first_unarchived_height),
-            stop,
-        )
-    }
-
-    /// Writes the records that must precede the deletion of the volumes below `end_height`. They need only the rows, so
-    /// on a full disk the volumes' `data` files are emptied first.
-    fn record_pruning(&self, end_height: u64, stop: &StopSignal) -> Result<()> {
-        let write_records = || {
-            self.record_pruned_time(end_height, stop).and_then(|()| self.store_pruned_height(end_height - 1))
-        };
-        match write_records() {
-            Err(StorageError::Io { kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded, .. }) => {}
-            result => return result,
-        }
-        for volume in self.list_volumes().iter().filter(|volume| volume.files.first_height < end_height) {
-            let file = NamedFile::open_writable(&volume.path.join(DATA_FILE))?;
-            file.set_length(0)?;
-            file.sync_data()?;
-        }
-        write_records()
-    }
-
-    fn prune_volumes(&self, first_retained_height: u64, stop: &StopSignal) -> Result<()> {
-        let Context { directory, log, .. } = &*self.context;
-        // A restart from the older snapshot needs the blocks above it, and so does a peer that installs it.
-        let snapshot_height = directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        let first_retained_height = first_retained_height.min(snapshot_height + 1);
-        let volumes = self.list_volumes();
-        let end_heights = volumes.iter().map(|volume| volume.get_heights().end);
-        let end_height = end_heights.rev().skip(1).find(|end| *end < first_retained_height).unwrap_or(0);
-        let first_heights = volumes.into_iter().map(|volume| volume.files.first_height);
-        let first_stored_height = first_heights.filter(|height| *height >= end_height).min().unwrap_or(1);
-        let log_height = first_stored_height.min(first_retained_height) - 1;
-        // Validating the sidecars hashes thousands of headers, so it precedes only a deletion.
-        if (end_height == 0 && log.list_expired_segments(log_height)?.is_empty())
-            || directory.list_snapshots()?.is_empty()
-        {
-            return Ok(());
-        }
-        if end_height > 0 {
-            self.record_pruning(end_height, stop)?;
-        }
-        let backfill_guard = self.backfill_lock.lock();
-        let mut volumes = self.volumes.write();
-        let expired_count = volumes.partition_point(|volume| volume.files.first_height < end_height);
-        let expired: Vec<_> = volumes.drain(..expired_count).collect();
-        drop((volumes, backfill_guard));
-        for volume in expired {
-            // The checkpoint leaves a concurrent one nothing to write.
-            volume.write_checkpoint(false, &StopSignal::default())?;
-            let path = volume.path.with_extension(PRUNED_EXTENSION);
-            files::rename_durably(&volume.path, &path)?;
-            drop(volume);
-            files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
-            std::fs::remove_dir_all(&path).add_context("remove", &path)?;
-        }
-        log.prune_segments(log_height)
     }
 }

@@ -95,7 +95,7 @@ impl History {
     pub(super) fn record_pruned_time(&self, end_height: u64, stop: &StopSignal) -> Result<()> {
         let PrunedRange { mut time_ms, end_height: mut covered_end } = *self.pruned_range.lock();
         let (rule, volumes) = (self.config.block_time_rule, self.list_volumes());
-        let first_height = volumes.first().map_or(end_height, |volume| volume.files.first_height);
+        let first_height = volumes.first().map_or(end_height, |volume| volume.get_heights().start);
         let mut is_complete = true;
         for heights in volumes.iter().map(|volume| volume.get_heights()) {
             // A state sync has skipped the heights of a gap, so their times are unknown.
@@ -103,7 +103,7 @@ impl History {
             if !is_complete || heights.start >= end_height {
                 break;
             }
-            covered_end = covered_end.max(heights.end);
+            covered_end = covered_end.max(heights.end.min(end_height));
         }
         let mut next_read_time = Instant::now();
         for start in (first_height..end_height).step_by(ROWS_PER_READ as usize) {

@@ -66,6 +66,16 @@ impl Source<'_> {
         }
     }
 
+    /// Fails if a trim has removed some of `heights` since the sources were listed, so a search may have missed them.
+    pub fn check_untrimmed(&self, heights: &Range<u64>) -> Result<()> {
+        match self {
+            Self::Stored(volume) if volume.get_heights().start > heights.start => {
+                Err(describe_gap(&(1..volume.get_heights().start)))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reads the receipts at `ordinals`, which are sorted in either direction.
     pub fn read_records(&self, ordinals: &[u32]) -> Vec<Result<TransactionRecord>> {
         match self {
@@ -305,11 +315,15 @@ impl ChainStore {
         if matches!(source, Source::Missing) {
             return Err(describe_gap(heights));
         }
-        let start = source.count_receipts_before(bounds.start)?;
+        let start = source
+            .count_receipts_before(bounds.start.max(ReceiptLocation { height: heights.start, index: 0 }))?;
         let end = source
             .count_receipts_before(bounds.end.min(ReceiptLocation { height: heights.end, index: 0 }))?;
         let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit: page.limit };
-        source.collect_records(query, scan, page).inspect_err(|_| self.shared.history.request_maintenance())
+        source
+            .collect_records(query, scan, page)
+            .inspect_err(|_| self.shared.history.request_maintenance())?;
+        source.check_untrimmed(heights)
     }
 
     fn read_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use super::History;
+use super::height_set::HeightSet;
 use crate::error::Result;
 use crate::files::Metadata;
 use crate::{DataDirectory, StoreConfig};
@@ -25,8 +26,8 @@ impl Metadata for PrunedHeight {
 }
 
 pub(super) struct RetentionHeights {
-    /// No block above this height is pruned.
-    archived: AtomicU64,
+    /// By archive, the heights that were read back from it.
+    archived: Mutex<Vec<HeightSet>>,
     /// The height that every archive reports to store.
     archive_tip: AtomicU64,
     /// The highest height that this node or a quorum has pruned.
@@ -43,18 +44,18 @@ impl RetentionHeights {
                 Err(error) if error.is_damage() => 0,
                 result => result?.height,
             };
-        let archived_height = if config.prunes_only_archived { 0 } else { u64::MAX };
+        let archive_tip_height = if config.prunes_only_archived { 0 } else { u64::MAX };
         Ok(Self {
-            archived: archived_height.into(),
-            archive_tip: 0.into(),
+            archived: Mutex::default(),
+            archive_tip: archive_tip_height.into(),
             pruned: pruned_height.into(),
             file_lock: Mutex::default(),
         })
     }
 
-    /// Returns the highest height that the archives are known or reported to store.
+    /// Returns the highest height that the archives report to store.
     pub fn get_archive_height(&self) -> u64 {
-        self.archived.load(Ordering::Relaxed).max(self.archive_tip.load(Ordering::Relaxed))
+        self.archive_tip.load(Ordering::Relaxed)
     }
 }
 
@@ -70,39 +71,36 @@ impl History {
     /// Returns the lowest height that is repaired or backfilled.
     pub(super) fn get_first_required_height(&self, finalized_height: u64) -> u64 {
         let height = self.retention.get_archive_height().max(self.retention.pruned.load(Ordering::Relaxed));
-        self.get_first_retained_height(finalized_height).min(height.saturating_add(1))
+        let first_height = self.get_first_retained_height(finalized_height).min(height.saturating_add(1));
+        first_height.max(self.get_first_storable_height())
     }
 
-    pub(super) fn get_first_unarchived_height(&self) -> u64 {
-        self.retention.archived.load(Ordering::Relaxed).saturating_add(1)
+    /// Returns a height below which every stored block was read back from every archive.
+    pub(super) fn find_first_unarchived_height(&self) -> u64 {
+        if !self.config.prunes_only_archived {
+            return u64::MAX;
+        }
+        let volumes = self.list_volumes();
+        let find_first_unverified = |verified: &HeightSet| {
+            let stored = volumes.iter().map(|volume| volume.get_heights());
+            let mut unverified = stored.map(|heights| verified.find_next_absent(heights.start)..heights.end);
+            let height =
+                unverified.find(|heights| !heights.is_empty()).map_or(u64::MAX, |heights| heights.start);
+            height.min(verified.get_last_height() + 1)
+        };
+        self.retention.archived.lock().iter().map(find_first_unverified).min().unwrap_or(1)
     }
 
-    pub fn set_archived_height(&self, height: u64) {
-        if self.retention.archived.swap(height, Ordering::Relaxed) < height {
+    pub fn set_archived_heights(&self, heights: Vec<HeightSet>) {
+        let mut archived = self.retention.archived.lock();
+        if *archived != heights {
+            *archived = heights;
             self.request_maintenance();
         }
     }
 
     pub fn set_archive_tip_height(&self, height: u64) {
         self.retention.archive_tip.store(height, Ordering::Relaxed);
-    }
-
-    /// Returns the heights from `first_height` that the archives must store before the next volume is pruned, if it
-    /// waits for nothing else.
-    pub fn find_expired_heights(
-        &self,
-        first_height: u64,
-        finalized_height: u64,
-    ) -> Result<Option<Range<u64>>> {
-        let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        let first_kept_height = self.get_first_retained_height(finalized_height).min(snapshot_height + 1);
-        let volumes = self.list_volumes();
-        // The pruning of a volume needs the block after it too.
-        let heights =
-            volumes.iter().map(|volume| volume.get_heights()).find(|heights| heights.end >= first_height);
-        Ok(heights
-            .filter(|heights| heights.end < first_kept_height)
-            .map(|heights| heights.start.max(first_height)..heights.end + 1))
     }
 
     /// Stops requiring the lowest defect up to the end of `heights` or the retention, if it starts with `heights`.

@@ -157,7 +157,12 @@ impl<'a> Scrub<'a> {
     }
 
     fn verify_runs(&mut self, volume: &Volume, heights: &Range<u64>) -> Result<()> {
-        for run in volume.list_runs().iter().filter(|run| heights.contains(&run.info.heights.start)) {
+        let first_height = volume.get_heights().start;
+        for run in volume
+            .list_runs()
+            .iter()
+            .filter(|run| heights.contains(&run.info.heights.start.max(first_height)))
+        {
             // A merge may have deleted the file since the runs were listed.
             if run.is_damaged() || !volume.has_run(run) {
                 continue;

@@ -14,6 +14,7 @@ use super::height_set::HeightSet;
 use super::keys::{IndexScan, compute_index_entries};
 use super::manifest::{MANIFEST_FILE, Manifest};
 use super::memory::MemoryIndex;
+use super::query::describe_gap;
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::run::Run;
 use super::sort::sort_entries;
@@ -39,6 +40,8 @@ pub(super) struct WriterState {
 
 /// What readers see, including blocks that are not durable yet.
 struct VisibleState {
+    /// Above the first height of the files once the volume is trimmed.
+    first_height: u64,
     end_height: u64,
     receipt_count: u32,
     runs: Vec<Arc<Run>>,
@@ -96,6 +99,7 @@ impl Volume {
         let volume = Self {
             path: path.to_owned(),
             visible: RwLock::new(VisibleState {
+                first_height: heights.start,
                 end_height: heights.end,
                 receipt_count,
                 runs,
@@ -106,6 +110,7 @@ impl Volume {
             damaged_heights: Mutex::default(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         };
+        volume.delete_hidden_blocks()?;
         if let Some(length) = intact_data_length {
             volume.check_rows(&heights, |row| row.get_data_end() > length)?;
         }
@@ -128,7 +133,8 @@ impl Volume {
     }
 
     pub fn get_durable_heights(&self) -> Range<u64> {
-        self.writer.lock().manifest.heights.clone()
+        let end_height = self.writer.lock().manifest.heights.end;
+        self.get_heights().start..end_height
     }
 
     pub fn list_runs(&self) -> Vec<Arc<Run>> {
@@ -140,7 +146,16 @@ impl Volume {
     }
 
     pub fn get_heights(&self) -> Range<u64> {
-        self.files.first_height..self.visible.read().end_height
+        let visible = self.visible.read();
+        visible.first_height..visible.end_height
+    }
+
+    /// Makes the blocks below `first_height` count as pruned.
+    pub fn hide_blocks_below(&self, first_height: u64) {
+        let mut visible = self.visible.write();
+        visible.first_height = first_height.clamp(visible.first_height, visible.end_height);
+        drop(visible);
+        self.damaged_heights.lock().retain_range(&(first_height..u64::MAX));
     }
 
     pub fn get_receipt_count(&self) -> u32 {
@@ -218,6 +233,12 @@ impl Volume {
     /// Only one thread may call it.
     pub fn maintain_runs(&self, memory_entry_limit: usize, stop: &StopSignal) -> Result<bool> {
         let runs = self.list_runs();
+        let first_height = self.get_heights().start;
+        let expired_count = runs.partition_point(|run| run.info.heights.end <= first_height);
+        if expired_count > 0 {
+            drop(runs);
+            return self.replace_runs(0..expired_count, Vec::new()).map(|()| true);
+        }
         let has_blocks = |run: &Run| self.damaged_heights.lock().list_ranges(&run.info.heights).is_empty();
         if let Some(index) = runs.iter().position(|run| run.is_damaged() && has_blocks(run)) {
             let heights = runs[index].info.heights.clone();
@@ -254,7 +275,7 @@ impl Volume {
         stop: &StopSignal,
     ) -> Result<Vec<Arc<Run>>> {
         let (mut runs, mut entries, mut start) = (Vec::new(), Vec::new(), heights.start);
-        for height in heights.clone() {
+        for height in heights.start.max(self.get_heights().start)..heights.end {
             stop.check_signal()?;
             let (row, stored) =
                 self.read_with_row(height, |row| Ok((*row, self.read_verified_block(row)?)))?;
@@ -375,6 +396,10 @@ impl Volume {
             }
         }
         // The search has ended at the last `middle` that it did not pass.
+        let first_height = self.get_heights().start;
+        if heights.end <= first_height && first_height > self.files.first_height {
+            return Err(unavailable_error.unwrap_or_else(|| describe_gap(&(1..first_height))));
+        }
         Err(unavailable_error.unwrap_or_else(|| StorageError::Inconsistent {
             reason: format!("no row of {} has the indexed receipt {ordinal}", self.path.display()),
         }))

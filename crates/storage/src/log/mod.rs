@@ -27,7 +27,7 @@ use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
 
 const WATERMARK_FILE: &str = "watermark";
-const SEGMENT_BYTES: u64 = 128 << 20;
+pub(crate) const SEGMENT_BYTES: u64 = 128 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 20;
 /// A longer call to `append_records` is split into several batches.
 const MAX_BATCH_BYTES: usize = 64 << 20;

@@ -9,3 +9,4 @@ mod retention;
 mod serving;
 mod snapshots;
 mod state;
+mod trimming;

@@ -66,7 +66,7 @@ fn a_new_retention_prunes_when_the_store_opens() {
         &model,
         StoreConfig { history_retention_blocks: Some(100), ..build_config() },
     );
-    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..4097)));
+    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..4190)));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded(
     node.advance_to_snapshot(&model, 90);
     let temporary_path = path.path().join("history/pruned-range.tmp");
     std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
-    node.store.set_archived_height(90);
+    node.store.set_archived_heights(vec![(1..91).into()]);
     assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
     assert_eq!(path.path().join("history/0000000000000001/data").metadata().unwrap().len(), 0);
     drop(node);
@@ -165,17 +165,6 @@ fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded(
     assert!(node.store.get_pruned_time(1..=last_pruned_height).is_some());
     node.advance_to(&model, 100);
     crate::history::assert_history_matches(&node.store, &model, 56..=100);
-}
-
-/// Release 0.3.0 wrote one volume without a retention, however long the chain was.
-#[test]
-#[should_panic(expected = "no expired block of the only volume is pruned")]
-fn known_issue_a_new_retention_frees_nothing_in_a_single_volume() {
-    let model = ChainModel::new(100, 1);
-    let path = write_directory(&model);
-    let config = StoreConfig { history_retention_blocks: Some(8), ..build_config() };
-    let node = Node::start(path.path(), &model, config);
-    assert!(!node.store.list_history_gaps().is_empty(), "no expired block of the only volume is pruned");
 }
 
 #[test]
@@ -192,4 +181,37 @@ fn heights_without_a_holder_stay_pruned_after_a_restart() {
     let node = Node::start(path.path(), &model, config());
     (1..20).for_each(|height| assert!(node.store.read_block(height).is_err()));
     assert_eq!(node.store.list_backfill_heights(), []);
+}
+
+#[test]
+fn backfilled_blocks_below_verified_ones_are_pruned_only_once_every_archive_has_served_them() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 1));
+    let config = StoreConfig {
+        history_retention_blocks: Some(40),
+        prunes_only_archived: true,
+        snapshot_interval_blocks: 90,
+        ..build_config()
+    };
+    let mut node = Node::start_with(path.path(), &model, config, Some(90), Box::new(|_| Ok(())));
+    node.advance_to_snapshot(&model, 180);
+    let store = &node.store;
+    let verify_expired = |verified: &mut HeightSet| {
+        while let Some(heights) = store.find_expired_heights(verified, 180).unwrap() {
+            heights.for_each(|height| _ = verified.insert(height));
+        }
+    };
+    // The second archive is down, so the blocks that the state sync skipped are backfilled.
+    let mut verified = vec![HeightSet::default(); 2];
+    verify_expired(&mut verified[0]);
+    store.set_archived_heights(verified.clone());
+    crate::history::run_backfill(store, &model);
+    verify_expired(&mut verified[1]);
+    store.set_archived_heights(verified.clone());
+    store.prune_history().unwrap();
+    assert_eq!(store.list_history_gaps(), [], "the first archive has not served the backfilled blocks");
+
+    verify_expired(&mut verified[0]);
+    store.set_archived_heights(verified);
+    store.prune_history().unwrap();
+    assert!(store.list_history_gaps()[0].end > 120);
 }

@@ -1,0 +1,131 @@
+//! Deletes expired history: whole volumes, the prefix of a volume that is longer than the retention, and log segments.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::block_file::DATA_FILE;
+use super::height_set::HeightSet;
+use super::volume::Volume;
+use super::{Context, History, PRUNED_EXTENSION, RETAINED_VOLUME_COUNT};
+use crate::background::{StopSignal, remove_file_gradually};
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::{self, NamedFile};
+
+/// The stored blocks that one pruning deletes.
+#[derive(Default)]
+struct PruningPlan {
+    /// Every stored block below this height is deleted. It is 0 if there is none.
+    end_height: u64,
+    whole_volumes: Vec<Arc<Volume>>,
+    /// The volume that has blocks on both sides of `end_height`.
+    trimmed_volume: Option<Arc<Volume>>,
+}
+
+impl History {
+    /// Returns the lowest height that the retention or the older snapshot keeps. A restart from that snapshot needs the
+    /// blocks above it, and so does a peer that installs it.
+    fn find_first_kept_height(&self, finalized_height: u64) -> Result<u64> {
+        let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        Ok(self.get_first_retained_height(finalized_height).min(snapshot_height + 1))
+    }
+
+    /// The block before `first_kept_height` stays too, so that an archive's tip can be compared with it.
+    fn plan_pruning(&self, first_kept_height: u64) -> PruningPlan {
+        let mut plan = PruningPlan::default();
+        let Some(retention_blocks) = self.config.history_retention_blocks else { return plan };
+        let (volumes, end_height) = (self.list_volumes(), first_kept_height - 1);
+        for (count, volume) in (1..).zip(&volumes) {
+            let heights = volume.get_heights();
+            if heights.end <= end_height && count < volumes.len() {
+                plan.end_height = heights.end;
+                plan.whole_volumes.push(volume.clone());
+                continue;
+            }
+            let end_height = end_height.min(volume.get_durable_heights().end - 1);
+            if heights.end - volume.files.first_height > retention_blocks
+                && end_height > heights.start + retention_blocks / RETAINED_VOLUME_COUNT
+            {
+                (plan.end_height, plan.trimmed_volume) = (end_height, Some(volume.clone()));
+            }
+            break;
+        }
+        plan
+    }
+
+    /// Returns the next heights up to `last_height` that an archive which has served `verified` must serve.
+    pub fn find_expired_heights(
+        &self,
+        verified: &HeightSet,
+        last_height: u64,
+        finalized_height: u64,
+    ) -> Result<Option<Range<u64>>> {
+        let plan = self.plan_pruning(self.find_first_kept_height(finalized_height)?.min(last_height + 1));
+        let list_unverified = |volume: &Arc<Volume>| {
+            let heights = volume.get_heights();
+            verified.find_next_absent(heights.start)..heights.end.min(plan.end_height) + 1
+        };
+        let volumes = plan.whole_volumes.iter().chain(&plan.trimmed_volume);
+        Ok(volumes.map(list_unverified).find(|heights| !heights.is_empty()))
+    }
+
+    /// The caller holds `maintenance_lock`.
+    pub(super) fn prune_expired(&self, finalized_height: u64, stop: &StopSignal) -> Result<()> {
+        if self.config.history_retention_blocks.is_none() {
+            return Ok(());
+        }
+        let Context { directory, log, .. } = &*self.context;
+        // A backfill must not add a block between the check of the archives and the deletion.
+        let backfill_guard = self.backfill_lock.lock();
+        let first_kept_height =
+            self.find_first_kept_height(finalized_height)?.min(self.find_first_unarchived_height());
+        let plan = self.plan_pruning(first_kept_height);
+        let first_remaining = self.volumes.read().get(plan.whole_volumes.len()).cloned();
+        let first_stored_height = first_remaining.map_or(1, |volume| volume.get_heights().start);
+        let log_height = first_stored_height.max(plan.end_height).min(first_kept_height) - 1;
+        // Validating the sidecars hashes thousands of headers, so it precedes only a deletion.
+        if (plan.end_height == 0 && log.list_expired_segments(log_height)?.is_empty())
+            || directory.list_snapshots()?.is_empty()
+        {
+            return Ok(());
+        }
+        if plan.end_height > 0 {
+            self.record_pruning(&plan, stop)?;
+        }
+        self.volumes.write().drain(..plan.whole_volumes.len());
+        plan.trimmed_volume.iter().for_each(|volume| volume.hide_blocks_below(plan.end_height));
+        drop(backfill_guard);
+        for volume in plan.whole_volumes {
+            // The checkpoint leaves a concurrent one nothing to write.
+            volume.write_checkpoint(false, &StopSignal::default())?;
+            let path = volume.path.with_extension(PRUNED_EXTENSION);
+            files::rename_durably(&volume.path, &path)?;
+            drop(volume);
+            files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
+            std::fs::remove_dir_all(&path).add_context("remove", &path)?;
+        }
+        plan.trimmed_volume.iter().try_for_each(|volume| volume.delete_hidden_blocks())?;
+        log.prune_segments(log_height)
+    }
+
+    /// Writes the records that must precede the deletion. They need only the rows, so on a full disk the blocks' data
+    /// is freed first.
+    fn record_pruning(&self, plan: &PruningPlan, stop: &StopSignal) -> Result<()> {
+        let write_records = || {
+            self.record_pruned_time(plan.end_height, stop)?;
+            self.store_pruned_height(plan.end_height - 1)?;
+            plan.trimmed_volume.iter().try_for_each(|volume| volume.write_trim_record(plan.end_height))
+        };
+        match write_records() {
+            Err(StorageError::Io { kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded, .. }) => {}
+            result => return result,
+        }
+        for volume in &plan.whole_volumes {
+            let file = NamedFile::open_writable(&volume.path.join(DATA_FILE))?;
+            file.set_length(0)?;
+            file.sync_data()?;
+        }
+        plan.trimmed_volume.iter().try_for_each(|volume| volume.free_data_below(plan.end_height))?;
+        write_records()
+    }
+}
