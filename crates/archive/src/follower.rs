@@ -53,8 +53,12 @@ impl Follower {
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
             self.log.append_blocks(&blocks).context("cannot write the block log")?;
-            // A source may lag behind what a damaged log had, but a new log has lost nothing.
-            if self.log.was_empty && self.sources.is_at_tip {
+            // A loaded archive may never count as current. A source's tip alone proves nothing, because it may lag.
+            let last_height = height + blocks.len() as u64 - 1;
+            if self.log.was_empty
+                && self.sources.is_at_tip
+                && self.freshness.has_reached_first_reports(last_height)
+            {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
             if !blocks.into_iter().all(|block| self.send_block(block)) {

@@ -42,6 +42,8 @@ pub(crate) struct Freshness {
     publications: watch::Sender<()>,
     confirmed_reports: watch::Sender<ReportTimes>,
     finalized_reports: watch::Sender<ReportTimes>,
+    /// By validator, the first confirmed height that it has reported to this process.
+    first_reported_heights: Mutex<Vec<Option<u64>>>,
     /// When the latest read barrier began. Validators are asked for their finalized height only on demand.
     barrier_time: watch::Sender<Instant>,
     passed_barrier_count: AtomicU64,
@@ -81,6 +83,7 @@ impl Freshness {
             publications: watch::Sender::new(()),
             confirmed_reports: watch::Sender::new(vec![None; address_count]),
             finalized_reports: watch::Sender::new(vec![None; address_count]),
+            first_reported_heights: Mutex::new(vec![None; address_count]),
             barrier_time: watch::Sender::new(Instant::now()),
             passed_barrier_count: AtomicU64::new(0),
             disputed_height: Mutex::default(),
@@ -114,11 +117,23 @@ impl Freshness {
     }
 
     fn has_reports(&self, reports: &ReportTimes, is_recent: impl Fn(Instant) -> bool) -> bool {
+        self.includes_honest_validator(reports.iter().map(|time| time.is_some_and(&is_recent)))
+    }
+
+    /// Whether a chain of `height` blocks has every block that was confirmed before this process started.
+    pub fn has_reached_first_reports(&self, height: u64) -> bool {
+        let reports = self.first_reported_heights.lock();
+        self.includes_honest_validator(
+            reports.iter().map(|report| report.is_some_and(|report| report <= height)),
+        )
+    }
+
+    fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
         // The latest set counts once it has started. Its predecessor has started in any case.
         let previous_slot = self.sets.get_latest().get_set().start_slot.0.saturating_sub(1);
         let committee =
             self.sets.get_committee(Slot(previous_slot.max(self.confirmed_slot.load(Ordering::SeqCst))));
-        includes_honest_stake(committee.get_stakes(), reports.iter().map(|time| time.is_some_and(&is_recent)))
+        includes_honest_stake(committee.get_stakes(), flags)
     }
 
     /// Whether the confirmed chain was current within the stall timeout.
@@ -212,6 +227,9 @@ impl Freshness {
             // Without a minimum slot, a validator that is stale answers only after a quorum round.
             let result = endpoint.read(&GetSlot {}, commitment.into()).await;
             let result = result.map(|response| response.context.height);
+            if let (ReadLevel::Confirmed, Ok(height)) = (level, &result) {
+                self.first_reported_heights.lock()[index].get_or_insert(*height);
+            }
             // A failed request is ordinary, but a wrong entry of `validator_addresses` needs the operator.
             let failure =
                 result.as_ref().err().filter(|error| !error.is::<ClientError>() && !error.is::<Elapsed>());

@@ -240,10 +240,9 @@ fn a_new_archive_takes_pruned_blocks_but_no_abandoned_ones_from_a_halted_archive
     new_archive.assert_has_payments(&network);
 }
 
-/// A file size limit stands in for the full disk. Only a running validator reads its expired blocks back from an archive.
+/// A file size limit stands in for the full disk, so the first write of the log fails.
 #[test]
-#[should_panic(expected = "the validator exited before it pruned archived blocks")]
-fn known_issue_a_start_on_a_full_disk_prunes_nothing_if_an_archive_is_listed() {
+fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
     // The first listed archive never runs, so the expired blocks accumulate.
     let (absent_archive, mut archive) = (Archive::new(), Archive::new());
     let archive_addresses = vec![absent_archive.get_address()];
@@ -267,27 +266,52 @@ fn known_issue_a_start_on_a_full_disk_prunes_nothing_if_an_archive_is_listed() {
     std::fs::write(&config_path, text.replace(&absent_archive.get_address(), &archive.get_address()))
         .unwrap();
 
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$0" validator --config "$1""#, PROGRAM]);
-    command.arg(&config_path).stderr(std::process::Stdio::piped());
-    let mut validator = spawn_child(command).unwrap();
-    let mut wait_for_exit = || {
-        let start_time = Instant::now();
-        while validator.try_wait().unwrap().is_none() && start_time.elapsed() < WAIT_TIMEOUT {
-            std::thread::sleep(Duration::from_millis(25));
-        }
+    let run_on_full_disk = || {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$0" validator --config "$1""#, PROGRAM]);
+        command.arg(&config_path).stderr(std::process::Stdio::piped());
+        let output = spawn_child(command).unwrap().wait_with_output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(log.contains("too large"), "{log}");
     };
-    // The archive answers late, as after a long read, so that it does not race with the first failed write.
-    wait_for_exit();
-    archive.start_process(&network.cluster, &[]);
-    wait_for_exit();
-    validator.kill().unwrap();
-    let log = String::from_utf8(validator.wait_with_output().unwrap().stderr).unwrap();
-    assert!(log.contains("too large"), "{log}");
-    let is_pruned = read_first_stored_height(&data_path) > 1;
+    run_on_full_disk();
+    assert_eq!(read_first_stored_height(&data_path), 1, "no archive has answered");
 
-    // The same directory is pruned once writes succeed.
+    let address = archive.get_address();
+    archive.start_process(&network.cluster, &[]);
+    archive.wait_until_status(&network, |status| {
+        let method = GetRawBlocks { first_height: 1, limit: Some(1), omit_receipts: true };
+        let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+        let read = async { Connection::connect(&address).await?.read(&method, options).await };
+        status.finalized_height > 200 && network.runtime.block_on(read).is_ok()
+    });
+    run_on_full_disk();
+    assert!(
+        read_first_stored_height(&data_path) > 1,
+        "the validator exited before it pruned archived blocks"
+    );
     network.cluster.start_stopped().unwrap();
-    network.cluster.wait_until_status(0, |_| read_first_stored_height(&data_path) > 1).unwrap();
-    assert!(is_pruned, "the validator exited before it pruned archived blocks");
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(0);
+}
+
+#[test]
+fn a_restore_refuses_a_new_archive_that_has_reached_only_a_lagging_source() {
+    let (mut network, mut lagging_archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    network.confirm_payments(0);
+    lagging_archive.start_process(&network.cluster, &[]);
+    lagging_archive.assert_has_payments(&network);
+    lagging_archive.kill_process();
+    let height = network.get_last_payment_height();
+    network.confirm_payments(0);
+    network.cluster.kill_all().unwrap();
+
+    let mut new_archive = Archive::new();
+    lagging_archive.start_process(&network.cluster, &[]);
+    new_archive.start_process(&network.cluster, &[lagging_archive.get_address()]);
+    let tip_height = height.max(lagging_archive.wait_until_status(&network, |_| true).confirmed_height);
+    new_archive.wait_until_status(&network, |status| status.confirmed_height >= tip_height);
+    new_archive.kill_process();
+    let message = find_restore_error(&new_archive, "refused").expect("the log lacks finalized payments");
+    assert!(message.contains("--accept-height"), "{message}");
 }
