@@ -42,5 +42,5 @@ Hashing, whose work per transfer is unchanged, differs as much as the other stag
 
 - A stolen key of a wallet that requires approval can still consume its nonces, until the guardians replace it.
 - A wallet can trade between the freezing of its account and of its seat.
-- An order whose expiry slot had no block stays in the book during the next one. It is never filled, but a post-only order that crosses it fails.
+- An order whose expiry slot had no block stays in the book during the next one. It is never filled, but a post-only order that crosses it fails. [Version 4](rules-version-4.md) corrects that.
 - Anyone can submit a validator's earlier approval again, which replaces its later one until that is submitted again too.

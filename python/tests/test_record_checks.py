@@ -106,7 +106,7 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
 
 
 @pytest.mark.parametrize(
-    "file_name", ["execution-vectors.json", "execution-vectors-2.json", "execution-vectors-3.json"]
+    "file_name", [f"execution-vectors{suffix}.json" for suffix in ("", "-2", "-3", "-4")]
 )
 def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
     alteration_count = 0

@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use mesa_api::InheritedAddresses;
 use mesa_storage::{DataDirectory, LogRecord, Snapshot, SnapshotHeader};
+use mesa_types::genesis::RULES_VERSION_MARKER;
 use mesa_types::state::StateTables;
 use mesa_types::{ChainId, Genesis, Hash, Slot, ValidatorSet};
 use mesa_validator::node_parts::{NodeSettings, read_genesis};
@@ -51,7 +52,8 @@ pub fn write_successor_genesis(
         output_directory.display()
     );
     let previous = read_genesis(&config.genesis_file)?;
-    let Snapshot { header, mut tables } = replay_archive(&config.get_settings(&previous), accepted_height)?;
+    let (Snapshot { header, mut tables }, rules_version) =
+        replay_archive(&config.get_settings(&previous), accepted_height)?;
     let SnapshotHeader { chain_id: previous_chain_id, height, slot, .. } = header;
     let result_hash = header.get_result().compute_hash();
     rebase_slots(&mut tables, slot);
@@ -68,7 +70,8 @@ pub fn write_successor_genesis(
         .format_with(&previous_chain_id, tables.wallets.len() as u32);
     let genesis = Genesis {
         name: format!(
-            "{name}{addresses} after height {height} of chain {previous_chain_id} with result {result_hash}"
+            "{name}{addresses} after height {height} of chain {previous_chain_id} with result {result_hash}\
+             {RULES_VERSION_MARKER}{rules_version}"
         ),
         validators: members.iter().map(|member| member.info.clone()).collect(),
         state_hash: mesa_ledger::compute_state_hash(&tables),
@@ -96,12 +99,17 @@ pub fn write_successor_genesis(
     })
 }
 
-/// Returns the state after the last block in the log, on which both executors and a quorum agree.
-fn replay_archive(settings: &NodeSettings<'_>, accepted_height: Option<u64>) -> anyhow::Result<Snapshot> {
+/// Returns the state after the last block in the log, on which both executors and a quorum agree, and that block's rules version.
+fn replay_archive(
+    settings: &NodeSettings<'_>,
+    accepted_height: Option<u64>,
+) -> anyhow::Result<(Snapshot, u8)> {
     let chain_id = settings.genesis.compute_chain_id();
     let directory =
         DataDirectory::open(settings.data_directory, chain_id).context("stop the archive first")?;
-    let (execution, mut snapshot, _) = Execution::start(settings, &directory)?;
+    let (execution, mut snapshot, stored) = Execution::start(settings, &directory)?;
+    let mut rules_version = (stored.as_ref().and_then(|stored| stored.sidecar.ancestors.last()))
+        .map_or(settings.genesis.get_initial_rules_version(), |last| last.header.rules_version);
     let (records, damage) = inspect_log(&directory, snapshot.header.height)?;
     for confirmed in read_blocks(chain_id, records, snapshot.header.height + 1) {
         let confirmed = confirmed?;
@@ -109,6 +117,7 @@ fn replay_archive(settings: &NodeSettings<'_>, accepted_height: Option<u64>) -> 
         execution.start_block(&confirmed)?;
         let executed =
             execution.finish_block(&confirmed).with_context(|| format!("at height {}", header.height))?;
+        rules_version = header.rules_version;
         snapshot.tables.apply_delta(&executed.delta);
         snapshot.header = SnapshotHeader::new(chain_id, header.slot, header.height, &executed.result);
     }
@@ -129,7 +138,7 @@ fn replay_archive(settings: &NodeSettings<'_>, accepted_height: Option<u64>) -> 
     }
     let actual = mesa_ledger::compute_state_hash(&snapshot.tables);
     ensure!(actual == expected, "the state at height {height} has hash {actual}, expected {expected}");
-    Ok(snapshot)
+    Ok((snapshot, rules_version))
 }
 
 /// Moves the deadlines from a chain that ended at `last_slot` to a new chain, with the same number of slots remaining.

@@ -66,8 +66,9 @@ impl Announcements {
         self.0.remove(&peer);
     }
 
-    pub fn has_support(&self, peer: ValidatorId, rules_version: u8) -> bool {
-        self.0.get(&peer).is_some_and(|(announcement, _)| announcement.supported_version >= rules_version)
+    /// Returns 0 if `peer` has announced nothing.
+    pub fn get_supported_version(&self, peer: ValidatorId) -> u8 {
+        self.0.get(&peer).map_or(0, |(announcement, _)| announcement.supported_version)
     }
 
     /// Iterates over the announcements that have not expired.

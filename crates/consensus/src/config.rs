@@ -28,7 +28,7 @@ pub struct Config {
     pub supported_rules_version: u8,
     /// The highest rules version that the operator has approved (U1).
     pub approved_rules_version: u8,
-    /// The version of a new chain's first block, which needs no approval.
+    /// The version that a chain's first block must have (U1). It needs no approval.
     pub initial_rules_version: u8,
     /// The peers that are asked for missing blocks. With an overlay, list the direct neighbors.
     pub repair_peers: Vec<ValidatorId>,
@@ -62,7 +62,7 @@ impl Config {
             nonce_seed,
             supported_rules_version: MAX_SUPPORTED_RULES_VERSION,
             approved_rules_version: FIRST_RULES_VERSION,
-            initial_rules_version: MAX_SUPPORTED_RULES_VERSION,
+            initial_rules_version: protocol.initial_rules_version,
             repair_peers: (0..row_count as u16).map(ValidatorId).filter(|peer| *peer != validator).collect(),
             uses_early_timeouts: row_count <= MAX_FULL_MESH_VALIDATORS,
             restart_peers: None,

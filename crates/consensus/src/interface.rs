@@ -263,8 +263,8 @@ pub struct RulesStatus {
     pub approvers: Vec<ValidatorId>,
     /// Their share of the stake, rounded down.
     pub approved_stake_percent: u8,
-    /// The direct peers that have not announced a build with that version.
-    pub outdated_peers: Vec<ValidatorId>,
+    /// The highest version that each direct peer has announced as supported, or 0.
+    pub peer_versions: std::collections::BTreeMap<ValidatorId, u8>,
 }
 
 /// Event totals.

@@ -35,6 +35,7 @@ impl Membership {
 pub struct Protocol {
     pub(crate) chain_id: ChainId,
     pub(crate) genesis_result_hash: Hash,
+    pub(crate) initial_rules_version: u8,
     /// Indexed by set number.
     memberships: Vec<Arc<Membership>>,
     pub(crate) epoch_length: u64,
@@ -52,6 +53,7 @@ impl Protocol {
         Self {
             chain_id: genesis.compute_chain_id(),
             genesis_result_hash: genesis.compute_result().compute_hash(),
+            initial_rules_version: genesis.get_initial_rules_version(),
             memberships: vec![Membership::new(ValidatorSet::from_genesis(genesis), None, epoch_length)],
             epoch_length,
             slot_duration: Duration::from_millis(genesis.slot_duration_ms),

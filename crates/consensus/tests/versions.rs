@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::*;
 use mesa_consensus::*;
-use mesa_types::{SignatureScheme, Slot, ValidatorId};
+use mesa_types::{Genesis, SignatureScheme, Slot, ValidatorId};
 
 fn start(validator_count: usize) -> Harness {
     Harness::new(SignatureScheme::Ed25519, validator_count, |config| config.supported_rules_version = 2)
@@ -145,12 +145,19 @@ fn another_forks_leader_does_not_displace_the_block_of_a_slot() {
 }
 
 #[test]
-#[should_panic(expected = "a first block below the build's rules version was acked")]
-fn known_issue_the_first_leader_of_a_chain_chooses_its_rules_version() {
-    let mut harness = start(4);
-    let block = harness.sign_block(&BlockTemplate { rules_version: 1, ..harness.build_template(4, None) }, 0);
-    assert!(
-        !has_ack(&harness.receive_proposal(&block)),
-        "a first block below the build's rules version was acked"
-    );
+fn a_first_block_is_acked_only_with_the_version_of_the_genesis_or_else_of_the_build() {
+    for (name, expected) in [("new", *RULES_VERSIONS.end()), ("restored under rules version 2", 2)] {
+        let genesis = Genesis { name: name.into(), ..build_genesis(SignatureScheme::Ed25519, &[1; 4]) };
+        let is_acked = |&rules_version: &u8| {
+            let mut harness = Harness::from_genesis(genesis.clone(), |_| ()).finish_start();
+            let block =
+                harness.sign_block(&BlockTemplate { rules_version, ..harness.build_template(4, None) }, 0);
+            has_ack(&harness.receive_proposal(&block))
+        };
+        assert_eq!(
+            Vec::from_iter(RULES_VERSIONS.filter(is_acked)),
+            [expected],
+            "the acked versions of {name:?}"
+        );
+    }
 }

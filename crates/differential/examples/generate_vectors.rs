@@ -8,8 +8,8 @@ use mesa_differential::{
 };
 use mesa_executor::Strategy;
 use mesa_types::{
-    Code, Event, ExecutedBlock, Funding, Instruction, MarketId, Quote, ReceiptView, SelfTrade, ShortList,
-    Side, Slot, TimeInForce, Transaction, ValidatorChange, ValidatorId,
+    Code, Event, ExecutedBlock, Funding, Instruction, Leg, MarketId, Quote, ReceiptView, SelfTrade,
+    ShortList, Side, Slot, TimeInForce, Transaction, ValidatorChange, ValidatorId, WalletId,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -99,6 +99,105 @@ fn list_scripted_blocks(min_fee: u64) -> [Vec<Instruction>; 5] {
     [entering, leaving, approve(2), approve(3), approve(1)]
 }
 
+fn encode_block(executed: &ExecutedBlock) -> serde_json::Value {
+    json!({
+        "header": hex::encode(executed.block.get_header().encode()),
+        "payload": hex::encode(executed.block.get_payload()),
+        "block_id": executed.block.get_id(),
+        "receipts": Vec::from_iter(executed.receipts.iter().map(|receipt| hex::encode(receipt.as_bytes()))),
+        "state_hash": executed.result.state_hash,
+        "receipts_hash": executed.result.receipts_hash,
+        "result_hash": executed.result.compute_hash(),
+    })
+}
+
+/// Lists blocks in which wallet 1 rests three asks and suspends its seat, and each kind of quote then removes one.
+fn list_stale_order_blocks() -> [Vec<(u32, Instruction)>; 2] {
+    let market = MarketId(1);
+    let build_quote = |side, price| Quote { client_order_id: price, side, price, quantity: 1 };
+    let replace_quotes = |side, prices: &[u64]| Instruction::ReplaceQuotes {
+        market,
+        quotes: ShortList::try_from_iter(prices.iter().map(|price| build_quote(side, *price)))
+            .expect("at most 3"),
+    };
+    let place_bid = |price, time_in_force| Instruction::PlaceOrder {
+        market,
+        quote: build_quote(Side::Buy, price),
+        time_in_force,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    };
+    let schedule_cancel = |slot| Instruction::ScheduleCancel { market, cancel_at_slot: Slot(slot) };
+    let quoting = vec![
+        (1, Instruction::Deposit { market, account: get_account(1, 2), amount: 1_000 }),
+        (2, Instruction::Deposit { market, account: get_account(2, 1), amount: 1_000 }),
+        (1, replace_quotes(Side::Sell, &[200, 202, 204])),
+    ];
+    let removing = vec![
+        (1, schedule_cancel(1)),
+        (1, schedule_cancel(0)),
+        (2, place_bid(200, TimeInForce::PostOnly)),
+        (2, replace_quotes(Side::Buy, &[202])),
+        (2, place_bid(204, TimeInForce::Ioc)),
+        (1, schedule_cancel(0)),
+    ];
+    [quoting, removing]
+}
+
+/// Executes the blocks whose results differ from version 3, which short random blocks rarely reach.
+fn execute_version_4_blocks(pair: &mut ExecutorPair) -> Vec<ExecutedBlock> {
+    let (market, trade_key_index, min_fee) = (MarketId(1), 8, pair.chain.tables.global.min_fee);
+    let set_guardians = |guardians: &[u32]| Instruction::SetGuardians {
+        guardians: ShortList::try_from_iter(guardians.iter().copied().map(WalletId))
+            .expect("at most 1 guardian"),
+        threshold: guardians.len() as u8,
+        requires_approval: !guardians.is_empty(),
+    };
+    let transfer_fee_funds = |payer, payee, amount| Instruction::Transfer {
+        leg: Leg { from: get_account(payer, 0), to: get_account(payee, 0), amount },
+        reference: ShortList::default(),
+    };
+    let (account, amount, fee_funds) = (get_account(2, 1), 1, INITIAL_BALANCE - 5 * min_fee);
+    // The sender, its key, the sponsor, the other cosigners, the instruction and the expected code.
+    let transactions: [(_, _, _, &[u32], _, _); _] = [
+        (2, 2, None, &[], Instruction::SetTradeKey { key: get_key(trade_key_index) }, Code::Applied),
+        (1, 1, None, &[2], set_guardians(&[2]), Code::Applied),
+        (2, trade_key_index, Some(1), &[], Instruction::Noop, Code::ApprovalRequired),
+        (1, 1, None, &[2], set_guardians(&[]), Code::Applied),
+        (2, trade_key_index, None, &[0; 4], Instruction::Noop, Code::Applied),
+        (2, 2, None, &[], Instruction::Deposit { market, account, amount }, Code::Applied),
+        (2, 2, None, &[], transfer_fee_funds(2, 0, fee_funds), Code::Applied),
+        (2, 2, None, &[0; 4], Instruction::Withdraw { market, account, amount }, Code::Applied),
+        (0, 0, None, &[], transfer_fee_funds(0, 2, fee_funds), Code::Applied),
+    ];
+    let mut blocks = Vec::from_iter(transactions.map(
+        |(sender, key_index, sponsor, cosigners, instruction, expected_code)| {
+            let mut body =
+                pair.chain.build_body(sender, pair.chain.tables.wallets[sender as usize].nonce, instruction);
+            body.cosigners =
+                ShortList::try_from_iter(cosigners.iter().copied().map(WalletId)).expect("at most 4");
+            body.envelope.fee_account = get_account(sponsor.unwrap_or(sender), 0);
+            sponsor.inspect(|sponsor| body.add_sponsor(WalletId(*sponsor)).expect("at most 5"));
+            body.envelope.fee = body.compute_required_fee(pair.chain.rules_version, min_fee);
+            let entry = Signing::Real.sign_transaction(&body, |wallet| {
+                get_key(if wallet.0 == sender { key_index } else { wallet.to_index() })
+            });
+            let executed = pair.execute_block(pair.chain.build_block(&[entry]), Strategy::Serial);
+            assert_eq!(
+                executed.receipts.get(0).map(|receipt| receipt.get_code()),
+                Some(expected_code),
+                "{body:?}"
+            );
+            executed
+        },
+    ));
+    for instructions in list_stale_order_blocks() {
+        let entries = pair.chain.sign_all(Signing::Real, instructions);
+        blocks.push(pair.execute_block(pair.chain.build_block(&entries), Strategy::Serial));
+    }
+    blocks
+}
+
 fn main() {
     let rules_version = std::env::args()
         .nth(1)
@@ -108,6 +207,12 @@ fn main() {
     let mut coverage = Coverage::default();
     let snapshot = hex::encode(pair.chain.encode_snapshot());
     let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
+    if rules_version >= 4 {
+        for executed in execute_version_4_blocks(&mut pair) {
+            coverage.record_block(&executed);
+            blocks.push(encode_block(&executed));
+        }
+    }
     let mut scripted_blocks = list_scripted_blocks(pair.chain.tables.global.min_fee).into_iter();
     for attempt in 0..40_000 {
         let profile = Profile {
@@ -138,15 +243,7 @@ fn main() {
         }
         covered.extend(cases);
         coverage = new_coverage;
-        blocks.push(json!({
-            "header": hex::encode(executed.block.get_header().encode()),
-            "payload": hex::encode(executed.block.get_payload()),
-            "block_id": executed.block.get_id(),
-            "receipts": Vec::from_iter(executed.receipts.iter().map(|receipt| hex::encode(receipt.as_bytes()))),
-            "state_hash": executed.result.state_hash,
-            "receipts_hash": executed.result.receipts_hash,
-            "result_hash": executed.result.compute_hash(),
-        }));
+        blocks.push(encode_block(&executed));
     }
     eprintln!("covered cases: {covered:#?}\nmissing cases: {:?}", coverage.list_missing_cases());
     let genesis: serde_json::Value =

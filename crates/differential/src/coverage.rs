@@ -1,4 +1,4 @@
-//! Which cases of rules version 3 a history has reached.
+//! Which cases of rules versions 3 and 4 a history has reached.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fmt::Debug;
@@ -6,8 +6,8 @@ use std::mem::{Discriminant, discriminant};
 
 use mesa_types::{Code, Event, ExecutedBlock, Instruction, TimeInForce, Transaction, TransactionBody};
 
-/// Each instruction or flag, with the codes and events that version 3 gives it.
-const CASES: [(&str, &str); 24] = [
+/// Each instruction or flag, with the codes and events that versions 3 and 4 give it.
+const CASES: [(&str, &str); 26] = [
     (
         "ApproveChange",
         "Malformed Applied ChangePending InvalidParameter NotAuthorized InvalidKey SetScheduled",
@@ -38,7 +38,9 @@ const CASES: [(&str, &str); 24] = [
     ("Deposit", "Frozen"),
     ("Withdraw", "Frozen"),
     ("PlaceOrder", "Frozen OrderExpired"),
-    ("ReplaceQuotes", "Frozen"),
+    ("ReplaceQuotes", "Frozen OtherWalletCancelled"),
+    ("ScheduleCancel", "SeatSuspended"),
+    ("PostOnly", "ExpiredAndPlaced"),
     ("RotateKey", "ApprovalRequired"),
     ("BlockEnd", "OrderExpired"),
 ];
@@ -65,6 +67,24 @@ fn list_flags(body: &TransactionBody) -> [bool; 3] {
     [body.is_sponsored, is_fill_or_kill, body.instruction.get_reference().len() > 35]
 }
 
+/// Names the removal of a stale order by a quote that cannot take, which no code or kind of event shows.
+fn find_stale_removal(
+    body: &TransactionBody,
+    mut events: impl Iterator<Item = Event>,
+) -> Option<&'static str> {
+    match body.instruction {
+        Instruction::ReplaceQuotes { .. } => events
+            .any(
+                |event| matches!(event, Event::OrderCancelled(order) if order.wallet != body.envelope.wallet),
+            )
+            .then_some("ReplaceQuotes OtherWalletCancelled"),
+        Instruction::PlaceOrder { time_in_force: TimeInForce::PostOnly, .. } => {
+            events.any(|event| matches!(event, Event::OrderExpired(_))).then_some("PostOnly ExpiredAndPlaced")
+        }
+        _ => None,
+    }
+}
+
 impl Coverage {
     /// Adds the cases of `executed`.
     pub fn record_block(&mut self, executed: &ExecutedBlock) {
@@ -75,6 +95,9 @@ impl Coverage {
                 (transaction.as_ref().map(|transaction| &transaction.body), receipt.get_code());
             let (instruction, flags) =
                 (body.map(|body| &body.instruction), body.map_or([false; 3], list_flags));
+            self.names.extend(
+                body.and_then(|body| find_stale_removal(body, receipt.iter_events())).map(String::from),
+            );
             for event in receipt.iter_events().map(Some).chain([None]) {
                 if self.keys.insert((
                     instruction.map(discriminant),
@@ -94,7 +117,7 @@ impl Coverage {
         }
     }
 
-    /// Lists the cases of version 3 that no recorded block has reached.
+    /// Lists the cases that no recorded block has reached.
     pub fn list_missing_cases(&self) -> Vec<String> {
         let cases = CASES.iter().flat_map(|(subject, outcomes)| {
             outcomes.split(' ').map(move |outcome| format!("{subject} {outcome}"))

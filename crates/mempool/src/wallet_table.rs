@@ -226,7 +226,8 @@ impl WalletTable {
         {
             return Validity::Rejected;
         }
-        let mut permits_trade_key = body.envelope.fee == self.min_fee && body.instruction.permits_trade_key();
+        let mut permits_trade_key =
+            body.instruction.permits_trade_key() && body.has_exact_fee(rules_version, self.min_fee);
         for (wallet, authorization) in body.iter_signers().zip(*authorizations) {
             let row =
                 self.rows.get(wallet.to_index()).filter(|_| !self.key_change_slots.contains_key(&wallet));

@@ -130,7 +130,7 @@ fn get_cancel_cause(
         (later_events.iter())
             .any(|(_, later)| later.wallet == order.wallet && later.client_order_id == order.client_order_id)
     };
-    let is_crossed = |NewOrder { quote, .. }: &NewOrder| {
+    let is_crossed = |quote: &Quote| {
         let [bid, ask] =
             if order.side == BUY { [order.price, quote.price] } else { [quote.price, order.price] };
         quote.side != order.side && bid >= ask
@@ -144,7 +144,15 @@ fn get_cancel_cause(
         {
             "requested"
         }
-        Some(instruction) if is_sender && get_new_order(instruction).is_some_and(is_crossed) => "self_trade",
+        Some(Instruction::ReplaceQuotes { .. }) if !is_sender => match later_events.first() {
+            Some((Event::OrderPlaced(_), placed)) if !is_crossed(&to_quote(placed)) => "evicted",
+            _ => "expired",
+        },
+        Some(instruction)
+            if is_sender && get_new_order(instruction).is_some_and(|new| is_crossed(&new.quote)) =>
+        {
+            "self_trade"
+        }
         Some(_) => "evicted",
     }
 }

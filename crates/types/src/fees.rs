@@ -1,6 +1,6 @@
 //! The required fee, and the transactions that run without paying it (specification, "Fees").
 
-use crate::block::FIRST_RULES_VERSION;
+use crate::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
 use crate::state::{Market, Seat};
 use crate::transaction::Authorization;
 use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
@@ -8,6 +8,8 @@ use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
 const APPROVE_CHANGE_FEE_UNITS: u8 = 50;
+/// It covers seven guardians. One fee rests 32 orders, so a higher limit would multiply the work that goes unpaid.
+const MAX_UNPAID_CANCEL_FEE_UNITS: u8 = 2;
 
 impl TransactionBody {
     /// Computes the lowest fee that a block of `rules_version` accepts. It does not depend on `envelope.fee`, and
@@ -29,6 +31,13 @@ impl TransactionBody {
             + if is_approval { APPROVE_CHANGE_FEE_UNITS } else { 0 }
     }
 
+    /// Whether `envelope.fee` is the one that an exit and a trade key need: `min_fee`, or from version 4 the required fee.
+    #[inline]
+    pub fn has_exact_fee(&self, rules_version: u8, min_fee: u64) -> bool {
+        self.envelope.fee == min_fee
+            || rules_version >= 4 && self.envelope.fee == self.compute_required_fee(rules_version, min_fee)
+    }
+
     /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
     pub fn get_exit_market(&self, rules_version: u8, min_fee: u64) -> Option<MarketId> {
         let market = match &self.instruction {
@@ -36,7 +45,7 @@ impl TransactionBody {
             Instruction::ReplaceQuotes { market, quotes } if quotes.is_empty() => market,
             _ => return None,
         };
-        (rules_version > FIRST_RULES_VERSION && self.envelope.fee == min_fee).then_some(*market)
+        (rules_version > FIRST_RULES_VERSION && self.has_exact_fee(rules_version, min_fee)).then_some(*market)
     }
 
     /// Whether a validator admits this exit although its fee cannot be paid. Each admitted one uses up something
@@ -53,7 +62,10 @@ impl TransactionBody {
     ) -> bool {
         self.declares_required_resources()
             && match self.instruction {
-                Instruction::CancelOrder { client_order_id, .. } => has_order(client_order_id),
+                Instruction::CancelOrder { client_order_id, .. } => {
+                    self.count_fee_units(LATEST_RULES_VERSION) <= MAX_UNPAID_CANCEL_FEE_UNITS
+                        && has_order(client_order_id)
+                }
                 Instruction::ReplaceQuotes { ref quotes, .. } => quotes.is_empty() && seat.order_count > 0,
                 Instruction::Withdraw { account, amount, .. } => {
                     let free = match get_own_asset(account) {
@@ -73,7 +85,6 @@ impl TransactionBody {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::block::LATEST_RULES_VERSION;
     use crate::{Envelope, Leg, PublicKey, Quote, Reference, Resource, ShortList, Side, Slot, WalletId};
 
     const FEE_ACCOUNT: AccountId = AccountId(0);
@@ -151,6 +162,9 @@ mod tests {
             assert_eq!(is_admissible(&body, &seat), expected, "{body:?}");
             assert!(!is_admissible(&TransactionBody { writes: ShortList::default(), ..body }, &seat));
         }
+        assert!(is_admissible(&build_body(7, cancel(9)), &seat));
+        assert!(!is_admissible(&build_body(8, cancel(9)), &seat));
+        assert!(is_admissible(&build_body(31, build_replace(0)), &seat));
         assert!(!is_admissible(&build_body(0, build_replace(0)), &Seat::default()));
         assert!(!is_admissible(&build_body(0, withdraw(1, 0)), &Seat::default()));
         assert!(!is_admissible(&build_body(0, withdraw(1, 100)), &Seat { is_base_frozen: 1, ..seat }));

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::block::MAX_BLOCK_BYTES;
+use crate::block::{MAX_BLOCK_BYTES, MAX_SUPPORTED_RULES_VERSION};
 use crate::encoding::append_encoded;
 use crate::signing::{BlsProofOfPossession, BlsPublicKey};
 use crate::transaction::MAX_TRANSACTION_BYTES;
@@ -13,6 +13,8 @@ use crate::{BlockId, BlockResult, ChainId, Hash, PublicKey};
 
 /// The genesis format version.
 pub const GENESIS_VERSION: u32 = 1;
+/// Precedes the rules version at the end of a restored chain's `name`. Released clients refuse a new genesis field.
+pub const RULES_VERSION_MARKER: &str = " under rules version ";
 
 /// How validators sign ACKs, votes and timeouts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
@@ -134,6 +136,12 @@ impl Genesis {
             check("BLS key count", bls_key_count as u128, validator_count, validator_count)?;
         }
         Ok(())
+    }
+
+    /// Returns the rules version of the chain's first block: the one that ends `name`, or else this build's highest.
+    pub fn get_initial_rules_version(&self) -> u8 {
+        let version = self.name.rsplit_once(RULES_VERSION_MARKER).and_then(|(_, text)| text.parse().ok());
+        version.unwrap_or(MAX_SUPPORTED_RULES_VERSION)
     }
 
     /// Computes the chain id.

@@ -38,22 +38,31 @@ impl Policy {
 
     /// Whether `threshold` guardians authorize `body`.
     pub fn is_approved_in(&self, body: &TransactionBody) -> bool {
-        let signers = self.get_guardians().iter().filter(|guardian| body.is_authorized_by(**guardian));
+        self.has_quorum(|guardian| body.is_authorized_by(guardian))
+    }
+
+    fn has_quorum(&self, is_signer: impl Fn(WalletId) -> bool) -> bool {
+        let signers = self.get_guardians().iter().filter(|guardian| is_signer(**guardian));
         (1..=signers.count()).contains(&self.threshold.into())
     }
 }
 
 impl TransactionBody {
     /// Returns the first signer for which the transaction fails with `approval_required`. `uses_trade_key` tells
-    /// whether the sender signed with another key than its `key`.
+    /// whether the sender signed with another key than its `key`. From rules version 4, it then approves nothing.
     pub fn find_unapproved_signer(
         &self,
+        rules_version: u8,
         uses_trade_key: bool,
         get_policy: impl Fn(WalletId) -> Option<Policy>,
     ) -> Option<WalletId> {
+        let is_signer = |guardian| match uses_trade_key && rules_version >= 4 {
+            true => self.is_cosigned_by(guardian),
+            false => self.is_authorized_by(guardian),
+        };
         self.iter_signers().skip(uses_trade_key.into()).find(|wallet| {
             get_policy(*wallet)
-                .is_some_and(|policy| policy.requires_approval() && !policy.is_approved_in(self))
+                .is_some_and(|policy| policy.requires_approval() && !policy.has_quorum(is_signer))
         })
     }
 }

@@ -115,7 +115,13 @@ impl TransactionBody {
     /// Whether `wallet` signs as the sender or as a cosigner other than the sponsor.
     #[inline]
     pub fn is_authorized_by(&self, wallet: WalletId) -> bool {
-        wallet == self.envelope.wallet || self.cosigners[usize::from(self.is_sponsored)..].contains(&wallet)
+        wallet == self.envelope.wallet || self.is_cosigned_by(wallet)
+    }
+
+    /// Whether `wallet` signs as a cosigner other than the sponsor.
+    #[inline]
+    pub(crate) fn is_cosigned_by(&self, wallet: WalletId) -> bool {
+        self.cosigners[usize::from(self.is_sponsored)..].contains(&wallet)
     }
 
     /// Returns the lowest rules version in which the transaction is well-formed.
@@ -147,13 +153,19 @@ impl TransactionBody {
     }
 
     /// Whether `key` may sign this body for `sender`: it is the wallet's key, or it is the wallet's trade key, the
-    /// instruction permits one and the fee is `min_fee`.
+    /// instruction permits one and the fee [is exact](Self::has_exact_fee).
     #[inline]
-    pub fn accepts_sender_key(&self, key: &PublicKey, sender: &Wallet, min_fee: u64) -> bool {
+    pub fn accepts_sender_key(
+        &self,
+        key: &PublicKey,
+        sender: &Wallet,
+        rules_version: u8,
+        min_fee: u64,
+    ) -> bool {
         *key == sender.key
             || *key == sender.trade_key
                 && sender.trade_key != PublicKey::ZERO
-                && self.envelope.fee == min_fee
+                && self.has_exact_fee(rules_version, min_fee)
                 && self.instruction.permits_trade_key()
     }
 

@@ -5,6 +5,7 @@ use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{
     AssetId, ChainId, Envelope, Instruction, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
 };
@@ -201,7 +202,7 @@ fn check_against_state(
         has_policy |= record.get_policy_index().is_some();
         let actual = authorization.public_key;
         let is_authorized = match is_sender {
-            true => transaction.body.accepts_sender_key(&actual, &record, min_fee),
+            true => transaction.body.accepts_sender_key(&actual, &record, rules_version, min_fee),
             false => actual == record.key,
         };
         if !is_authorized {
@@ -218,9 +219,13 @@ fn check_against_state(
         );
         return Err(Refusal::Malformed { reason });
     }
-    // Such a transaction would consume its nonce without paying a fee.
+    // Such a transaction would consume its nonce without paying a fee. Before version 4, execution would accept a
+    // trade key as a guardian, so the latest rule applies here under every version.
     let get_policy = |wallet| state.get_policy(&state.get_wallet(wallet)?);
-    if has_policy && let Some(wallet) = transaction.body.find_unapproved_signer(uses_trade_key, get_policy) {
+    if has_policy
+        && let Some(wallet) =
+            transaction.body.find_unapproved_signer(LATEST_RULES_VERSION, uses_trade_key, get_policy)
+    {
         return Err(Refusal::ApprovalRequired { wallet });
     }
     let required_fee = transaction.body.compute_required_fee(rules_version, min_fee);

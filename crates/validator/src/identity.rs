@@ -34,6 +34,11 @@ fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     let genesis: Genesis = read_json(path)?;
     genesis.check_values()?;
+    let version = genesis.get_initial_rules_version();
+    anyhow::ensure!(
+        (1..=mesa_types::block::MAX_SUPPORTED_RULES_VERSION).contains(&version),
+        "the genesis name has rules version {version}, which this build does not support"
+    );
     Ok(genesis)
 }
 

@@ -52,11 +52,12 @@ impl RulesApproval {
             "version is {version}, expected from the active version {} to this build's {MAX_SUPPORTED_RULES_VERSION}",
             status.active_version
         );
+        let outdated_peers = status.list_outdated_peers(version);
         ensure!(
-            allows_outdated || version == status.active_version || status.outdated_peers.is_empty(),
-            "validators {:?} have not announced a build with rules version {MAX_SUPPORTED_RULES_VERSION}, and would \
+            allows_outdated || version == status.active_version || outdated_peers.is_empty(),
+            "validators {:?} have not announced a build with rules version {version}, and would \
              stop at the activation; wait for their upgrade, or pass --allow-outdated",
-            list_indexes(&status.outdated_peers)
+            list_indexes(&outdated_peers)
         );
         let content = ApprovalFile { format_version: FORMAT_VERSION, approved_rules_version: version };
         mesa_storage::replace_file(&self.data_directory.join(FILE_NAME), &serde_json::to_vec(&content)?)?;
@@ -79,7 +80,7 @@ pub(crate) fn log_rules_changes(logged_status: &mut RulesStatus, status: &RulesS
         tracing::info!(
             approved_stake_percent = status.approved_stake_percent,
             approved_by = ?list_indexes(&status.approvers),
-            outdated = ?list_indexes(&status.outdated_peers),
+            outdated = ?list_indexes(&status.list_outdated_peers(MAX_SUPPORTED_RULES_VERSION)),
             "rules version {MAX_SUPPORTED_RULES_VERSION} awaits `mesa admin approve-rules` from over 2/3 of stake"
         );
     }
@@ -94,12 +95,12 @@ mod tests {
     fn an_approval_is_stored_unless_a_peer_is_outdated() {
         let directory = tempfile::tempdir().unwrap();
         let approval = RulesApproval { data_directory: directory.path().into(), inbox: Inbox::default() };
-        let outdated_peers = vec![mesa_types::ValidatorId(3)];
-        let status = RulesStatus { active_version: 1, outdated_peers, ..RulesStatus::default() };
-        let error = approval.approve_version(2, false, &status).unwrap_err();
+        let peer_versions = [(mesa_types::ValidatorId(3), 2)].into();
+        let status = RulesStatus { active_version: 1, peer_versions, ..RulesStatus::default() };
+        let error = approval.approve_version(3, false, &status).unwrap_err();
         assert!(error.to_string().starts_with("validators [3] have not announced"), "{error}");
         assert_eq!(read_approved_version(directory.path()).unwrap(), 1);
-        for (version, allows_outdated) in [(2, true), (1, false)] {
+        for (version, allows_outdated) in [(3, true), (2, false), (1, false)] {
             approval.approve_version(version, allows_outdated, &status).unwrap();
             assert_eq!(read_approved_version(directory.path()).unwrap(), version);
         }

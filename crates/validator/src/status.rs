@@ -49,7 +49,7 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         rules_upgrade: consensus.rules.awaits_version(MAX_SUPPORTED_RULES_VERSION).then(|| RulesUpgrade {
             approved_by: consensus.rules.approvers.clone(),
             approved_stake_percent: consensus.rules.approved_stake_percent,
-            outdated: consensus.rules.outdated_peers.clone(),
+            outdated: consensus.rules.list_outdated_peers(MAX_SUPPORTED_RULES_VERSION),
         }),
         disk: node.health.get_disk_status(),
         network: NetworkCounters {

@@ -272,7 +272,7 @@ define_violation_tests! {
     }
     rules_version: {
         version_that_falls => |history| history.set_rules_version(1, 1),
-        unknown_version => |history| history.set_rules_version(1, 4),
+        unknown_version => |history| history.set_rules_version(1, 255),
         wrong_version_in_status => |history| history.find_value("getStatus", |_| true)["rulesVersion"] = json!(1),
     }
     block_times: {

@@ -318,6 +318,7 @@ mod tests {
             include_str!("../../../../docs/execution-vectors.json"),
             include_str!("../../../../docs/execution-vectors-2.json"),
             include_str!("../../../../docs/execution-vectors-3.json"),
+            include_str!("../../../../docs/execution-vectors-4.json"),
         ] {
             let mut alteration_count = 0;
             for record in list_records(vectors) {

@@ -56,6 +56,12 @@ impl RulesStatus {
     pub fn awaits_version(&self, rules_version: u8) -> bool {
         (1..rules_version).contains(&self.active_version)
     }
+
+    /// Lists the direct peers that have not announced a build with `rules_version`, while a version awaits activation.
+    pub fn list_outdated_peers(&self, rules_version: u8) -> Vec<ValidatorId> {
+        let outdated = self.peer_versions.iter().filter(|(_, version)| **version < rules_version);
+        outdated.map(|(peer, _)| *peer).collect()
+    }
 }
 
 impl Core {
@@ -69,8 +75,10 @@ impl Core {
 
     /// U1. By A2 and A3, we have acked `parent` or it is certified, so its version needs no further approval.
     pub(super) fn is_version_permitted(&self, node: &Node, parent: &Node) -> bool {
-        let is_approved = node.rules_version <= self.upgrade.approved_version && is_first_slot(node.slot);
-        self.is_supported(node) && (node.rules_version <= self.get_inherited_version(parent) || is_approved)
+        let inherited = self.get_inherited_version(parent);
+        let is_approved = (inherited..=self.upgrade.approved_version).contains(&node.rules_version)
+            && is_first_slot(node.slot);
+        self.is_supported(node) && (node.rules_version == inherited || is_approved)
     }
 
     /// Returns the version of a child of `parent` that raises nothing.
@@ -114,8 +122,8 @@ impl Core {
                 .iter()
                 .copied()
                 .filter(|peer| stakes.get_stake(*peer) > 0 || self.has_stake(*peer, Window::MAX));
-            status.outdated_peers = peers.filter(|peer| !announcements.has_support(*peer, version)).collect();
-            status.outdated_peers.sort_unstable();
+            status.peer_versions =
+                peers.map(|peer| (peer, announcements.get_supported_version(peer))).collect();
         }
         status
     }

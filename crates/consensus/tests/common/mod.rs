@@ -63,7 +63,7 @@ impl Harness {
         Self::from_genesis(Genesis { epoch_length_windows, ..genesis }, configure)
     }
 
-    fn from_genesis(genesis: Genesis, configure: impl FnOnce(&mut Config)) -> Self {
+    pub fn from_genesis(genesis: Genesis, configure: impl FnOnce(&mut Config)) -> Self {
         let (protocol, committee) =
             (Arc::new(Protocol::new(&genesis)), Arc::new(Committee::new(&genesis).unwrap()));
         let restore =

@@ -307,11 +307,25 @@ impl<'a, R: RngCore> Generator<'a, R> {
         }
     }
 
+    /// Prefers a wallet that has the sender as a guardian, so that trade keys meet thresholds.
+    fn draw_sponsor(&mut self) -> WalletId {
+        let candidates = [(); 4].map(|()| self.draw_wallet());
+        let is_guarded = |wallet: &WalletId| self.get_policy(*wallet).get_guardians().contains(&self.sender);
+        candidates.into_iter().find(is_guarded).unwrap_or(candidates[0])
+    }
+
     fn draw_body(&mut self) -> TransactionBody {
         self.sender = self.draw_wallet();
         let instruction = self.draw_instruction();
-        let sponsor = self.draw_version_3(10).then(|| self.draw_wallet());
+        let sponsor = self.draw_version_3(10).then(|| self.draw_sponsor());
         self.add_required_guardians(sponsor);
+        // Four cosigners raise the required fee, which an exit and a trade key must then match.
+        if self.rules_version >= 3 && self.draw_below(32) == 0 {
+            for _ in 0..4 {
+                let wallet = self.draw_wallet();
+                self.add_signer(wallet);
+            }
+        }
         let envelope = Envelope {
             wallet: self.sender,
             nonce: self.get_wallet(self.sender).nonce,
@@ -345,7 +359,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
         let mut sender = self.get_wallet(self.sender);
         let can_use_trade_key = sender.trade_key != PublicKey::ZERO
             && body.instruction.permits_trade_key()
-            && body.envelope.fee == self.tables.global.min_fee;
+            && body.has_exact_fee(self.rules_version, self.tables.global.min_fee);
         let mut sender_key =
             if can_use_trade_key && self.draw_below(2) == 0 { sender.trade_key } else { sender.key };
         let rejection =
@@ -373,8 +387,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
             Some(8) => entry[position] ^= 1 << self.draw_below(8),
             None | Some(5) if body.get_min_rules_version() <= self.rules_version => {
                 sender.nonce = sender.nonce.saturating_add(1);
-                let is_approved =
-                    body.find_unapproved_signer(false, |wallet| Some(self.get_policy(wallet))).is_none();
+                let is_approved = body
+                    .find_unapproved_signer(self.rules_version, false, |wallet| Some(self.get_policy(wallet)))
+                    .is_none();
                 match body.instruction {
                     _ if !is_approved => {}
                     Instruction::RotateKey { key } if !mesa_crypto::is_weak_key(&key) => {

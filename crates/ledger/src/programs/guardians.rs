@@ -36,7 +36,9 @@ impl Context<'_> {
             return Ok(());
         }
         let uses_trade_key = self.transaction.sender_key != sender.key;
-        let unapproved = body.find_unapproved_signer(uses_trade_key, |wallet| self.state.get_policy(wallet));
+        let unapproved = body.find_unapproved_signer(self.rules_version, uses_trade_key, |wallet| {
+            self.state.get_policy(wallet)
+        });
         require_condition(unapproved.is_none(), Code::ApprovalRequired)
     }
 

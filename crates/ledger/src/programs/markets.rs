@@ -5,7 +5,9 @@ use mesa_types::state::{Account, Market, Order};
 use mesa_types::{AccountId, Code, Event, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
 use parking_lot::MutexGuard;
 
-use super::matching::{self, compute_payment, crosses_book, find_evicted_order, get_funds, get_opposite};
+use super::matching::{
+    self, compute_payment, find_crossed_order, find_evicted_order, get_funds, get_opposite,
+};
 use super::{Context, require_condition};
 use crate::book::Book;
 use crate::fault::LedgerFault;
@@ -154,16 +156,18 @@ impl<'a> Context<'a> {
             require_condition(has_capacity, Code::LimitExceeded)?;
         }
         require_condition(funds >= requirement, Code::InsufficientFunds)?;
-        if time_in_force == TimeInForce::PostOnly {
-            require_condition(!crosses_book(book, &quote), Code::WouldCross)?;
+        let staleness = self.get_staleness();
+        if time_in_force == TimeInForce::PostOnly && find_crossed_order(book, &quote).is_some() {
+            require_condition(!self.is_before_version_4(), Code::WouldCross)?;
+            matching::check_only_stale_crossed(book, staleness, &quote)?;
         } else if time_in_force == TimeInForce::Fok {
-            let can_fill = matching::can_fill_quote(book, self.slot, self.get_sender(), &quote, self_trade);
+            let can_fill = matching::can_fill_quote(book, staleness, self.get_sender(), &quote, self_trade);
             require_condition(can_fill, Code::NotFilled)?;
         }
 
         let result = matching::match_quote(
             book,
-            self.slot,
+            staleness,
             self.get_sender(),
             &quote,
             self_trade,
@@ -237,6 +241,10 @@ impl<'a> Context<'a> {
     pub(super) fn schedule_cancel(&mut self, market: MarketId, cancel_at_slot: Slot) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
         let seat_index = self.find_seat(&book)?;
+        // Otherwise orders that are due for cancellation could be filled again.
+        let has_stale_orders =
+            self.is_suspended(&book, seat_index) && book.get_seat(seat_index).order_count > 0;
+        require_condition(self.is_before_version_4() || !has_stale_orders, Code::SeatSuspended)?;
         book.update_seat(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
         Ok(())
     }

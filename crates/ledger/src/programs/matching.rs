@@ -3,14 +3,30 @@
 use mesa_types::limits::MAX_MARKET_ORDERS;
 use mesa_types::receipt::OrderChange;
 use mesa_types::state::{Market, Order, Seat};
-use mesa_types::{Event, Quote, SelfTrade, Side, Slot, WalletId};
+use mesa_types::{Code, Event, Quote, SelfTrade, Side, Slot, WalletId};
 
+use super::require_condition;
 use crate::book::Book;
 
-/// The maximum number of resting orders that one order fills, cancels or expires.
-const MAX_MATCH_STEPS: usize = 4096;
-/// The same for a fill-or-kill order.
-const MAX_FILL_OR_KILL_STEPS: usize = 256;
+/// The maximum number of resting orders that one order fills, cancels or expires, and of stale orders that one
+/// `replace_quotes` cancels.
+pub(super) const MAX_MATCH_STEPS: usize = 4096;
+/// The same for a fill-or-kill or post-only order, which reads them even if it fails.
+const MAX_PREVIEW_STEPS: usize = 256;
+
+/// Decides which resting orders are stale, and can no longer be filled.
+#[derive(Clone, Copy)]
+pub(super) struct Staleness {
+    pub(super) slot: Slot,
+    pub(super) includes_suspended_seats: bool,
+}
+
+impl Staleness {
+    pub(super) fn is_stale(self, book: &Book, order: &Order) -> bool {
+        order.get_expiry_slot().is_some_and(|expiry_slot| expiry_slot < self.slot)
+            || self.includes_suspended_seats && book.get_seat(order.seat).is_cancel_due(self.slot)
+    }
+}
 
 pub(super) fn get_opposite(side: Side) -> Side {
     if side == Side::Buy { Side::Sell } else { Side::Buy }
@@ -21,9 +37,14 @@ pub(super) fn crosses_price(quote: &Quote, resting_price: u64) -> bool {
     if quote.side == Side::Buy { quote.price >= resting_price } else { quote.price <= resting_price }
 }
 
-/// Whether `quote` crosses any resting order.
-pub(super) fn crosses_book(book: &Book, quote: &Quote) -> bool {
-    book.find_best_order(get_opposite(quote.side)).is_some_and(|(_, order)| crosses_price(quote, order.price))
+/// Returns the best order that `quote` crosses.
+pub(super) fn find_crossed_order(book: &Book, quote: &Quote) -> Option<(u32, Order)> {
+    book.find_best_order(get_opposite(quote.side)).filter(|(_, order)| crosses_price(quote, order.price))
+}
+
+fn iter_crossed_orders(book: &Book, quote: &Quote) -> impl Iterator<Item = Order> {
+    let orders = book.iter_orders(get_opposite(quote.side)).map(|(_, order)| order);
+    orders.take_while(|order| crosses_price(quote, order.price))
 }
 
 /// Returns the order that must be cancelled before a quote of `side` rests, if the market is full.
@@ -102,22 +123,25 @@ pub(super) fn cancel_all(book: &mut Book, seat_index: u32, events: &mut Vec<Even
     events.extend(book.list_seat_orders(seat_index).into_iter().map(|index| cancel_order(book, index)));
 }
 
-fn is_expired(order: &Order, slot: Slot) -> bool {
-    order.get_expiry_slot().is_some_and(|expiry_slot| expiry_slot < slot)
+/// Checks that [`match_quote`] would only expire orders for the post-only `quote`.
+pub(super) fn check_only_stale_crossed(book: &Book, staleness: Staleness, quote: &Quote) -> Result<(), Code> {
+    iter_crossed_orders(book, quote).enumerate().try_for_each(|(index, order)| {
+        require_condition(index < MAX_PREVIEW_STEPS, Code::LimitExceeded)?;
+        require_condition(staleness.is_stale(book, &order), Code::WouldCross)
+    })
 }
 
 /// Whether [`match_quote`] would fill all of `quote` within the step limit of a fill-or-kill order.
 pub(super) fn can_fill_quote(
     book: &Book,
-    slot: Slot,
+    staleness: Staleness,
     taker: WalletId,
     quote: &Quote,
     self_trade: SelfTrade,
 ) -> bool {
     let mut remainder = quote.quantity;
-    (book.iter_orders(get_opposite(quote.side)).map(|(_, order)| order).take(MAX_FILL_OR_KILL_STEPS))
-        .take_while(|order| crosses_price(quote, order.price))
-        .filter(|order| !is_expired(order, slot))
+    (iter_crossed_orders(book, quote).take(MAX_PREVIEW_STEPS))
+        .filter(|order| !staleness.is_stale(book, order))
         .take_while(|order| order.wallet != taker || self_trade == SelfTrade::CancelResting)
         .filter(|order| order.wallet != taker)
         .any(|order| {
@@ -138,7 +162,7 @@ pub(super) struct MatchResult {
 /// Fills `quote` against the book and settles with the makers. The caller settles with the taker.
 pub(super) fn match_quote(
     book: &mut Book,
-    slot: Slot,
+    staleness: Staleness,
     taker: WalletId,
     quote: &Quote,
     self_trade: SelfTrade,
@@ -147,13 +171,10 @@ pub(super) fn match_quote(
     let (market, maker_side) = (*book.get_market(), get_opposite(quote.side));
     let mut result = MatchResult { remainder: quote.quantity, ..MatchResult::default() };
     for step_count in 0.. {
-        let best = book.find_best_order(maker_side);
-        let Some((index, order)) =
-            best.filter(|(_, order)| result.remainder > 0 && crosses_price(quote, order.price))
-        else {
+        let Some((index, order)) = find_crossed_order(book, quote).filter(|_| result.remainder > 0) else {
             break;
         };
-        if step_count < MAX_MATCH_STEPS && is_expired(&order, slot) {
+        if step_count < MAX_MATCH_STEPS && staleness.is_stale(book, &order) {
             events.push(Event::OrderExpired(release_order(book, index, 0)));
         } else if step_count == MAX_MATCH_STEPS
             || order.wallet == taker && self_trade == SelfTrade::CancelTaking

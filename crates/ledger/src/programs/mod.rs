@@ -301,6 +301,14 @@ impl Context<'_> {
         self.rules_version == FIRST_RULES_VERSION
     }
 
+    fn is_before_version_4(&self) -> bool {
+        self.rules_version < 4
+    }
+
+    fn get_staleness(&self) -> matching::Staleness {
+        matching::Staleness { slot: self.slot, includes_suspended_seats: !self.is_before_version_4() }
+    }
+
     fn get_sender(&self) -> WalletId {
         self.transaction.body.envelope.wallet
     }
@@ -322,7 +330,7 @@ impl Context<'_> {
         require_condition(envelope.fee >= min_fee.saturating_mul((*fee_units).into()), Code::FeeTooLow)?;
         require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
-        let is_sender_authorized = body.accepts_sender_key(sender_key, &sender, min_fee);
+        let is_sender_authorized = body.accepts_sender_key(sender_key, &sender, self.rules_version, min_fee);
         let are_cosigners_authorized =
             body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
         require_condition(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;

@@ -2,11 +2,11 @@
 
 use mesa_types::instruction::MAX_QUOTES;
 use mesa_types::receipt::OrderChange;
-use mesa_types::state::Market;
+use mesa_types::state::{Market, Order};
 use mesa_types::{Code, Event, MarketId, Quote};
 
 use super::markets::{check_quote, get_free};
-use super::matching::{cancel_order, compute_payment, crosses_book};
+use super::matching::{MAX_MATCH_STEPS, cancel_order, compute_payment, find_crossed_order};
 use super::{Context, Failure, Outcome, require_condition};
 use crate::book::Book;
 
@@ -48,7 +48,17 @@ impl Context<'_> {
                 self.emit_event(cancel_order(book, order_index));
             }
         }
+        let mut stale_count = 0;
         for (quote, _) in quotes.iter().zip(kept_orders).filter(|(_, kept_order)| kept_order.is_none()) {
+            // The clients of release 0.3.0 accept another wallet's `order_cancelled` here, but no `order_expired`.
+            while !is_suspended
+                && stale_count < MAX_MATCH_STEPS
+                && let Some((order_index, order)) = find_crossed_order(book, quote)
+                && self.is_removable(book, &order)
+            {
+                self.emit_event(cancel_order(book, order_index));
+                stale_count += 1;
+            }
             match self.check_resting(book, seat_index, quote) {
                 Ok(()) => self.rest_quote(book, seat_index, *quote, None),
                 Err(code) => self.skip_quote(market, quote, code),
@@ -57,10 +67,17 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// Whether a quote that crosses `order` cancels it.
+    fn is_removable(&self, book: &Book, order: &Order) -> bool {
+        !self.is_before_version_4() && self.get_staleness().is_stale(book, order)
+    }
+
     /// Checks that a valid `quote` can rest in the current state.
     fn check_resting(&self, book: &Book, seat_index: u32, quote: &Quote) -> Result<(), Code> {
         require_condition(!self.is_suspended(book, seat_index), Code::SeatSuspended)?;
-        require_condition(!crosses_book(book, quote), Code::WouldCross)?;
+        if let Some((_, order)) = find_crossed_order(book, quote) {
+            return Err(if self.is_removable(book, &order) { Code::LimitExceeded } else { Code::WouldCross });
+        }
         require_condition(self.fits_market(book, quote), Code::LimitExceeded)?;
         let requirement = compute_payment(book.get_market(), quote.side, quote.price, quote.quantity);
         require_condition(get_free(book, seat_index, quote.side) >= requirement, Code::InsufficientFunds)

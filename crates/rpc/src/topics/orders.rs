@@ -87,7 +87,8 @@ pub(super) fn append_updates(
             transaction_id,
         });
     };
-    for (event_index, event) in receipt.iter_events().enumerate() {
+    let mut events = receipt.iter_events().enumerate().peekable();
+    while let Some((event_index, event)) = events.next() {
         let Some(order) = get_order(event) else { continue };
         match (event, &mut arrival) {
             (Event::Fill { .. }, Some(taker)) => {
@@ -112,6 +113,13 @@ pub(super) fn append_updates(
                 let cause = match body.as_ref().map(|body| &body.instruction) {
                     None => "scheduled",
                     Some(Instruction::FreezeSeat { .. }) => "frozen",
+                    // An eviction directly precedes a placement that crosses no order.
+                    Some(Instruction::ReplaceQuotes { .. }) if own_instruction.is_none() => match events
+                        .peek()
+                    {
+                        Some((_, Event::OrderPlaced(placed))) if !crosses_order(placed, &order) => "evicted",
+                        _ => "expired",
+                    },
                     _ if arrival.is_some_and(|arrival| crosses_order(&arrival, &order)) => "self_trade",
                     _ if own_instruction.is_none() || arrival.is_some() => "evicted",
                     _ if is_evicted_quote(&order, quotes, receipt.iter_events().skip(event_index + 1)) => {
@@ -188,6 +196,12 @@ mod tests {
                 Instruction::ReplaceQuotes { market, quotes: quotes.clone() },
                 vec![cancel_bid(3), cancel_bid(4), place_bid(4), cancel_bid(1), place_bid(5)],
                 vec!["requested", "requested", "evicted"],
+            ),
+            (
+                2,
+                Instruction::ReplaceQuotes { market, quotes: quotes.clone() },
+                vec![cancel_ask(3), cancel_ask(4), place_bid(4), cancel_ask(6), place_bid(5)],
+                vec!["expired", "expired", "evicted"],
             ),
             // An expiring order is replaced by an equal quote, which a later quote evicts.
             (

@@ -91,7 +91,11 @@ fn the_outage_of_an_old_build_activates_nothing_and_does_not_delay_an_approval()
     assert_eq!(run_and_get_version(&mut simulation, 10_000), 1);
     let rules = simulation.get_status(3).unwrap().rules;
     assert_eq!(
-        (rules.approvers, rules.approved_stake_percent, rules.outdated_peers),
+        (
+            rules.approvers.clone(),
+            rules.approved_stake_percent,
+            rules.list_outdated_peers(LATEST_RULES_VERSION)
+        ),
         (vec![ValidatorId(0), ValidatorId(1)], 50, vec![ValidatorId(2)])
     );
     approve_rules(&mut simulation, [3]);

@@ -69,7 +69,10 @@ fn three_sites_and_a_large_overlay_miss_no_window() {
         |(scenario, duration_ms)| {
             let mut simulation = Simulation::new(scenario);
             simulation.run_for(from_millis(duration_ms)).unwrap();
-            assert_eq!(simulation.list_confirmed_headers().last().unwrap().rules_version, 3);
+            assert_eq!(
+                simulation.list_confirmed_headers().last().unwrap().rules_version,
+                mesa_types::block::LATEST_RULES_VERSION
+            );
             assert_eq!(simulation.list_missed_windows(), [0; 0]);
         },
     );

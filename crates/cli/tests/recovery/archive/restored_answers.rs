@@ -82,8 +82,7 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
 }
 
 #[test]
-#[should_panic(expected = "the restore activated a rules version that nobody approved")]
-fn known_issue_a_restore_keeps_the_rules_version() {
+fn a_restore_keeps_the_rules_version() {
     let network = TestNetwork { seed: "fixture".into(), tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let (mut cluster, mut archive) = (LocalCluster::create(PROGRAM, network).unwrap(), Archive::new());
     let directory = cluster.get_directory().clone();
