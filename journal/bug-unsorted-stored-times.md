@@ -1,7 +1,9 @@
-# Unsorted stored block times give a wrong height (open)
+# Unsorted stored block times gave a wrong height
 
 - **Found by** a model tester of the core.
-- **Symptom.** On blocks that 0.3.0 dated under one wrong clock, `mesa balances --at` exports the balances of another time and exits with 0.
-- **Cause.** `findHeight` bisects, so it returns any height at which the times cross the requested one.
-- **Not fixed.** Stored times never change. A check of nearby blocks would miss a distant crossing, so detection needs an index of every block's time. `--height` is not affected.
-- **Test.** `known_issue_unsorted_block_times_give_a_wrong_height_without_an_error`, on `findHeight`.
+- **Symptom.** On blocks that 0.3.0 dated under one wrong clock, `mesa balances --at` exported the balances of another time and exited with 0.
+- **Cause.** `findHeight` bisects, so it returned any height at which the times cross the requested one. Stored times never change.
+- **Fix.** A time has several crossings exactly if the times once fall across it. A storage thread therefore records the intervals of time that falls cover, and `findHeight` fails inside them. A healthy chain has none. A statement takes the crossing that the error names, because it checks each posting's time anyway.
+- **Rejected.** A check of nearby blocks misses a time that a wrong clock passed smoothly. The highest and lowest time per range of heights grow with the chain. Returning the last crossing is wrong after a clock that was behind.
+- **Cost.** One scan of the stored rows after the upgrade, during which `findHeight` is unavailable, and the new file `history/time-descents`. Falls in blocks that a node never stored stay unknown to it.
+- **Tests.** `time_that_the_blocks_reach_twice_has_no_height`, which replaces the expected failure; `descents_are_the_falls_of_the_computed_times`; `descents_of_stored_times_survive_a_restart`.

@@ -268,10 +268,25 @@ impl HistoryRead for GetBlock {
 
 impl HistoryRead for FindHeight {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        backend
-            .block_clock
-            .find_height(&backend.store, self.timestamp_ms, context.height)
-            .map_err(|error| backend.convert_storage_error(error))
+        let (store, time_ms) = (&backend.store, self.timestamp_ms);
+        let convert_error = |error| backend.convert_storage_error(error);
+        let height =
+            backend.block_clock.find_height(store, time_ms, context.height).map_err(convert_error)?;
+        let Some(height) = height else { return Ok(None) };
+        let Some(times) = store.find_repeated_times(time_ms, context.height).map_err(convert_error)? else {
+            return Ok(Some(height));
+        };
+        if backend.get_block_time(context.height)? < time_ms {
+            return Ok(None);
+        }
+        let mut error = RpcError::from_permanent_gap(format!(
+            "wrong clocks made block times reach timestampMs {time_ms} more than once, such as at height {height}; \
+             name a height, or a time outside {} to {}",
+            times.start(),
+            times.end()
+        ));
+        error.data.actual = Some(height.to_string());
+        Err(error)
     }
 }
 

@@ -44,19 +44,34 @@ impl BlockTimeRule {
 
     /// Computes the highest median of the `timestamps` of consecutive blocks.
     pub fn compute_time(&self, timestamps: &[u64]) -> u64 {
-        let get_elapsed_ms = |index: usize| index as i128 * i128::from(self.slot_duration_ms);
-        let get_offset = |index: usize| i128::from(timestamps[index]) - get_elapsed_ms(index);
+        self.iter_medians(timestamps).max().expect("there is a timestamp")
+    }
+
+    /// Lists each fall of the time within the `timestamps` of consecutive blocks, as the times after and before it.
+    pub(crate) fn list_descents(&self, timestamps: &[u64]) -> Vec<(u64, u64)> {
+        let medians = Vec::from_iter(self.iter_medians(timestamps));
+        let find_descent = |medians: &[u64]| {
+            let (oldest, others) = medians.split_first()?;
+            others.iter().all(|median| median < oldest).then(|| Some((*others.iter().max()?, *oldest)))?
+        };
+        medians.windows(self.window as usize + 1).filter_map(find_descent).collect()
+    }
+
+    /// Yields the median of each full window of `timestamps`, or that of all if there is none.
+    fn iter_medians(&self, timestamps: &[u64]) -> impl Iterator<Item = u64> {
+        let slot_duration_ms = i128::from(self.slot_duration_ms);
+        let get_offset = move |index: usize| i128::from(timestamps[index]) - index as i128 * slot_duration_ms;
         let window = timestamps.len().min(self.window as usize);
         let mut offsets: Vec<_> = (0..window).map(get_offset).collect();
         offsets.sort_unstable();
-        let median_index = (window - 1) / 2;
-        let mut time = offsets[median_index] + get_elapsed_ms(window - 1);
-        for index in window..timestamps.len() {
-            offsets.remove(offsets.partition_point(|offset| *offset < get_offset(index - window)));
-            offsets.insert(offsets.partition_point(|offset| *offset < get_offset(index)), get_offset(index));
-            time = time.max(offsets[median_index] + get_elapsed_ms(index));
-        }
-        time.clamp(0, u64::MAX.into()) as u64
+        (window - 1..timestamps.len()).map(move |index| {
+            if index >= window {
+                offsets.remove(offsets.partition_point(|offset| *offset < get_offset(index - window)));
+                offsets
+                    .insert(offsets.partition_point(|offset| *offset < get_offset(index)), get_offset(index));
+            }
+            (offsets[(window - 1) / 2] + index as i128 * slot_duration_ms).clamp(0, u64::MAX.into()) as u64
+        })
     }
 }
 
@@ -102,6 +117,22 @@ mod tests {
                     assert!(error_ms <= window, "attack {index} moves height {height} by {error_ms} ms");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn descents_are_the_falls_of_the_computed_times() {
+        for window in [1, 5, 33] {
+            let build_timestamp = |height: u64| {
+                START_MS + height * SLOT_DURATION_MS + height / 50 % 3 * DAY_MS + height * 7919 % 40
+            };
+            let timestamps = Vec::from_iter((1..=600).map(build_timestamp));
+            let times = compute_times(window, &timestamps);
+            let pairs = times.windows(2).map(|pair| (pair[1].1, pair[0].1));
+            let expected = Vec::from_iter(pairs.filter(|(after, before)| after < before));
+            assert!(expected.len() >= 3, "window {window}");
+            let rule = BlockTimeRule { window, slot_duration_ms: SLOT_DURATION_MS };
+            assert_eq!(rule.list_descents(&timestamps), expected, "window {window}");
         }
     }
 

@@ -22,6 +22,7 @@ mod set_proofs;
 mod snapshot;
 mod state;
 mod store;
+mod time_descents;
 mod workers;
 
 pub use block_time::BlockTimeRule;

@@ -18,6 +18,7 @@ use crate::history::scrub::Scrub;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
+use crate::time_descents::TimeDescents;
 use crate::workers::{Shared, Task, wait_for_queue};
 use crate::{
     ChainPosition, DataDirectory, HeightSet, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView,
@@ -72,6 +73,7 @@ impl ChainStore {
         let shared = Shared {
             directory: directory.clone(),
             history: History::open(directory, log.clone(), &config, maintenance_sender)?,
+            time_descents: TimeDescents::open(directory, config.block_time_rule)?,
             log,
             hooks,
             stop: StopSignal::default(),
@@ -110,6 +112,7 @@ impl ChainStore {
         store.spawn_thread("storage-prune", move |shared| {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
+        store.spawn_thread("storage-times", |shared| shared.time_descents.run_scans(shared))?;
         if config.scrub_bytes_per_second > 0 {
             store.spawn_thread("storage-scrub", |shared| Scrub::run_passes(shared))?;
         }

@@ -17,6 +17,7 @@ use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::ChangeIndexes;
 use crate::state::pins::HeightPins;
+use crate::time_descents::TimeDescents;
 use crate::{DataDirectory, LogReader, SnapshotHeader, StorageEvent, StoreHooks};
 
 /// The number of finalized blocks that stay in memory for subscribers.
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub base: BaseState,
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
+    pub time_descents: TimeDescents,
     pub pins: HeightPins,
     pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.

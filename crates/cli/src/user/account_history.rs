@@ -60,9 +60,9 @@ impl AccountHistory<'_> {
         self.latest.context.height + 1
     }
 
-    /// Returns the first height at or after `timestamp_ms`, or the end height.
+    /// Returns a height at which block times reach `timestamp_ms`, or the end height.
     pub async fn find_height(&self, timestamp_ms: u64) -> anyhow::Result<u64> {
-        let height = self.client.read(&FindHeight { timestamp_ms }, self.get_options()).await?.value;
+        let height = find_any_height(self.client, timestamp_ms, self.get_options()).await?;
         Ok(height.unwrap_or(u64::MAX).min(self.get_end_height()))
     }
 
@@ -155,5 +155,19 @@ impl AccountHistory<'_> {
             )
         );
         Ok(closing_balance)
+    }
+}
+
+/// Calls `findHeight`. If block times reach `timestamp_ms` at several heights, returns the one that the error names.
+pub async fn find_any_height(
+    client: &Client,
+    timestamp_ms: u64,
+    options: ReadOptions,
+) -> anyhow::Result<Option<u64>> {
+    match client.read(&FindHeight { timestamp_ms }, options).await {
+        Err(mesa_client::ClientError::Rpc(error)) if error.data.is_permanent == Some(true) => {
+            Ok(Some(error.data.actual.as_ref().and_then(|height| height.parse().ok()).ok_or(error)?))
+        }
+        response => Ok(response?.value),
     }
 }

@@ -144,22 +144,30 @@ async fn records_of_a_previous_chain_are_not_reported_as_absent() {
 
 /// `mesa balances --at` exports the state before this height. Release 0.3.0 stored such times under one wrong clock.
 #[tokio::test]
-#[should_panic(expected = "findHeight omits blocks that precede the time")]
-async fn known_issue_unsorted_block_times_give_a_wrong_height_without_an_error() {
-    let fixture = Fixture::start().await;
-    for height in 1..=200 {
-        fixture.chain.controls.lock().clock_offset_ms =
-            if (80..120).contains(&height) { 3_600_000 } else { 0 };
-        fixture.chain.confirm_block(&[]);
+async fn time_that_the_blocks_reach_twice_has_no_height() {
+    for (offset_ms, last_offset_ms) in [(3_600_000, 0), (0, 0), (3_600_000, 7_200_000)] {
+        let fixture = Fixture::start().await;
+        let mut times = Vec::new();
+        for height in 1..=200 {
+            fixture.chain.controls.lock().clock_offset_ms = match height {
+                80..120 => offset_ms,
+                190.. => last_offset_ms,
+                _ => 0,
+            };
+            fixture.chain.confirm_block(&[]);
+            let block = read_confirmed(&fixture, "getBlock", json!({ "height": height })).await;
+            times.push(block["timestampMs"].as_u64().unwrap());
+        }
+        for time_ms in times.iter().flat_map(|time_ms| [*time_ms, time_ms + 1]) {
+            let expected = match times.iter().position(|time| *time >= time_ms) {
+                _ if times[199] < time_ms => Value::Null,
+                Some(index) if times[index..].iter().all(|time| *time >= time_ms) => json!(index + 1),
+                _ => json!("history_unavailable"),
+            };
+            let actual = read_confirmed(&fixture, "findHeight", json!({ "timestampMs": time_ms })).await;
+            assert_eq!(actual, expected, "time {time_ms} with the offsets {offset_ms} and {last_offset_ms}");
+        }
     }
-    let timestamp_ms = 170_000;
-    let block = read_confirmed(&fixture, "getBlock", json!({ "height": 160 })).await;
-    assert!(block["timestampMs"].as_u64().unwrap() < timestamp_ms);
-    let actual = read_confirmed(&fixture, "findHeight", json!({ "timestampMs": timestamp_ms })).await;
-    assert!(
-        actual.as_u64().is_none_or(|height| height > 160),
-        "findHeight omits blocks that precede the time: it returned {actual}"
-    );
 }
 
 #[tokio::test]

@@ -179,6 +179,8 @@ impl TestChain {
         let mismatches = Arc::<Mutex<Vec<_>>>::default();
         let reported = mismatches.clone();
         let reference = Reference::new(&auditor, Box::new(move |mismatch| reported.lock().push(mismatch)));
+        let store_config =
+            StoreConfig { block_time_rule: mesa_storage::BlockTimeRule::new(&genesis), ..store_config };
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         Arc::new(Self {
             store: ChainStore::open(&directory, log.get_reader(), snapshot, None, store_config, hooks)

@@ -10,6 +10,7 @@ use super::keys::{IndexScan, Query};
 use super::volume::Volume;
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{Result, StorageError};
+use crate::workers::Shared;
 use crate::{
     BlockSummary, ChainStore, ConfirmationProof, Page, PageRequest, ReadLevel, ReceiptLocation, StoredBlock,
     TransactionRecord,
@@ -229,21 +230,7 @@ impl ChainStore {
 
     /// Reads the timestamps in the headers of `heights`, without genesis and the heights above the confirmed one.
     pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
-        let (chain, mut timestamps) = (self.shared.load_chain(), Vec::new());
-        for (source_heights, source) in self.list_sources(&chain) {
-            let overlap = heights.start.max(source_heights.start)..heights.end.min(source_heights.end);
-            match source {
-                _ if overlap.is_empty() => {}
-                Source::Recent(entry) => timestamps.push(entry.get_position().timestamp_ms),
-                Source::Stored(volume) => {
-                    for (height, row) in overlap.clone().zip(volume.files.read_rows(overlap)?) {
-                        timestamps.push(volume.note_damage(height, row)?.timestamp_ms);
-                    }
-                }
-                Source::Missing => return Err(describe_gap(&source_heights)),
-            }
-        }
-        Ok(timestamps)
+        self.shared.read_timestamps(heights)
     }
 
     /// Lists the applied and failed transactions with the non-empty payment `reference`.
@@ -284,25 +271,6 @@ impl ChainStore {
         )
     }
 
-    /// Partitions the heights from 1 to the confirmed one, ascending.
-    pub(super) fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
-        let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
-        let stored_height = self.shared.get_history_height().clamp(chain.anchor.height, confirmed_height);
-        let (mut sources, mut start) = (Vec::new(), 1);
-        for volume in self.shared.history.volumes.read().iter() {
-            let heights = volume.get_heights();
-            let heights = heights.start.min(stored_height + 1)..heights.end.min(stored_height + 1);
-            sources.push((start..heights.start, Source::Missing));
-            start = heights.end;
-            sources.push((heights, Source::Stored(volume.clone())));
-        }
-        sources.push((start..stored_height + 1, Source::Missing));
-        let recent = (stored_height + 1..).zip(chain.get_entries(stored_height, confirmed_height));
-        sources.extend(recent.map(|(height, entry)| (height..height + 1, Source::Recent(entry))));
-        sources.retain(|(heights, _)| !heights.is_empty());
-        sources
-    }
-
     /// Searches one source, whose `heights` overlap `bounds`.
     fn search_source(
         &self,
@@ -333,7 +301,7 @@ impl ChainStore {
             height: position.height.min(*request.heights.end()) + 1,
             index: 0,
         };
-        let mut sources = self.list_sources(&chain);
+        let mut sources = self.shared.list_sources(&chain);
         match request.cursor {
             Some(cursor) if request.is_descending => bounds.end = bounds.end.min(cursor),
             Some(cursor) => {
@@ -377,4 +345,43 @@ impl ChainStore {
 
 pub(super) fn describe_gap(heights: &Range<u64>) -> StorageError {
     StorageError::HistoryUnavailable { first_height: heights.start, last_height: heights.end - 1 }
+}
+
+impl Shared {
+    /// Partitions the heights from 1 to the confirmed one, ascending.
+    pub(super) fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
+        let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
+        let stored_height = self.get_history_height().clamp(chain.anchor.height, confirmed_height);
+        let (mut sources, mut start) = (Vec::new(), 1);
+        for volume in self.history.volumes.read().iter() {
+            let heights = volume.get_heights();
+            let heights = heights.start.min(stored_height + 1)..heights.end.min(stored_height + 1);
+            sources.push((start..heights.start, Source::Missing));
+            start = heights.end;
+            sources.push((heights, Source::Stored(volume.clone())));
+        }
+        sources.push((start..stored_height + 1, Source::Missing));
+        let recent = (stored_height + 1..).zip(chain.get_entries(stored_height, confirmed_height));
+        sources.extend(recent.map(|(height, entry)| (height..height + 1, Source::Recent(entry))));
+        sources.retain(|(heights, _)| !heights.is_empty());
+        sources
+    }
+
+    pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        let (chain, mut timestamps) = (self.load_chain(), Vec::new());
+        for (source_heights, source) in self.list_sources(&chain) {
+            let overlap = heights.start.max(source_heights.start)..heights.end.min(source_heights.end);
+            match source {
+                _ if overlap.is_empty() => {}
+                Source::Recent(entry) => timestamps.push(entry.get_position().timestamp_ms),
+                Source::Stored(volume) => {
+                    for (height, row) in overlap.clone().zip(volume.files.read_rows(overlap)?) {
+                        timestamps.push(volume.note_damage(height, row)?.timestamp_ms);
+                    }
+                }
+                Source::Missing => return Err(describe_gap(&source_heights)),
+            }
+        }
+        Ok(timestamps)
+    }
 }

@@ -9,4 +9,5 @@ mod retention;
 mod serving;
 mod snapshots;
 mod state;
+mod time_descents;
 mod trimming;

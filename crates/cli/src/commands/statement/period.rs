@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{FindHeight, GetBlock, GetRawBlocks};
+use mesa_api::methods::{GetBlock, GetRawBlocks, GetSlot};
 use mesa_api::{Page, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::Slot;
 
-use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
+use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS, find_any_height};
 use crate::user::format::format_time;
 
 /// A smaller difference between a block's time and its leader's clock counts as clock error.
@@ -24,9 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub async fn wait_until_closed(client: &Client, end_ms: u64) -> anyhow::Result<Option<Slot>> {
     let deadline = Instant::now() + CLOSING_TIMEOUT;
     loop {
-        let response = client.read(&FindHeight { timestamp_ms: end_ms }, ReadOptions::FINALIZED).await?;
-        if response.value.is_some() {
-            return Ok(Some(response.context.slot));
+        if find_any_height(client, end_ms, ReadOptions::FINALIZED).await?.is_some() {
+            return Ok(Some(client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.context.slot));
         }
         if i128::from(end_ms) > jiff::Timestamp::now().as_millisecond().into() {
             return Ok(None);
@@ -57,7 +56,7 @@ pub async fn find_period_heights(
          the earlier part, and omit --from for the rest",
         genesis.name
     );
-    // `findHeight` bisects, so after a step of many validators' clocks it may return any of several crossings.
+    // After a step of many validators' clocks, a bound is any of several crossings.
     let period = from.unwrap_or(0)..to.unwrap_or(u64::MAX);
     let first_outlier = find_farthest_outlier(history, 1..first_height, false, &period).await?;
     let last_outlier =

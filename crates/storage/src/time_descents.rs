@@ -1,0 +1,178 @@
+//! Records where block times fall, so that a search by time can tell whether it has one answer
+//! (`journal/bug-unsorted-stored-times.md`). The record is derived from the history, and is rebuilt if it is lost.
+
+use std::ops::{Range, RangeInclusive};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use crate::error::{Result, StorageError};
+use crate::files::Metadata;
+use crate::workers::Shared;
+use crate::{BlockTimeRule, ChainStore, DataDirectory};
+
+const HEIGHTS_PER_SCAN: u64 = 16_384;
+/// A search fails instead of scanning more heights than this itself.
+const MAX_HEIGHTS_PER_SEARCH: u64 = 4 * HEIGHTS_PER_SCAN;
+/// Beyond this count, the closest intervals are merged.
+const MAX_INTERVAL_COUNT: usize = 4096;
+const SCAN_INTERVAL: Duration = Duration::from_millis(5);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Ascending, disjoint and half-open intervals.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Intervals(Vec<(u64, u64)>);
+
+impl Intervals {
+    fn insert_interval(&mut self, (start, end): (u64, u64)) {
+        let indexes =
+            self.0.partition_point(|other| other.1 < start)..self.0.partition_point(|other| other.0 <= end);
+        let merge = |(start, end): (u64, u64), other: &(u64, u64)| (start.min(other.0), end.max(other.1));
+        let merged = self.0[indexes.clone()].iter().fold((start, end), merge);
+        self.0.splice(indexes, [merged]);
+    }
+
+    /// Lists the parts of `bounds` that no interval covers.
+    fn list_uncovered(&self, bounds: Range<u64>) -> Vec<Range<u64>> {
+        let starts = [0].into_iter().chain(self.0.iter().map(|interval| interval.1));
+        let ends = self.0.iter().map(|interval| interval.0).chain([u64::MAX]);
+        let parts = starts.zip(ends).map(|(start, end)| start.max(bounds.start)..end.min(bounds.end));
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Record {
+    /// The heights whose time has been compared with their parent's.
+    scanned_heights: Intervals,
+    /// From the time after each descent to the time before it.
+    descents: Intervals,
+}
+
+impl Metadata for Record {
+    const MAGIC: &'static [u8; 8] = b"MESADESC";
+}
+
+pub(crate) struct TimeDescents {
+    rule: BlockTimeRule,
+    path: PathBuf,
+    record: Mutex<Record>,
+}
+
+impl TimeDescents {
+    pub fn open(directory: &DataDirectory, rule: BlockTimeRule) -> Result<Self> {
+        let path = directory.get_history_path().join("time-descents");
+        let record = match Record::read_file(&path) {
+            Err(error @ StorageError::Version { .. }) => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        Ok(Self { rule, path, record: Mutex::new(record) })
+    }
+
+    /// The number of blocks below a height whose timestamps give its time and its parent's.
+    fn get_input_count(&self) -> u64 {
+        2 * self.rule.window - 1
+    }
+
+    /// Lists, in pieces, the stored heights up to `last_height` that can be scanned and have not been.
+    fn list_unscanned(&self, shared: &Shared, last_height: u64) -> impl Iterator<Item = Range<u64>> + use<> {
+        let mut skipped = self.record.lock().scanned_heights.clone();
+        for gap in shared.history.list_gaps(shared.get_history_height()) {
+            skipped.insert_interval((gap.start, gap.end + self.get_input_count()));
+        }
+        let ranges = skipped.list_uncovered(1 + self.get_input_count()..last_height + 1);
+        ranges.into_iter().flat_map(|Range { start, end }| {
+            (start..end)
+                .step_by(HEIGHTS_PER_SCAN as usize)
+                .map(move |start| start..end.min(start + HEIGHTS_PER_SCAN))
+        })
+    }
+
+    /// Confirmed blocks never change, so scans may overlap and run concurrently.
+    fn scan_heights(&self, shared: &Shared, heights: Range<u64>, record: &Mutex<Record>) -> Result<()> {
+        let input_heights = heights.start - self.get_input_count()..heights.end;
+        let timestamps = shared.read_timestamps(input_heights.clone())?;
+        if timestamps.len() as u64 != input_heights.end - input_heights.start {
+            return Err(describe_unavailable(&input_heights));
+        }
+        let descents = self.rule.list_descents(&timestamps);
+        let record = &mut *record.lock();
+        record.scanned_heights.insert_interval((heights.start, heights.end));
+        for descent in descents {
+            record.descents.insert_interval(descent);
+            let intervals = &record.descents.0;
+            if intervals.len() > MAX_INTERVAL_COUNT {
+                let distances = intervals.windows(2).map(|pair| (pair[0].1, pair[1].0));
+                let closest =
+                    distances.min_by_key(|(start, end)| end - start).expect("there are two intervals");
+                record.descents.insert_interval(closest);
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans the history as it grows or is repaired.
+    pub fn run_scans(&self, shared: &Shared) -> Result<()> {
+        let mut unsaved_count = 0;
+        loop {
+            for heights in self.list_unscanned(shared, shared.get_history_height()) {
+                // The scrub repairs damage, and a later pass then succeeds.
+                if self.scan_heights(shared, heights.clone(), &self.record).is_ok() {
+                    unsaved_count += heights.end - heights.start;
+                }
+                if unsaved_count >= MAX_HEIGHTS_PER_SEARCH / 2 {
+                    unsaved_count = 0;
+                    let record = self.record.lock().clone();
+                    if let Err(error) = record.write_file(&self.path) {
+                        tracing::warn!(%error, "the next start will scan the block times again");
+                    }
+                }
+                shared.stop.sleep_until(Instant::now() + SCAN_INTERVAL)?;
+            }
+            shared.stop.sleep_until(Instant::now() + IDLE_INTERVAL)?;
+        }
+    }
+}
+
+fn describe_unavailable(heights: &Range<u64>) -> StorageError {
+    StorageError::HistoryUnavailable { first_height: heights.start, last_height: heights.end - 1 }
+}
+
+impl ChainStore {
+    /// If the stored block times up to `last_height` reach `time_ms` and fall below it again, returns the adjacent
+    /// times of which that is true too.
+    pub fn find_repeated_times(&self, time_ms: u64, last_height: u64) -> Result<Option<RangeInclusive<u64>>> {
+        let (shared, index) = (&*self.shared, &self.shared.time_descents);
+        let unscanned = Vec::from_iter(index.list_unscanned(shared, last_height));
+        if unscanned.iter().map(|heights| heights.end - heights.start).sum::<u64>() > MAX_HEIGHTS_PER_SEARCH {
+            return Err(describe_unavailable(&unscanned[0]));
+        }
+        // The restart procedure may drop the latest blocks, so they stay out of the record.
+        let latest = Mutex::default();
+        unscanned.into_iter().try_for_each(|heights| index.scan_heights(shared, heights, &latest))?;
+        Ok([&index.record, &latest].into_iter().find_map(|record| {
+            let descents = &record.lock().descents.0;
+            let (start, end) = descents.get(descents.partition_point(|descent| descent.1 < time_ms))?;
+            (*start < time_ms).then(|| start + 1..=*end)
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn intervals_are_merged_and_inverted() {
+        let mut intervals = Intervals::default();
+        for interval in [(20, 30), (5, 8), (40, 50), (30, 35), (45, 60), (2, 3)] {
+            intervals.insert_interval(interval);
+        }
+        assert_eq!(intervals.0, [(2, 3), (5, 8), (20, 35), (40, 60)]);
+        assert_eq!(intervals.list_uncovered(4..70), [4..5, 8..20, 35..40, 60..70]);
+        intervals.insert_interval((6, 41));
+        assert_eq!(intervals.0, [(2, 3), (5, 60)]);
+    }
+}
