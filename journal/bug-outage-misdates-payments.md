@@ -22,6 +22,8 @@ Four validators, two paused for 4 s, five runs, over loopback on an overloaded 3
 | 33 | 0.44 to 1.00 s | 0.56 to 1.58 s | -4.0 to -4.1 s | 0.16 to 0.41 s |
 | 129 | 0.31 to 0.60 s | 0.96 to 1.12 s | -4.0 to -4.2 s | 0.63 to 0.65 s |
 
-**What remains.** Gaps under 2 s still delay the dates of the next payments by their length. Stored blocks keep their times, so the commands keep their checks around an outage.
+**Regression,** found by a model tester of the core. With 67 validators and 16 killed, two consecutive dead leaders counted as an outage, and each suspension took 128 slots of 136 ms: payments waited for up to 52 s. A gap now counts only if it is longer than the suspension that it causes. Test: `the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing`.
+
+**What remains.** Gaps under 2 s, or under half a window's duration, still delay the dates of the next payments by their length. Stored blocks keep their times, so the commands keep their checks around an outage.
 
 **Test.** `payments_after_an_outage_are_dated_after_it` on real processes, and `an_outage_misdates_no_payment` on seeded chains with pauses, restarts and wrong clocks.

@@ -183,3 +183,10 @@ tests:
         exp_samples:
           - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
           - { labels: '{alertname="MesaClockOffset"}', value: 1 }
+
+  - name: a halted archive raises the halt alert
+    interval: 30s
+    input_series:
+      - { series: 'mesa_state{job="mesa",state="halted"}', values: 1x60 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="MesaHalted"})', eval_time: 5m, exp_samples: [{ value: 1 }] }

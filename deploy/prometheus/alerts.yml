@@ -10,7 +10,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
 
       - alert: MesaHalted
-        expr: mesa_halted == 1
+        # An archive has only mesa_state.
+        expr: mesa_halted == 1 or (mesa_state{state="halted"} == 1 unless ignoring (state, reason) mesa_halted)
         for: 15s
         labels: { severity: critical }
         annotations:

@@ -4,10 +4,11 @@
 //! blocks first, so progress alone does not end a stall: a read barrier that began after it must pass too.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, StaleCause, Staleness};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use crate::Unavailable;
@@ -16,9 +17,19 @@ use crate::backend::{Backend, RpcResult};
 /// The pause between two attempts to pass a barrier after a stall.
 const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
 
+/// Unlike that of `Instant`, this clock advances while the host is suspended.
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+fn read_uptime() -> Duration {
+    clock_gettime(CLOCK).try_into().expect("the uptime is not negative")
+}
+
 /// Times are microseconds since `origin`.
 pub(crate) struct StallDetector {
-    origin: Instant,
+    origin: Duration,
     stall_timeout_us: u64,
     /// When the latest block was confirmed.
     progress_time: AtomicU64,
@@ -32,7 +43,7 @@ pub(crate) struct StallDetector {
 impl StallDetector {
     pub fn new(stall_timeout: Duration) -> Self {
         let [progress_time, stall_end_time, barrier_time] = Default::default();
-        let (origin, stall_timeout_us) = (Instant::now(), stall_timeout.as_micros() as u64);
+        let (origin, stall_timeout_us) = (read_uptime(), stall_timeout.as_micros() as u64);
         Self {
             origin,
             stall_timeout_us,
@@ -44,7 +55,7 @@ impl StallDetector {
     }
 
     fn read_clock(&self) -> u64 {
-        self.origin.elapsed().as_micros() as u64
+        (read_uptime() - self.origin).as_micros() as u64
     }
 
     /// Only the thread that confirms blocks calls this.

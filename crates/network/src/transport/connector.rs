@@ -99,6 +99,8 @@ struct Handshaker {
     hello: Hello,
     connect_timeout: Duration,
     handshake_timeout: Duration,
+    /// Until then, a peer may refuse this process because the connection of its predecessor has yet to time out.
+    predecessor_deadline: Instant,
     shared: Arc<SharedState>,
     last_warning_time: Mutex<Option<Instant>>,
 }
@@ -106,7 +108,7 @@ struct Handshaker {
 impl Handshaker {
     async fn dial_peer(self: Arc<Self>, peer: ValidatorId) {
         let addresses = self.shared.peers.read().get_active(peer).map(|entry| entry.addresses.clone());
-        let mut is_key_in_use = false;
+        let (dial_time, mut is_key_in_use) = (Instant::now(), false);
         for address in addresses.iter().flatten() {
             match open_socket(address, self.connect_timeout).await {
                 Ok(socket) => match self.establish_connection(socket, address, Some(peer)).await {
@@ -116,7 +118,7 @@ impl Handshaker {
                 Err(error) => tracing::debug!(%peer, address, %error, "dial failed"),
             }
         }
-        self.shared.set_key_in_use(peer, is_key_in_use);
+        self.shared.set_key_in_use(peer, is_key_in_use && dial_time > self.predecessor_deadline);
         self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
     }
 
@@ -233,6 +235,7 @@ impl Connector {
             hello,
             connect_timeout: Duration::from_millis(config.options.connect_timeout_ms),
             handshake_timeout: Duration::from_millis(config.options.idle_timeout_ms),
+            predecessor_deadline: Instant::now() + 2 * Duration::from_millis(config.options.idle_timeout_ms),
             shared,
             last_warning_time: Mutex::new(None),
         };

@@ -172,6 +172,20 @@ fn restarted_peer_reconnects() {
 }
 
 #[test]
+fn refusals_that_outlast_the_idle_timeout_are_reported() {
+    let mut configs = build_configs(2);
+    let mut second_config = configs[1].0.clone();
+    second_config.options.idle_timeout_ms = 1_000;
+    let (first_process, peer) = (Node::start(configs.pop().unwrap()), Node::start(configs.pop().unwrap()));
+    first_process.send_text(0, "first");
+    peer.expect_text(1, "first");
+    let second_process = Node::start((second_config, bind_listener()));
+    wait_until(|| second_process.handle.list_refusing_peers() == [ValidatorId(0)]);
+    drop(first_process);
+    wait_until(|| second_process.handle.list_refusing_peers().is_empty());
+}
+
+#[test]
 fn a_second_process_with_one_key_is_refused_until_the_first_stops() {
     let mut configs = build_configs(2);
     let second_config = configs[1].0.clone();
@@ -183,7 +197,8 @@ fn a_second_process_with_one_key_is_refused_until_the_first_stops() {
     wait_until(|| second_process.handle.get_statistics().handshakes_failed >= 2);
     wait_until(|| second_process.handle.get_statistics().frames_dropped == 1);
     assert!(!second_process.handle.is_connected(ValidatorId(0)));
-    assert_eq!(second_process.handle.list_refusing_peers(), [ValidatorId(0)]);
+    // The first process may be a predecessor whose connection has yet to time out.
+    assert_eq!(second_process.handle.list_refusing_peers(), []);
     peer.send_text(1, "reply");
     first_process.expect_text(0, "reply");
     drop(first_process);

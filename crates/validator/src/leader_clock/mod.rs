@@ -17,7 +17,7 @@ use mesa_types::{BlockHeader, Slot, ValidatorId};
 
 use self::offsets::{ClockOffsets, ClockStatus};
 
-/// An outage is a pause in the proposals that exceeds two slots by this time.
+/// An outage is a pause in the proposals that exceeds two slots by at least this time.
 const MIN_OUTAGE_MS: u64 = 2_000;
 /// An outage has passed once block times are this close to its end. Uncorrected clocks may differ by as much.
 const CLOCK_TOLERANCE_MS: u64 = 1_000;
@@ -166,8 +166,11 @@ impl LeaderClock {
         height <= self.last_suspended_height + OMISSION_GRACE_BLOCKS
     }
 
+    /// A suspension lasts half a window, and must not cost more than its outage. Otherwise the timeouts of a few dead
+    /// leaders would keep an overlay, whose slots are long, suspended.
     fn get_min_outage_ms(&self) -> u64 {
-        MIN_OUTAGE_MS + 2 * self.rule.slot_duration_ms
+        let BlockTimeRule { window, slot_duration_ms } = self.rule;
+        MIN_OUTAGE_MS.max(window / 2 * slot_duration_ms) + 2 * slot_duration_ms
     }
 
     fn get_suspension_limit(&self) -> u64 {

@@ -124,7 +124,7 @@ impl TestChain {
             let time_ms = self.rule.compute_time(&Vec::from_iter(timestamps));
             let leader = ValidatorId(index as u16);
             self.blocks.push(TestBlock { leader, header, build_time_ms: self.now_ms, time_ms, is_suspended });
-            self.now_ms += SLOT_DURATION_MS + self.random.random_range(0..3);
+            self.now_ms += self.rule.slot_duration_ms + self.random.random_range(0..3);
         }
         self.deliver_blocks();
     }
@@ -230,6 +230,22 @@ fn an_outage_suspends_packing_for_half_a_window() {
         chain.run_blocks(2 * chain.rule.window, &[]);
         let suspended_count = chain.blocks[first_index..].iter().filter(|block| block.is_suspended).count();
         assert_eq!(suspended_count as u64, chain.rule.window / 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing() {
+    for seed in 0..20 {
+        let mut chain = TestChain::new(seed, &[257]);
+        chain.rule.slot_duration_ms = 136;
+        (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
+        let first_index = chain.run_start();
+        for _ in 0..10 {
+            // Three consecutive window timeouts.
+            chain.now_ms += 1_360 + 1_700 + 2_125;
+            chain.run_blocks(40, &[]);
+        }
+        assert!(chain.blocks[first_index..].iter().all(|block| !block.is_suspended), "seed {seed}");
     }
 }
 
