@@ -16,6 +16,11 @@ With a wrong set the chain may never get that far, so a stalled validator also d
 - A validator kept a certificate of the deleted set in its signer state, so `apply` called every export of it invalid. An unverifiable certificate above the exporter's chain now counts as abandoned, and is never resumed from.
   Omitting it from the export would not do: the survivors would be a quorum, and keep waiting for its block. A forged one only makes `apply` ask for `--accept-slot`.
 
+**Two more**, by a model tester of those:
+
+- During a replay the finalized state is still below the proof, so the driver's check passed it. The driver now drops every peer's proof until the replay ends. That is a race, which only the tester's script shows.
+- `apply` compared a proof with the plan only if its confirmation was above the plan's slot, and so demanded an abandoned joiner in `--lost`. It now also drops a lower proof whose blocks the plan's headers exclude.
+
 **Cost.** One more query per round of a stalled validator that has an unfinalized set. A client that fetched such a proof refuses the real set's confirmations until it is created again.
 
-**Tests.** `the_proof_of_an_abandoned_set_is_dropped`, `consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer`, `a_plan_abandons_the_certificates_of_an_unknown_validator_set`.
+**Tests.** `the_proof_of_an_abandoned_set_is_dropped`, `consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer`, `a_plan_abandons_the_certificates_of_an_unknown_validator_set`, `apply_drops_an_abandoned_set_whose_proof_is_below_the_plan`.

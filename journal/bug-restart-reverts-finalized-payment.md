@@ -10,15 +10,14 @@ Started together, they never resumed. A halted or `starting` survivor did the sa
 **Fix.** `StoredChain` reads the snapshot and the log as a start would, for both commands. Any directory with blocks exports, identified by key, and only intact signer states count toward the quorum.
 `apply` derives the plan and the sets from the exports before it writes, prints a plan id, and refuses a directory above the plan or on another chain.
 Snapshots, backfilled batches and a stalled catch-up are compared with the local chain, and a conflict halts the node.
-If a snapshot's sources cannot show the link, it is refused if a quorum lacks its block. That rests on unsigned replies, so it halts nothing, and it misses the conflict if no quorum is connected.
+If a snapshot's sources cannot show the link, it is refused if a quorum lacks its block. That rests on unsigned replies, so it halts nothing.
 
 - Refusing a directory with later *blocks* would be wrong, since healthy survivors have uncertified ones. It is certificates and snapshots that a start cannot ignore.
 - My first version exported only acked blocks above the certificate, and lost the last confirmed block of a survivor that was not signing: its confirmation waits for the next log write. It now exports the logged ones.
 - I first failed a download whose source did not answer for the local height. A source with damaged history there would then never supply a snapshot.
-- Keeping the blocks on both sides of a hole in a damaged log would need a truncation of the log and the history. If no other export covers the hole's successors, that directory must be emptied.
-- A backfill runs upward, because a volume only appends, but only the top of its gap is anchored. Abandoned blocks from one peer are therefore stored until they meet another batch or the stored chain, which halts the node.
 
 **Cost.** Restart point format 4; exports of earlier builds are refused. Both commands verify the snapshot and read the log above it. A state sync fetches one more block.
-A validator that returns with abandoned blocks without `apply` can halt the ledger. Preventing that needs a restart counter in every signature.
+
+This left three bugs: [abandoned blocks in a state sync](bug-state-sync-takes-abandoned-blocks.md), [a log with a hole](bug-restart-loses-blocks-above-hole.md) and [a returning validator](bug-returning-validator-halts-ledger.md).
 
 **Tests.** `crates/cli/tests/recovery/restart*`, with a seeded random test; `crates/consensus/tests/restart.rs`; `a_snapshot_of_another_chain_is_not_published` and the three tests after it.

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::Context;
 use crossbeam_channel::Sender;
 use mesa_storage::{ChainPosition, ChainStore, StoredBlock};
-use mesa_validator::node_parts::check_adjacent_blocks;
+use mesa_validator::node_parts::{LinkedIds, check_adjacent_blocks, derive_block_id};
 use tokio::runtime::Handle;
 
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
 use crate::freshness::Freshness;
+use crate::repair_links::is_header_linked;
 use crate::sources::Sources;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,6 +90,7 @@ pub(crate) fn repair_history(
             .map_err(|error| freshness.record_halt(error.to_string()))
             .is_err()
     };
+    let (chain_id, mut ids) = (sources.sets.history.get_latest().get_chain_id(), LinkedIds::default());
     loop {
         sources.sets.discard_abandoned_proofs(store)?;
         if let Some(height) = freshness.take_disputed_height()
@@ -97,11 +99,30 @@ pub(crate) fn repair_history(
         {
             return Ok(());
         }
-        for mut heights in store.list_backfill_heights() {
+        let ranges = store.list_backfill_heights();
+        for (index, mut heights) in ranges.iter().cloned().enumerate() {
+            ids.insert_next_stored_id(&ranges[index..], |height| derive_block_id(store, height));
             while !heights.is_empty()
                 && let Some(mut blocks) = runtime.block_on(sources.fetch_blocks(heights.start))
             {
                 blocks.truncate((heights.end - heights.start) as usize);
+                let fetch_headers = |height| {
+                    let page = runtime.block_on(sources.fetch_blocks(height))?;
+                    Some(page.iter().map(|stored| *stored.block.get_header()).collect())
+                };
+                if !is_header_linked(
+                    &mut ids,
+                    &chain_id,
+                    blocks[blocks.len() - 1].block.get_header(),
+                    fetch_headers,
+                ) {
+                    tracing::warn!(
+                        first_height = heights.start,
+                        "no headers link a source's blocks to the stored chain"
+                    );
+                    sources.select_next_source();
+                    break;
+                }
                 if has_conflict(&blocks) {
                     return Ok(());
                 }

@@ -19,6 +19,7 @@ mod freshness;
 mod monitor;
 mod node;
 mod publisher;
+mod repair_links;
 mod sets;
 mod sources;
 mod startup;

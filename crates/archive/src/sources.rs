@@ -141,7 +141,7 @@ impl Sources {
         None
     }
 
-    fn select_next_source(&mut self) {
+    pub fn select_next_source(&mut self) {
         self.endpoints[self.index].connection = None;
         self.next_set_poll_slot = Slot(0);
         (self.index, self.turn_start_time) = ((self.index + 1) % self.endpoints.len(), Instant::now());

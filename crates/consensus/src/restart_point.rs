@@ -20,8 +20,8 @@ use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
 use crate::verification::Verifier;
 use crate::window::get_next_slot;
 
-/// The first byte of an encoded [`RestartPoint`]. Version 3 did not say which blocks its survivor holds.
-const RESTART_POINT_VERSION: u8 = 4;
+/// The first byte of an encoded [`RestartPoint`]. Earlier ones did not name every block that its survivor holds.
+const RESTART_POINT_VERSION: u8 = 5;
 
 /// What one survivor contributes. Nothing in it is trusted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,9 +33,11 @@ pub struct RestartPoint {
     pub headers: Vec<BlockHeader>,
     /// Higher certificates, whose blocks it cannot replay.
     pub higher_certificates: Vec<Arc<BlockCertificate>>,
+    /// If its log has a hole: the headers from the highest certified block in it down to the hole, newest first.
+    pub detached_headers: Vec<BlockHeader>,
     /// Its highest timeout certificate.
     pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
-    /// Its blocks in consecutive slots above `certificate`, oldest first. They include its last acked one.
+    /// Its blocks in consecutive slots above `certificate` and `detached_headers`, oldest first. They include its last acked one.
     pub acked_chain: Vec<Proposal>,
     /// Whether it can replay `acked_chain`, which an earlier restart may have put into its log.
     pub is_acked_chain_linked: bool,
@@ -83,7 +85,7 @@ impl RestartPoint {
         encode(&(
             RESTART_POINT_VERSION,
             (&self.certificate, &self.headers, &self.higher_certificates, &self.timeout_certificate),
-            (chain, self.is_acked_chain_linked, self.min_slot),
+            (chain, self.is_acked_chain_linked, self.min_slot, &self.detached_headers),
         ))
     }
 
@@ -91,14 +93,15 @@ impl RestartPoint {
     pub fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, DecodeError> {
         let (
             (certificate, headers, higher_certificates, timeout_certificate),
-            (chain, is_acked_chain_linked, min_slot),
-        ): (_, (Vec<Vec<u8>>, _, _)) =
+            (chain, is_acked_chain_linked, min_slot, detached_headers),
+        ): (_, (Vec<Vec<u8>>, _, _, _)) =
             BorshDeserialize::try_from_slice(strip_version(bytes, RESTART_POINT_VERSION)?)?;
         let acked_chain = chain.into_iter().map(|bytes| Proposal::decode(chain_id, bytes.into()));
         Ok(Self {
             certificate,
             headers,
             higher_certificates,
+            detached_headers,
             timeout_certificate,
             acked_chain: acked_chain.collect::<Result<_, _>>()?,
             is_acked_chain_linked,

@@ -30,6 +30,10 @@ pub enum HaltReason {
         "the network has certified a block of rules version {certified}, and this build supports up to version {supported}; restart on a newer build"
     )]
     UnsupportedRulesVersion { certified: u8, supported: u8 },
+    #[error(
+        "over 1/3 of stake has signed the certificate of slot {slot} and is now in an earlier window, so a restart has abandoned this validator's chain; see \"Conflicting chains\" in docs/storage.md"
+    )]
+    AbandonedCertificate { slot: Slot },
 }
 
 impl HaltReason {
@@ -106,6 +110,11 @@ impl SafetyState {
     /// Whether the state only marks a recovery (R3), and may omit signed messages.
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
+    }
+
+    /// Whether the validator has kept this state since genesis, without a recovery (R3) or a restart plan (R4).
+    pub fn is_original(&self) -> bool {
+        self.fence == 0 && !self.is_recovering
     }
 
     /// Whether a restart plan has set the fence, and no ACK or certificate has passed it (R4).

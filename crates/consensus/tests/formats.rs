@@ -98,6 +98,7 @@ fn encodings_match_their_fixtures() {
         certificate: harness.build_certificate(&proposal),
         headers: vec![*proposal.block.get_header()],
         higher_certificates: Vec::from_iter(proposal.proofs.certificate.clone()),
+        detached_headers: vec![*proposal.block.get_header()],
         timeout_certificate: proposal.proofs.timeout_certificate.clone(),
         acked_chain: vec![proposal],
         is_acked_chain_linked: true,

@@ -427,6 +427,78 @@ fn a_late_rebuilt_validator_needs_no_other_quorum_and_signs_only_in_later_window
 }
 
 #[test]
+fn a_rebuilt_validator_signs_and_replies_only_once_it_is_admitted() {
+    for (is_granted, expected) in
+        [(true, RecoveryPhase::Active), (false, RecoveryPhase::AwaitingCertificate { fence: 2 })]
+    {
+        let (mut harness, _) = start_rebuilt_validator();
+        harness.core.record_applied_plan(true);
+        (1..4).for_each(|peer| harness.reply_to_restart(peer));
+        harness.advance_time(1_000);
+        assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Starting);
+        assert!(!is_restart_request_answered(&mut harness));
+        harness.core.record_admission(is_granted);
+        harness.handle_input(Input::Tick);
+        assert_eq!(harness.core.get_status().recovery, expected);
+        assert_eq!(is_restart_request_answered(&mut harness), is_granted);
+    }
+}
+
+fn is_restart_request_answered(harness: &mut Harness) -> bool {
+    let outputs = harness.receive_message(1, Message::RestartRequest { nonce: 1 });
+    outputs.iter().any(|output| matches!(output, Output::Send { message: Message::RestartReply(_), .. }))
+}
+
+#[test]
+fn a_rebuilt_validator_needs_no_admission_to_a_chain_that_has_resumed_without_it() {
+    for (signers, expected) in [(1..4, RecoveryPhase::Active), (0..3, RecoveryPhase::CollectingReplies)] {
+        let (mut harness, certified) = start_rebuilt_validator();
+        harness.core.record_applied_plan(true);
+        (1..3).for_each(|peer| harness.reply_to_restart(peer));
+        harness.advance_time(1_000);
+        let ack = build_ack(&harness.sign_block(&harness.build_template(20, Some(&certified)), 0));
+        let certificate = BlockCertificate::Acks(ack, harness.aggregate_shares(signers, ack));
+        harness.receive_message(1, Message::Certificate(Arc::new(certificate)));
+        assert_eq!(harness.core.get_status().recovery, expected);
+    }
+}
+
+#[test]
+fn after_a_restart_a_distant_certificate_in_a_reply_needs_over_one_third() {
+    let (mut harness, certified) = start_rebuilt_validator();
+    harness.core.record_applied_plan(false);
+    let mut receive_reply = |peer, slot| {
+        let block = harness.sign_block(&harness.build_template(slot, Some(&certified)), 0);
+        harness.receive_message(peer, build_restart_reply(harness.build_certificate(&block), None));
+        harness.core.get_status().certified_slot
+    };
+    assert_eq!(
+        [receive_reply(1, 4_000), receive_reply(2, 400), receive_reply(3, 401)],
+        [4, 400, 401].map(Slot)
+    );
+}
+
+#[test]
+fn a_validator_halts_if_the_signers_of_its_certificate_are_in_earlier_windows() {
+    for (reply_slots, is_abandoned) in [([4, 4, 400], true), ([4, 400, 400], false), ([396; 3], false)] {
+        let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+        let build_certificate =
+            |harness: &Harness, slot| harness.build_certificate(&build_chain(harness, [slot])[0]);
+        let mut outputs = harness.receive_message(1, Message::Certificate(build_certificate(&harness, 400)));
+        outputs.extend(harness.advance_time(10_000));
+        replay_log(&mut harness, find_state(outputs), &[]);
+        for (peer, slot) in (1..).zip(reply_slots) {
+            harness.receive_message(peer, build_restart_reply(build_certificate(&harness, slot), None));
+        }
+        harness.advance_time(1_000);
+        let status = harness.core.get_status();
+        assert_eq!(status.halt, is_abandoned.then_some(HaltReason::AbandonedCertificate { slot: Slot(400) }));
+        assert_eq!(status.recovery == RecoveryPhase::Active, !is_abandoned);
+        assert_eq!(is_restart_request_answered(&mut harness), !is_abandoned);
+    }
+}
+
+#[test]
 fn a_plan_abandons_the_certificates_of_an_unknown_validator_set() {
     let (harness, [certified, acked], honest) = build_survivor();
     let mut state =
@@ -477,15 +549,25 @@ fn known_issue_a_restart_plan_makes_a_correct_validator_ack_two_blocks_of_one_sl
 }
 
 #[test]
-#[should_panic(expected = "the blocks above the damaged one are lost")]
-fn known_issue_a_plan_does_not_join_a_damaged_log_with_the_survivor_that_has_its_missing_block() {
+fn a_plan_joins_a_damaged_log_with_the_survivor_that_has_its_missing_block() {
     let harness = Harness::start(SignatureScheme::Ed25519, 4);
-    let mut chain = build_chain(&harness, 4..12);
-    let lagging = read_point(&harness, None, &chain[..4]);
-    chain.remove(1);
-    let plan = build_plan(&harness, &[lagging, read_point(&harness, None, &chain)]);
-    assert!(
-        plan.is_ok_and(|plan| plan.get_certified_slot() == Slot(10)),
-        "the blocks above the damaged one are lost"
-    );
+    for (lagging_count, missing_indexes) in
+        [(4, vec![1]), (4, vec![3, 1]), (2, vec![1]), (1, vec![1]), (4, vec![4, 1])]
+    {
+        let mut chain = build_chain(&harness, 4..12);
+        let (lagging, tip) = (read_point(&harness, None, &chain[..lagging_count]), build_ack(&chain[7]));
+        missing_indexes.iter().for_each(|index| drop(chain.remove(*index)));
+        let plan = build_plan(&harness, &[lagging, read_point(&harness, None, &chain)]).ok();
+        let actual = plan.map(|plan| (plan.get_certified_slot(), plan.get_proposals().last().map(build_ack)));
+        let expected = (missing_indexes[0] < lagging_count).then_some((Slot(10), Some(tip)));
+        assert_eq!(actual, expected, "{lagging_count} blocks, and a log without {missing_indexes:?}");
+    }
+}
+
+#[test]
+fn a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves() {
+    let (mut harness, certified) = start_rebuilt_validator();
+    harness.core.record_applied_plan(false);
+    build_chain(&harness, 4..20).iter().for_each(|proposal| drop(harness.receive_proposal(proposal)));
+    assert_eq!(harness.core.get_status().certified_slot, certified.block.get_header().slot);
 }

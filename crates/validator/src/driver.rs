@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender};
 use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
-use mesa_replica::{Commit, Effect, Event, Evidence, LogBatch, Outbound, PublishedChain, Replica};
+use mesa_replica::{Commit, Effect, Event, Evidence, LogBatch, LogEntry, Outbound, PublishedChain, Replica};
 use mesa_storage::{ChainStore, LogReplay, ReadLevel};
 use mesa_types::{ChainId, ValidatorId};
 
 use crate::block_timer::BlockTimer;
+use crate::detached_blocks::DetachedBlocks;
 use crate::execution::Execution;
 use crate::health::Health;
 use crate::inbox::Inbox;
@@ -46,6 +47,7 @@ pub(crate) struct Driver {
     pub start: Instant,
     /// The log records that the replica has yet to replay, or `None` once it has.
     pub stored_records: Option<LogReplay>,
+    pub detached_blocks: DetachedBlocks,
     pub inbox: Inbox,
     pub peer_sender: PeerSender,
     pub membership: Arc<Membership>,
@@ -62,6 +64,8 @@ pub(crate) struct Driver {
     pub commits: Sender<Commit>,
     pub block_requests: Sender<(ValidatorId, Range<u64>)>,
     pub conflicts: Sender<Evidence>,
+    /// The answer of a restart plan's witness.
+    pub admissions: Receiver<bool>,
 }
 
 impl Driver {
@@ -71,10 +75,14 @@ impl Driver {
         let mut logged_rules = Default::default();
         loop {
             self.replay_stored_records()?;
+            if let Ok(is_granted) = self.admissions.try_recv() {
+                self.replica.record_admission(self.start.elapsed(), is_granted);
+            }
             self.replica.handle_deadline(self.start.elapsed());
             while let Some(effect) = self.replica.poll_effect(&PublishedStore(&self.store))? {
                 self.run_effect(effect)?;
             }
+            self.replay_detached_blocks()?;
             let core = self.replica.get_core();
             if Instant::now() >= next_status {
                 let status = core.get_status();
@@ -107,8 +115,9 @@ impl Driver {
                 }
             }
             // The proof stays valid after a restart (rule R4), and the core cannot read the finalized state.
+            // During the replay, that state is below the blocks that may contradict the proof.
             Event::Input(Input::Message { message: Message::SetProof(proof), .. })
-                if is_abandoned(&self.store, proof) =>
+                if self.stored_records.is_some() || is_abandoned(&self.store, proof) =>
             {
                 return;
             }
@@ -126,7 +135,25 @@ impl Driver {
             if entry.is_none() {
                 self.stored_records = None;
             }
+            if let Some(LogEntry::Proposal(proposal)) = &entry {
+                self.detached_blocks.record_block(self.replica.get_core(), &proposal.block);
+            }
             self.replica.handle_stored_entry(self.start.elapsed(), entry);
+        }
+        Ok(())
+    }
+
+    /// Replays the logged blocks whose parents have arrived since the replay. It logs each again, behind its parent.
+    fn replay_detached_blocks(&mut self) -> anyhow::Result<()> {
+        if self.stored_records.is_none()
+            && let Some(proposal) =
+                self.detached_blocks.take_linkable(self.replica.get_core(), &self.chain_id)
+        {
+            let batch = LogBatch { entries: vec![LogEntry::Proposal(proposal.clone())], sequence: None };
+            self.run_effect(Effect::AppendLog(batch))?;
+            self.replica.handle_event(self.start.elapsed(), Event::Input(Input::StoredProposal(proposal)));
+            // It ends the wait for events, so the next block follows at once.
+            self.inbox.post_local(Input::Tick);
         }
         Ok(())
     }

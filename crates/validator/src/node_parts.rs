@@ -15,7 +15,8 @@ pub use crate::restore::{
 };
 pub use crate::served_check::ServedCheck;
 pub use crate::state_sync::{
-    BatchBlock, LocalChain, check_adjacent_blocks, verify_batch, verify_batch_without_receipts,
+    BatchBlock, LinkedIds, LocalChain, check_adjacent_blocks, derive_block_id, verify_batch,
+    verify_batch_without_receipts,
 };
 pub use crate::status::collect_process_status;
 pub use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};

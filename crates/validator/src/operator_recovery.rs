@@ -3,6 +3,7 @@
 //! After 1/3 or more of stake lost its disk (rule R4), each validator that still has blocks exports what it holds,
 //! and every validator applies all exports.
 
+mod admission;
 mod applied_exports;
 mod export;
 mod merge;
@@ -13,10 +14,13 @@ use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{
     CommitteeAuthenticator, Proposal, RestartError, RestartPoint, SafetyState, StoredChain,
 };
+use mesa_crypto::Committee;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord};
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{Hash, Slot, ValidatorId};
 use serde::Serialize;
 
+use self::admission::Witness;
+pub(crate) use self::admission::{AdmissionRequest, AppliedPlan};
 use self::applied_exports::AppliedExports;
 pub use self::export::RestartExport;
 use self::merge::{MergedExports, merge_exports};
@@ -45,6 +49,8 @@ pub struct AppliedRestart {
     pub certified_slot: Slot,
     /// Equal for validators that resume alike.
     pub plan_id: String,
+    /// The survivor that must run before the validators that have lost their signer state can resume the ledger.
+    pub witness: Option<ValidatorId>,
 }
 
 fn lock_directory(config: &Config, identity: &Identity) -> anyhow::Result<DataDirectory> {
@@ -158,8 +164,11 @@ pub fn apply_restart_points(
     if disk.get_intact_state().is_none() {
         applied_exports.check_unused()?;
     }
+    let applied_plan = AppliedPlan::read(directory.get_path(), validator)?;
 
+    let witness = select_witness(&latest, &exports);
     directory.bind_owner(DirectoryOwner::Validator(validator))?;
+    applied_plan.record_plan(plan.get_certified_slot(), witness, disk.get_intact_state().is_none())?;
     mesa_storage::write_set_proofs(directory.get_path(), &identity.sets.list_proofs(1))?;
     let proposals = plan.get_proposals().iter().map(|proposal| LogRecord::Proposal {
         block_id: proposal.block.get_id(),
@@ -169,8 +178,21 @@ pub fn apply_restart_points(
     let state = LogRecord::SafetyState(plan.build_state(disk.state).encode().into());
     disk.log.append_records(&proposals.chain([state]).collect::<Vec<_>>())?;
     applied_exports.record_use()?;
-    let plan_id = plan.compute_digest().to_string()[..PLAN_ID_LENGTH].to_owned();
-    Ok(AppliedRestart { certified_slot: plan.get_certified_slot(), plan_id })
+    let digest =
+        Hash::digest(&[&plan.compute_digest().0, &witness.map_or(Hash::ZERO, |witness| witness.export_id).0]);
+    Ok(AppliedRestart {
+        certified_slot: plan.get_certified_slot(),
+        plan_id: digest.to_string()[..PLAN_ID_LENGTH].to_owned(),
+        witness: witness.map(|witness| witness.validator),
+    })
+}
+
+/// Returns the exporter with the lowest id, among the members of `latest` if any has an export.
+fn select_witness(latest: &Committee, exports: &[RestartExport]) -> Option<Witness> {
+    let witnesses = exports.iter().filter_map(|export| {
+        Some(Witness { validator: latest.find_validator(&export.key)?, export_id: export.compute_id() })
+    });
+    witnesses.min_by_key(|witness| (latest.get_stake(witness.validator) == 0, witness.validator))
 }
 
 /// Adds the remedy to an error of [`mesa_consensus::RestartPlan::check_disk`].

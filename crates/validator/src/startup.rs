@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_consensus::{CommitteeAuthenticator, Core};
+use mesa_consensus::{CommitteeAuthenticator, Core, SafetyState};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
@@ -16,6 +16,7 @@ use crate::admin::{AdminRequest, serve_admin_requests};
 use crate::archive_watch::ArchiveWatch;
 use crate::block_timer::BlockTimer;
 use crate::committer::Committer;
+use crate::detached_blocks::DetachedBlocks;
 use crate::driver::Driver;
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
@@ -27,6 +28,7 @@ use crate::mempool_service::{MempoolHandle, MempoolService, create_clock, create
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
+use crate::operator_recovery::AppliedPlan;
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::restore::{RestoredState, restore_state};
@@ -97,7 +99,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     core_config.approved_rules_version = read_approved_version(&config.data_directory)?;
     let approval = RulesApproval { data_directory: config.data_directory.clone(), inbox: inbox.clone() };
     let base_header = restore.headers.first().copied();
-    let core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
+    let applied_plan = Arc::new(AppliedPlan::read(directory.get_path(), validator)?);
+    let is_state_original = restore.safety_state.as_ref().is_some_and(SafetyState::is_original);
+    let mut core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
+    if applied_plan.get_certified_slot().is_some() {
+        core.record_applied_plan(applied_plan.get_request().is_some());
+    }
     let node = Arc::new(ValidatorNode {
         chain_id,
         validator,
@@ -147,6 +154,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
     let (conflicts, conflict_queue) = crossbeam_channel::bounded(evidence::QUEUE_CAPACITY);
+    let (admission_sender, admissions) = crossbeam_channel::bounded(1);
     let receipt_service = ReceiptService {
         network: peer_sender.network.clone(),
         store: store.clone(),
@@ -184,6 +192,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         validator,
         start: Instant::now(),
         stored_records: Some(records),
+        detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),
         peer_sender: peer_sender.clone(),
         membership: membership.clone(),
@@ -200,6 +209,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         commits,
         block_requests,
         conflicts,
+        admissions,
     };
     let state_sync = StateSync {
         directory: directory.clone(),
@@ -210,6 +220,9 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         network: peer_sender.network.clone(),
         health: node.health.clone(),
         inbox: inbox.clone(),
+        applied_plan,
+        admissions: admission_sender,
+        is_state_original,
     };
     state_sync.start(sync_queues, &supervisor)?;
     let (membership_store, membership_inbox, health) = (store.clone(), inbox.clone(), node.health.clone());

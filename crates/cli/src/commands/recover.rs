@@ -111,9 +111,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             };
             let applied = apply_restart_points(&Config::load(&config)?, &files, &options)?;
             output.print_result(&applied, || {
+                let witness =
+                    applied.witness.map(|id| format!("; validator {id} is its witness, and must be started"));
                 format!(
-                    "the validator will resume from slot {} with plan {}",
-                    applied.certified_slot, applied.plan_id
+                    "the validator will resume from slot {} with plan {}{}",
+                    applied.certified_slot,
+                    applied.plan_id,
+                    witness.unwrap_or_default()
                 )
             })
         }

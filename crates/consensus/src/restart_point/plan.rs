@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mesa_types::block::{FIRST_RULES_VERSION, MAX_SUPPORTED_RULES_VERSION};
-use mesa_types::{BlockHeader, BlockId, ChainId, Hash, Slot, ValidatorId};
+use mesa_types::{BlockHeader, BlockId, ChainId, Hash, SetProof, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{RestartError, RestartPoint, get_certified_block};
 use crate::authenticator::{Authenticator, SetAuthenticators};
 use crate::message::Proposal;
-use crate::protocol::Protocol;
+use crate::protocol::{Protocol, TOWER_DEPTH};
 use crate::rules::{BlockFacts, check_switch_proof};
 use crate::safety_state::{MAX_RESTART_BLOCKS, RestartBlocks, SafetyState};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
@@ -23,8 +23,8 @@ pub struct RestartPlan {
     chain_id: ChainId,
     /// The highest certificate of a block that a survivor holds.
     certificate: Arc<BlockCertificate>,
-    /// The heights and ids of that block and of its known ancestors, newest first.
-    ancestors: Vec<(u64, BlockId)>,
+    /// The heights, slots and ids of that block and of its known ancestors, newest first.
+    ancestors: Vec<(u64, Ack)>,
     /// The blocks of the higher certificates.
     abandoned: BTreeSet<Ack>,
     timeout_certificate: Option<Arc<TimeoutCertificate>>,
@@ -33,7 +33,7 @@ pub struct RestartPlan {
     proposals: Vec<Proposal>,
 }
 
-/// The blocks that a survivor claims to hold with all their ancestors.
+/// The blocks that the survivors together claim to hold with all their ancestors.
 struct HeldBlocks {
     ids: FxHashSet<BlockId>,
     headers: FxHashMap<BlockId, BlockHeader>,
@@ -48,12 +48,16 @@ impl HeldBlocks {
             let first = point.acked_chain.first().filter(|_| point.is_acked_chain_linked);
             ids.extend(first.map(|proposal| proposal.block.get_header().parent_id));
         }
-        let mut acked = Vec::from_iter(points.iter().flat_map(|point| &point.acked_chain));
-        acked.sort_by_key(|proposal| proposal.block.get_header().slot);
-        for Proposal { block, .. } in acked {
-            if ids.contains(&block.get_header().parent_id) {
-                ids.insert(block.get_id());
-                headers.insert(block.get_id(), *block.get_header());
+        let acked =
+            points.iter().flat_map(|point| &point.acked_chain).map(|proposal| proposal.block.get_header());
+        let mut descendants =
+            Vec::from_iter(acked.chain(points.iter().flat_map(|point| &point.detached_headers)));
+        descendants.sort_by_key(|header| header.slot);
+        for header in descendants {
+            if ids.contains(&header.parent_id) {
+                let block_id = header.compute_id(&chain_id);
+                ids.insert(block_id);
+                headers.insert(block_id, *header);
             }
         }
         Self { ids, headers }
@@ -113,7 +117,9 @@ impl RestartPlan {
         let ancestors = held.iter_ancestors(certificate.get_block_id());
         Self {
             chain_id,
-            ancestors: ancestors.map(|(id, header)| (header.height, *id)).collect(),
+            ancestors: ancestors
+                .map(|(id, header)| (header.height, Ack { slot: header.slot, block_id: *id }))
+                .collect(),
             abandoned: certificates().map(get_certified_block).filter(|block| block.slot > slot).collect(),
             certificate: Arc::new(certificate),
             timeout_certificate,
@@ -135,7 +141,7 @@ impl RestartPlan {
             certificates.filter_map(|certificate| held.headers.get(&certificate.get_block_id()));
         let certified_version = match certificate {
             // A chain's first block needs no approval.
-            BlockCertificate::Genesis(_) => MAX_SUPPORTED_RULES_VERSION,
+            BlockCertificate::Genesis(_) => verifier.protocol.initial_rules_version,
             _ => certified_headers.map(|header| header.rules_version).max().unwrap_or(FIRST_RULES_VERSION),
         };
         let max_version =
@@ -190,7 +196,18 @@ impl RestartPlan {
 
     /// Whether `block_id` is the certified block or one of its known ancestors.
     pub fn has_block(&self, block_id: BlockId) -> bool {
-        self.ancestors.iter().any(|(_, id)| *id == block_id)
+        self.ancestors.iter().any(|(_, ancestor)| ancestor.block_id == block_id)
+    }
+
+    /// Whether only an abandoned block has scheduled the set of `proof`. A block below the known ancestors counts as kept.
+    pub fn is_set_abandoned(&self, proof: &SetProof) -> bool {
+        let vote = &proof.confirmation.vote;
+        let lower_count = self.ancestors.iter().filter(|(_, ancestor)| ancestor.slot < vote.slot).count();
+        let is_covered = lower_count > proof.results.len() + 2 * TOWER_DEPTH as usize
+            || self.ancestors.last().is_some_and(|(height, _)| *height == 1);
+        let is_vote_abandoned =
+            vote.slot > self.get_certified_slot() || (is_covered && !self.has_block(vote.block_id));
+        is_vote_abandoned && !proof.results.first().is_some_and(|result| self.has_block(result.block_id))
     }
 
     /// Returns the proposals to append to every validator's log before its new state, so that no survivor can
@@ -213,7 +230,9 @@ impl RestartPlan {
         }
         let Some((height, block_id)) = point.find_confirmed_block(self.chain_id) else { return Ok(()) };
         match self.ancestors.iter().find(|(ancestor_height, _)| *ancestor_height <= height) {
-            Some((_, id)) if *id != block_id => Err(RestartError::ConflictingChain { height, slot }),
+            Some((_, ancestor)) if ancestor.block_id != block_id => {
+                Err(RestartError::ConflictingChain { height, slot })
+            }
             _ => Ok(()),
         }
     }

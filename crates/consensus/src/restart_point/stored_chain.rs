@@ -29,6 +29,8 @@ pub struct StoredChain {
     tip: Ack,
     /// The logged blocks whose parent may still follow.
     unlinked: Vec<(BlockId, BlockHeader)>,
+    /// The logged blocks that preceded their parent, or lack it.
+    detached: FxHashMap<BlockId, BlockHeader>,
     /// The log's certificates, and whether the validator has verified each. It stores a proposal's proofs unverified.
     certificates: Vec<(Arc<BlockCertificate>, bool)>,
     /// The slot of the highest snapshot, and the confirmation that finalizes it.
@@ -43,8 +45,8 @@ impl StoredChain {
             None => Ack { slot: Slot::GENESIS, block_id: BlockId(chain_id.0) },
         };
         let headers = base_headers.iter().map(|header| (header.compute_id(&chain_id), *header)).collect();
-        let (unlinked, certificates, snapshot) = Default::default();
-        Self { chain_id, base, headers, tip: base, unlinked, certificates, snapshot }
+        let (unlinked, detached, certificates, snapshot) = Default::default();
+        Self { chain_id, base, headers, tip: base, unlinked, detached, certificates, snapshot }
     }
 
     /// Records the highest snapshot, whose block is at `slot`. It is above the base if it is damaged.
@@ -64,6 +66,9 @@ impl StoredChain {
         let certificates =
             confirmation.into_iter().chain(attached).map(Arc::new).chain(proofs.certificate.clone());
         self.certificates.extend(certificates.map(|certificate| (certificate, false)));
+        if !self.is_linked(block.get_header().parent_id) {
+            self.detached.insert(block.get_id(), *block.get_header());
+        }
         if self.unlinked.len() < MAX_UNLINKED_STORED_BLOCKS || self.is_linked(block.get_header().parent_id) {
             self.unlinked.push((block.get_id(), *block.get_header()));
         }
@@ -110,6 +115,8 @@ impl StoredChain {
         };
         let (logged, (snapshot_slot, finality)) = (find_logged(false), self.snapshot.clone().unzip());
         let min_slot = logged.as_ref().map(|certificate| certificate.get_slot()).max(snapshot_slot);
+        let detached_headers =
+            logged.as_ref().map_or(Vec::new(), |logged| self.list_detached_headers(logged.get_block_id()));
         let certificates =
             [logged, find_logged(true), finality, state.map(|state| state.highest_certificate.clone())];
         let mut certificates = Vec::from_iter(certificates.into_iter().flatten());
@@ -122,12 +129,18 @@ impl StoredChain {
         let headers = std::iter::successors(self.headers.get(&certificate.get_block_id()), |header| {
             self.headers.get(&header.parent_id)
         });
-        let acked_chain =
-            self.read_acked_chain(state, certificate.get_slot().max(self.base.slot), read_proposal)?;
+        let (mut tip, mut certified_slot) = (self.tip, certificate.get_slot().max(self.base.slot));
+        // No plan below `min_slot` includes this disk, so only the blocks above the hole can be candidates.
+        if let Some(header) = detached_headers.first().filter(|header| header.slot > certified_slot) {
+            let detached = self.detached.iter().map(|(id, header)| Ack { slot: header.slot, block_id: *id });
+            (tip, certified_slot) = (detached.fold(tip, Ack::max), header.slot);
+        }
+        let acked_chain = Self::read_acked_chain(tip, state, certified_slot, read_proposal)?;
         Ok(RestartPoint {
             headers: headers.take(MAX_HEADER_COUNT).copied().collect(),
             certificate,
             higher_certificates: certificates,
+            detached_headers,
             timeout_certificate: state.and_then(|state| state.highest_timeout_certificate.clone()),
             is_acked_chain_linked: acked_chain
                 .first()
@@ -137,10 +150,18 @@ impl StoredChain {
         })
     }
 
-    /// Reads the highest logged block and its ancestors in consecutive slots above `certified_slot`, since the log may
+    /// Lists `block_id` and its ancestors, for as long as they are logged and do not descend from the base.
+    fn list_detached_headers(&self, block_id: BlockId) -> Vec<BlockHeader> {
+        let find_header =
+            |id| self.detached.get(&id).filter(|header| header.slot > self.base.slot && !self.is_linked(id));
+        let headers = std::iter::successors(find_header(block_id), |header| find_header(header.parent_id));
+        headers.take(MAX_HEADER_COUNT).copied().collect()
+    }
+
+    /// Reads the highest logged block, `tip`, and its ancestors in consecutive slots above `certified_slot`, since the log may
     /// lack their confirmations. If those omit the last acked block, it reads that block's chain instead.
     fn read_acked_chain(
-        &self,
+        tip: Ack,
         state: Option<&SafetyState>,
         certified_slot: Slot,
         read_proposal: impl Fn(BlockId) -> Option<Proposal>,
@@ -164,7 +185,7 @@ impl StoredChain {
             let last_acked = Some(state.last_acked).filter(|ack| ack.block_id != BlockId::ZERO);
             last_acked.or(state.restart_blocks.0.last().copied())
         });
-        let chain: Vec<Proposal> = read_chain(self.tip)?;
+        let chain: Vec<Proposal> = read_chain(tip)?;
         match acked.filter(|ack| ack.slot > certified_slot) {
             Some(ack) if chain.iter().all(|proposal| proposal.block.get_id() != ack.block_id) => {
                 read_chain(ack)

@@ -91,8 +91,11 @@ impl Core {
 
     /// Returns the charge to `from` if its budget admits the proposal, and the block is new and correctly signed.
     fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Option<Work> {
-        // Otherwise some validators would drop an indebted leader's block, and have to repair it.
         let header = proposal.block.get_header();
+        if self.is_block_excluded(header) {
+            return None;
+        }
+        // Otherwise some validators would drop an indebted leader's block, and have to repair it.
         let is_next_block = header.parent_id == self.get_head().id
             && header.slot == get_next_slot(self.get_head().slot)
             && from == self.predict_leader(get_window(header.slot));

@@ -1,5 +1,6 @@
 //! The state machine. Each submodule implements one group of rules on the shared [`Core`].
 
+mod abandoned_chain;
 mod advance;
 mod blocks;
 mod catch_up;
@@ -27,7 +28,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::{Slot, ValidatorId, Vote};
+use mesa_types::{BlockId, Slot, ValidatorId, Vote};
 
 pub(crate) use self::restart_block::MAX_UNLINKED_STORED_BLOCKS;
 use crate::activation::Announcement;
@@ -69,6 +70,7 @@ pub struct Core {
     timeouts: SignatureAggregator<Timeout>,
     vetoes: SignatureAggregator<Veto>,
 
+    abandoned: abandoned_chain::AbandonedChain,
     catch_up: catch_up::CatchUp,
     certificates: certificates::Certificates,
     delayed_proposals: misbehavior::DelayedProposals,
@@ -115,6 +117,7 @@ impl Core {
             votes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
             timeouts: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
             vetoes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
+            abandoned: abandoned_chain::AbandonedChain::new(&state),
             catch_up: Default::default(),
             certificates: certificates::Certificates::new(tree.get_base()),
             delayed_proposals: Default::default(),
@@ -151,6 +154,7 @@ impl Core {
         self.pacing.advance_clock(elapsed, self.has_overdue_work());
         let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());
         match input {
+            Input::Message { .. } | Input::Proposal { .. } if self.is_chain_abandoned() => {}
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.has_row(from) => self.handle_proposal(from, proposal),
             Input::Certificate(message @ (Message::Certificate(_) | Message::TimeoutCertificate(_))) => {
@@ -203,6 +207,21 @@ impl Core {
     /// Whether execution has caught up enough for another [`Input::StoredProposal`].
     pub fn can_accept_stored(&self) -> bool {
         !self.is_backlogged() || (self.state.halt.is_some() && self.execution.is_idle())
+    }
+
+    /// Whether an [`Input::StoredProposal`] with a known parent would join the tree now, and be executed.
+    pub fn can_link_blocks(&self) -> bool {
+        !self.is_backlogged() && self.state.halt.is_none()
+    }
+
+    /// Returns the height of the last finalized block.
+    pub fn get_finalized_height(&self) -> u64 {
+        self.tree.get_base().height
+    }
+
+    /// Whether `block_id` is the last finalized block or a known descendant of it.
+    pub fn has_block(&self, block_id: BlockId) -> bool {
+        self.tree.get(block_id).is_some()
     }
 
     /// Summarizes the state, in time linear in the number of unfinalized blocks.

@@ -42,6 +42,8 @@ pub(super) struct Recovery {
     stored_certificate_slot: Slot,
     /// A restart plan replaced a lost state (R4), and the validator has not run since.
     is_rebuilt: bool,
+    /// The witness of the plan has yet to admit the rebuilt state (R4).
+    needs_admission: bool,
 }
 
 impl Recovery {
@@ -60,6 +62,7 @@ impl Recovery {
             grace_deadline: None,
             stored_certificate_slot: state.highest_certificate.get_slot(),
             is_rebuilt: state.is_restart_pending() && state.tower.get_root_height().is_none(),
+            needs_admission: false,
         }
     }
 
@@ -83,11 +86,31 @@ impl Recovery {
 }
 
 impl Core {
+    /// States that the disk has applied a restart plan, now or earlier (R4). With `needs_admission`, the validator signs
+    /// nothing until [`Self::record_admission`], or until the chain has resumed without it.
+    pub fn record_applied_plan(&mut self, needs_admission: bool) {
+        self.abandoned.has_applied_plan = true;
+        self.recovery.needs_admission = needs_admission;
+    }
+
+    /// Applies the answer of the plan's witness. The next [`Input::Tick`](crate::Input::Tick) runs the rules that it enables.
+    pub fn record_admission(&mut self, is_granted: bool) {
+        if std::mem::take(&mut self.recovery.needs_admission) && !is_granted && !self.state.is_recovering {
+            self.enter_recovery();
+        }
+    }
+
+    fn is_awaiting_admission(&self) -> bool {
+        self.recovery.needs_admission
+            && self.recovery.phase == RecoveryPhase::Starting
+            && self.state.is_restart_pending()
+    }
+
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
         self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
-        if self.state.is_recovering && !self.is_restart_peer(from) {
-            return; // R3
+        if (self.state.is_recovering && !self.is_restart_peer(from)) || self.is_awaiting_admission() {
+            return; // R3, R4
         }
         let reply = RestartReply {
             // R3: with the inverted nonce, a reply shows only that this neighbor accepts the requesting process.
@@ -102,9 +125,18 @@ impl Core {
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
         self.recovery.has_recovering_neighbor |=
             reply.nonce == !self.config.nonce_seed && self.is_restart_peer(from);
-        if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
+        if reply.nonce != self.config.nonce_seed
+            || self.recovery.replied.contains(&from)
+            || self.detect_reset_signer(from, reply)
+        {
             return;
         }
+        for (from, reply) in self.release_replies(from, reply) {
+            self.apply_restart_reply(from, &reply);
+        }
+    }
+
+    fn apply_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
         self.apply_certificate(&reply.certificate);
         reply.timeout_certificate.iter().for_each(|proof| self.apply_timeout_certificate(proof));
         // Certificates of a validator set that we lack raise no fence, so such a reply must be repeated.
@@ -117,21 +149,26 @@ impl Core {
         self.recovery.replied.insert(from);
         // A reply that arrives after we have started to sign proves a stale disk all the same.
         if !self.state.is_recovering
-            && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated(reply))
+            && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated(Some(reply)))
         {
-            self.recovery.phase = RecoveryPhase::CollectingReplies;
-            self.recovery.is_rebuilt = false;
-            self.state.is_recovering = true;
-            self.state.tower = Tower::default();
-            self.voting.voted_root_height = None;
-            self.outputs.discard_held();
-            self.outputs.request_persist();
+            self.enter_recovery();
         }
+    }
+
+    /// Discards the signer state, which does not account for all that we have signed (R3).
+    fn enter_recovery(&mut self) {
+        self.recovery.phase = RecoveryPhase::CollectingReplies;
+        self.recovery.is_rebuilt = false;
+        self.state.is_recovering = true;
+        self.state.tower = Tower::default();
+        self.voting.voted_root_height = None;
+        self.outputs.discard_held();
+        self.outputs.request_persist();
     }
 
     /// Whether a certificate in `reply` or in our rebuilt state has a signature of ours that the state does not account
     /// for. We have then applied the plan before, and lost the state that followed it (R4).
-    fn is_plan_outdated(&self, reply: &RestartReply) -> bool {
+    fn is_plan_outdated(&self, reply: Option<&RestartReply>) -> bool {
         let (state, verifier) = (&self.state, self.get_verifier());
         let is_signer =
             |quorum: &QuorumSignature| quorum.signers.iter().any(|id| id == self.config.validator);
@@ -142,11 +179,14 @@ impl Core {
                 confirmation.vote.slot > self.get_vote_limit() && is_signer(&confirmation.signature)
             }
         };
-        let certificates = [&reply.certificate, &state.highest_certificate];
-        let mut timeout_certificates =
-            reply.timeout_certificate.iter().chain(&state.highest_timeout_certificate);
+        let mut certificates =
+            reply.map(|reply| &reply.certificate).into_iter().chain([&state.highest_certificate]);
+        let mut timeout_certificates = reply
+            .into_iter()
+            .flat_map(|reply| &reply.timeout_certificate)
+            .chain(&state.highest_timeout_certificate);
         self.recovery.is_rebuilt
-            && (certificates.into_iter().any(|certificate| {
+            && (certificates.any(|certificate| {
                 has_unrecorded_signature(certificate) && verifier.verify_certificate(certificate)
             }) || timeout_certificates.any(|proof| {
                 proof.window > state.last_timeout_window.max(state.fence)
@@ -232,9 +272,13 @@ impl Core {
                     *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
                 if !has_all_replies && deadline > self.now {
                     grace_deadline = Some(deadline);
-                } else if self.recovery.is_replayed {
-                    self.update_rebuilt_fence();
-                    self.start_signing();
+                } else if self.recovery.is_replayed && !self.is_awaiting_admission() {
+                    if self.recovery.needs_admission && self.is_plan_outdated(None) {
+                        self.enter_recovery();
+                    } else {
+                        self.update_rebuilt_fence();
+                        self.start_signing();
+                    }
                 }
             }
             RecoveryPhase::AwaitingCertificate { fence } => self.resume_above(fence),

@@ -208,7 +208,10 @@ impl Core {
 
     pub(super) fn serve_range(&mut self, to: ValidatorId, request: RangeRequest) {
         let RangeRequest { tip_id, first_height, block_count } = request;
-        let tip = self.tree.get(tip_id).unwrap_or_else(|| self.get_anchor());
+        // A plan relies on every block of an export, and has replaced the certificates of the last ones (R4).
+        let get_own_tip =
+            || if self.state.is_restart_pending() { self.get_head() } else { self.get_anchor() };
+        let tip = self.tree.get(tip_id).unwrap_or_else(get_own_tip);
         let first_stored_height = self.repair.first_stored_height.clamp(1, self.tree.get_base().height + 1);
         let block_count =
             if first_height < first_stored_height { 0 } else { block_count.min(MAX_RANGE_BLOCKS) };

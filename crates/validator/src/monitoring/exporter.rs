@@ -18,7 +18,7 @@ use super::condition::State;
 use super::{MetricSources, Monitor, MonitoredNode};
 use crate::incident_log::count_incidents;
 
-const HALT_REASON_NAMES: [&str; 7] = [
+const HALT_REASON_NAMES: [&str; 8] = [
     "executor_mismatch",
     "tie_break_failed",
     "result_disputed",
@@ -26,6 +26,7 @@ const HALT_REASON_NAMES: [&str; 7] = [
     "conflicting_certificate",
     "local",
     "unsupported_rules_version",
+    "abandoned_certificate",
 ];
 
 fn get_halt_reason_index(reason: &HaltReason) -> usize {
@@ -37,6 +38,7 @@ fn get_halt_reason_index(reason: &HaltReason) -> usize {
         HaltReason::ConflictingCertificate { .. } => 4,
         HaltReason::Local { .. } => 5,
         HaltReason::UnsupportedRulesVersion { .. } => 6,
+        HaltReason::AbandonedCertificate { .. } => 7,
     }
 }
 

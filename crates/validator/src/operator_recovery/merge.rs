@@ -36,9 +36,9 @@ pub(super) fn merge_exports(
     let (slot, mut abandoned_slot) = (plan.get_certified_slot(), plan.get_abandoned_slot());
     let sets = SetHistory::new(identity.sets.get_committee(Slot(0)));
     for proof in exported_sets.list_proofs(1) {
-        let proof_slot = proof.confirmation.vote.slot;
-        if proof_slot > slot && !proof.results.first().is_some_and(|result| plan.has_block(result.block_id)) {
-            abandoned_slot = abandoned_slot.max(Some(proof_slot));
+        if plan.is_set_abandoned(&proof) {
+            abandoned_slot =
+                abandoned_slot.max(Some(proof.confirmation.vote.slot).filter(|other| *other > slot));
             break;
         }
         sets.append_proof(proof)?;

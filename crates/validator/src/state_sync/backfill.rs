@@ -9,14 +9,15 @@ use std::time::{Duration, Instant};
 
 use mesa_crypto::SetHistory;
 use mesa_storage::{ChainStore, StoredBlock};
-use mesa_types::ValidatorId;
+use mesa_types::{BlockId, Slot, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::denials::Denials;
 use self::verification::verify_batch;
-use super::chain_conflict::check_adjacent_blocks;
+use super::chain_conflict::{check_adjacent_blocks, derive_block_id};
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::{Completion, Transfers};
+use super::header_walk::HeaderWalk;
 use super::protocol::{BlockBatch, Object};
 use super::server::{MAX_BATCH_BLOCKS, TARGET_BATCH_BYTES};
 
@@ -40,6 +41,8 @@ const OVERDUE_DURATION_FACTOR: u32 = 3;
 pub(super) trait BackfillTarget {
     /// Returns the heights to fetch, as ascending disjoint ranges.
     fn list_heights(&self) -> Vec<Range<u64>>;
+    /// Returns the id that the stored chain has or names at `height`.
+    fn find_block_id(&self, height: u64) -> Option<BlockId>;
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
     /// Reports that no holder of `heights` remains. Returns whether they count as pruned from now on.
     fn record_unavailable_heights(&self, heights: Range<u64>) -> bool;
@@ -53,6 +56,10 @@ pub(super) struct LocalHistory<'a> {
 impl BackfillTarget for LocalHistory<'_> {
     fn list_heights(&self) -> Vec<Range<u64>> {
         self.store.list_backfill_heights()
+    }
+
+    fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        derive_block_id(self.store, height)
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
@@ -73,6 +80,8 @@ struct Task {
     blocks: Vec<StoredBlock>,
     failed_peers: BTreeSet<ValidatorId>,
     denials: Denials,
+    /// A peer has the blocks, but none has supplied the headers that link them to the stored chain.
+    is_unlinked: bool,
 }
 
 /// The tasks of a step, by first height.
@@ -90,6 +99,11 @@ pub(super) struct Backfill {
     /// The durations of the last successful transfers.
     recent_durations: VecDeque<Duration>,
     progress: Progress,
+    walk: HeaderWalk,
+    /// No holder of this block remains, so nothing can link those below it. They are accepted on their confirmations.
+    lost_header_height: Option<u64>,
+    /// The slot from which this validator's restart plan has resumed. Later blocks always need a link.
+    restart_slot: Option<Slot>,
 }
 
 /// What was stored since the history was last complete.
@@ -101,7 +115,7 @@ struct Progress {
 }
 
 impl Backfill {
-    pub fn new(own_id: ValidatorId) -> Self {
+    pub fn new(own_id: ValidatorId, restart_slot: Option<Slot>) -> Self {
         Self {
             own_id,
             block_durations: BTreeMap::new(),
@@ -110,6 +124,9 @@ impl Backfill {
             retry_delay: IDLE_DELAY,
             recent_durations: VecDeque::new(),
             progress: Progress::default(),
+            walk: HeaderWalk::default(),
+            lost_header_height: None,
+            restart_slot,
         }
     }
 
@@ -121,7 +138,8 @@ impl Backfill {
         sets: &SetHistory,
         peers: &[ValidatorId],
     ) -> anyhow::Result<Duration> {
-        let mut tasks = self.plan_tasks(target.list_heights());
+        let ranges = target.list_heights();
+        let mut tasks = self.plan_tasks(&ranges);
         if peers.is_empty()
             && let Some(&first_height) = tasks.keys().next()
             && Denials::default().proves_absence(sets, self.own_id)
@@ -131,6 +149,7 @@ impl Backfill {
         if tasks.is_empty() || peers.is_empty() {
             return Ok(self.end_pass(tasks.is_empty()));
         }
+        self.link_tasks(&mut tasks, &ranges, target, fetcher, sets, peers);
         let (start_time, start_byte_count, timeout) =
             (Instant::now(), self.progress.byte_count, fetcher.get_timeout());
         self.progress.start_time.get_or_insert(start_time);
@@ -158,16 +177,30 @@ impl Backfill {
                 {
                     break;
                 }
+                let linked_height =
+                    self.walk.ids.find_next_height(first_height + 1).filter(|_| task.is_unlinked);
+                if let Some(height) = linked_height.filter(|height| self.lost_header_height != Some(*height))
+                {
+                    let mut denials = Denials::default();
+                    denials.query_remaining_peers(&mut transfers, sets, self.own_id, height, &[]);
+                    if denials.proves_absence(sets, self.own_id) {
+                        self.lost_header_height = Some(height);
+                        break;
+                    }
+                }
                 // The choice is random, because a faulty peer could name the lowest or the highest height.
-                let next_height = resume_heights.choose(&mut rand::rng()).copied().unwrap_or(task.end_height);
+                let resume_height = resume_heights.choose(&mut rand::rng()).copied();
+                let next_height = linked_height.or(resume_height).unwrap_or(task.end_height);
                 if self.min_height == 0 {
                     tracing::warn!(
                         first_height,
                         next_height,
+                        task.is_unlinked,
                         "no connected peer supplies these damaged or missing blocks"
                     );
                 }
-                (self.min_height, has_timed_out) = (next_height, resume_heights.is_empty());
+                (self.min_height, has_timed_out) =
+                    (next_height, resume_heights.is_empty() && !task.is_unlinked);
                 break;
             }
             let overdue_delay = min_overdue_delay.max(self.estimate_max_duration());
@@ -197,6 +230,35 @@ impl Backfill {
         Ok(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND).saturating_sub(start_time.elapsed()))
     }
 
+    /// Derives the block ids of `tasks`, which are parts of `ranges`, and removes those for which the time does not suffice.
+    fn link_tasks(
+        &mut self,
+        tasks: &mut Tasks,
+        ranges: &[Range<u64>],
+        target: &impl BackfillTarget,
+        fetcher: &mut Fetcher,
+        sets: &SetHistory,
+        peers: &[ValidatorId],
+    ) {
+        let (Some((&first_height, _)), Some((_, last))) = (tasks.first_key_value(), tasks.last_key_value())
+        else {
+            return;
+        };
+        let (end_height, deadline) =
+            (last.end_height, Instant::now() + MAX_STEP_TIMEOUTS * fetcher.get_timeout());
+        self.walk.ids.discard_ids_below(first_height);
+        for (index, range) in ranges.iter().enumerate() {
+            let needed = range.start.max(first_height)..range.end.min(end_height);
+            if needed.is_empty() {
+                continue;
+            }
+            self.walk.ids.insert_next_stored_id(&ranges[index..], |height| target.find_block_id(height));
+            if !self.walk.link_heights(fetcher, sets, peers, &needed, deadline) {
+                return tasks.retain(|height, _| *height < needed.start);
+            }
+        }
+    }
+
     /// Returns the time within which a transfer from an honest peer should end, by the link's recent speed.
     fn estimate_max_duration(&self) -> Duration {
         self.recent_durations
@@ -205,7 +267,7 @@ impl Backfill {
             .map_or(Duration::ZERO, |duration| *duration * OVERDUE_DURATION_FACTOR)
     }
 
-    fn plan_tasks(&self, ranges: Vec<Range<u64>>) -> Tasks {
+    fn plan_tasks(&self, ranges: &[Range<u64>]) -> Tasks {
         let split_range = |range: Range<u64>| {
             let starts =
                 (range.start.max(self.min_height)..range.end).step_by(self.batch_block_count as usize);
@@ -213,17 +275,19 @@ impl Backfill {
                 (start, Task { end_height: range.end.min(start + self.batch_block_count), ..Task::default() })
             })
         };
-        ranges.into_iter().flat_map(split_range).take(RANGES_PER_STEP).collect()
+        ranges.iter().cloned().flat_map(split_range).take(RANGES_PER_STEP).collect()
     }
 
     /// Returns the delay before the next pass over the heights.
     fn end_pass(&mut self, has_no_tasks: bool) -> Duration {
+        self.lost_header_height = None;
         let has_skipped_heights = std::mem::take(&mut self.min_height) > 0;
         if has_no_tasks
             && !has_skipped_heights
             && let Progress { start_time: Some(start_time), block_count, byte_count } =
                 std::mem::take(&mut self.progress)
         {
+            self.walk = HeaderWalk::default();
             tracing::info!(block_count, byte_count, duration = ?start_time.elapsed(), "history backfilled");
         }
         self.retry_delay =
@@ -277,7 +341,20 @@ impl Backfill {
         };
         let blocks = bytes.and_then(|bytes| match borsh::from_slice(&bytes)? {
             BlockBatch::Blocks { blocks, results, confirmation } => {
-                verify_batch(sets, &heights, blocks, &results, &confirmation)
+                let blocks = verify_batch(sets, &heights, blocks, &results, &confirmation)?;
+                // The blocks are a hash chain, so the last one decides for all.
+                let last = &blocks[blocks.len() - 1].block;
+                let (actual, height) = (last.get_id(), last.get_header().height);
+                let is_exempt = self.lost_header_height.is_some()
+                    && self.walk.ids.find_next_height(height) == self.lost_header_height
+                    && self.restart_slot.is_none_or(|slot| last.get_header().slot <= slot);
+                let expected = self.walk.ids.get_id(height).or(is_exempt.then_some(actual));
+                task.is_unlinked = expected.is_none();
+                anyhow::ensure!(
+                    expected == Some(actual),
+                    "block {height} is {actual}, expected {expected:?}"
+                );
+                Ok(blocks)
             }
             denial @ (BlockBatch::Gap { next_height } | BlockBatch::GapWhileRepairing { next_height }) => {
                 task.denials.record_reply(peer, heights.start, &denial);

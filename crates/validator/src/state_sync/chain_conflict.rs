@@ -4,8 +4,9 @@
 //! belongs to the stored chain.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, ChainStore, ReadLevel, SnapshotSidecar, StoredBlock};
 use mesa_types::{BlockId, Slot, ValidatorId};
@@ -13,9 +14,12 @@ use mesa_types::{BlockId, Slot, ValidatorId};
 use super::backfill::verification::verify_batch;
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::Transfers;
+use super::header_walk::HeaderWalk;
 use super::protocol::{BlockBatch, Object};
 
 const REMEDY: &str = "see \"Conflicting chains\" in docs/storage.md";
+/// A snapshot's link to the stored chain is given up after this many request timeouts.
+const MAX_WALK_TIMEOUTS: u32 = 20;
 
 /// Two confirmed blocks at one height.
 #[derive(Debug, PartialEq, Eq)]
@@ -75,6 +79,11 @@ impl LocalChain for Arc<ChainStore> {
     }
 }
 
+/// Returns the id of the block at `height` from that block or from its child.
+pub fn derive_block_id(chain: &dyn LocalChain, height: u64) -> Option<BlockId> {
+    chain.find_block_id(height).or_else(|| Some(chain.find_summary(height + 1)?.header.parent_id))
+}
+
 /// Checks the verified, consecutive `blocks` against the local blocks at both of their ends.
 pub fn check_adjacent_blocks(chain: &dyn LocalChain, blocks: &[StoredBlock]) -> Result<(), ChainConflict> {
     let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
@@ -82,10 +91,8 @@ pub fn check_adjacent_blocks(chain: &dyn LocalChain, blocks: &[StoredBlock]) -> 
     if let Some(expected) = chain.find_block_id(first.height - 1) {
         ChainConflict::compare_ids(first.height - 1, expected, first.parent_id)?;
     }
-    let expected = chain
-        .find_block_id(last_height)
-        .or_else(|| Some(chain.find_summary(last_height + 1)?.header.parent_id));
-    expected.map_or(Ok(()), |expected| ChainConflict::compare_ids(last_height, expected, last.block.get_id()))
+    derive_block_id(chain, last_height)
+        .map_or(Ok(()), |expected| ChainConflict::compare_ids(last_height, expected, last.block.get_id()))
 }
 
 /// Who can contradict a snapshot whose sources cannot show its link to the local chain.
@@ -94,6 +101,11 @@ pub(super) struct Witnesses {
     pub peers: Vec<ValidatorId>,
     /// The slot of the last ACK, or the end of the fence. After a restart, a quorum may lack the blocks below it.
     pub last_acked_slot: Slot,
+    /// `None` if the validator has kept its signer state since genesis, so that no restart precedes its chain.
+    /// Otherwise the slot from which its restart plan has resumed, or that of genesis.
+    pub restart_slot: Option<Slot>,
+    /// The slot of the highest certificate. An abandoned snapshot may extend a local chain that ends below the fork.
+    pub certified_slot: Slot,
 }
 
 impl Witnesses {
@@ -121,6 +133,38 @@ impl Witnesses {
         }
         Ok(())
     }
+
+    /// Whether peers with over 1/3 of the stake, and so a correct one, supply the block of `snapshot`.
+    fn has_correct_holder(&self, fetcher: &mut Fetcher, sets: &SetHistory, snapshot: &BlockSummary) -> bool {
+        let (committee, mut holding_stake) = (sets.get_committee(snapshot.header.slot), 0);
+        let total_stake: u64 = committee.get_set().list_stakes().iter().sum();
+        let mut transfers = Transfers::new(fetcher);
+        request_block(&mut transfers, sets, &self.peers, snapshot.header.height).any(|(peer, reply)| {
+            if reply.is_ok_and(|block| block.is_some_and(|stored| stored.result == snapshot.result)) {
+                holding_stake += committee.get_stake(peer);
+            }
+            holding_stake > total_stake / 3
+        })
+    }
+}
+
+/// Follows the parent ids from `descendant` to the highest local block. Returns false if `peers` lack a header.
+fn check_descent(
+    chain: &dyn LocalChain,
+    fetcher: &mut Fetcher,
+    sets: &SetHistory,
+    peers: &[ValidatorId],
+    descendant: &BlockSummary,
+) -> Result<bool, ChainConflict> {
+    let (height, mut walk) =
+        (chain.get_confirmed_height().min(descendant.header.height), HeaderWalk::default());
+    let deadline = Instant::now() + MAX_WALK_TIMEOUTS * fetcher.get_timeout();
+    walk.ids.insert_id(descendant.header.height, descendant.result.block_id);
+    walk.link_heights(fetcher, sets, peers, &(height..height + 1), deadline);
+    let Some((expected, actual)) = chain.find_block_id(height).zip(walk.ids.get_id(height)) else {
+        return Ok(false);
+    };
+    ChainConflict::compare_ids(height, expected, actual).map(|()| true)
 }
 
 /// Checks that the snapshot of the verified `sidecar`, which `sources` have served, is on the local chain.
@@ -139,14 +183,23 @@ pub(super) fn check_snapshot_chain(
     {
         return Ok(ChainConflict::compare_ids(header.height, expected, result.block_id)?);
     }
-    if check_peer_chains(chain, fetcher, sets, sources)? {
+    let has_local_block = check_peer_chains(chain, fetcher, sets, sources)?;
+    let snapshot = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
+    // A source can serve the local block and an abandoned snapshot, so its block alone proves nothing.
+    let is_new = height == 0 && witnesses.restart_slot == Some(Slot::GENESIS);
+    if !is_new && witnesses.restart_slot.is_some_and(|slot| snapshot.header.slot > slot) {
+        ensure!(
+            witnesses.has_correct_holder(fetcher, sets, snapshot)
+                || (has_local_block
+                    && snapshot.header.slot <= witnesses.certified_slot
+                    && check_descent(chain, fetcher, sets, &witnesses.peers, snapshot)?),
+            "no headers link the block at height {} to the stored chain, and the peers that supply it have at most \
+             1/3 of the stake; {REMEDY}",
+            snapshot.header.height
+        );
         return Ok(());
     }
-    witnesses.check_block_is_held(
-        fetcher,
-        sets,
-        sidecar.ancestors.last().context("the sidecar has no ancestors")?,
-    )
+    if has_local_block { Ok(()) } else { witnesses.check_block_is_held(fetcher, sets, snapshot) }
 }
 
 /// Compares the highest local block with the first verified one that `peers` supply for its height. Returns false

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use mesa_storage::BlockSummary;
 use mesa_types::{BlockResult, Confirmation};
 
+use crate::operator_recovery::AdmissionRequest;
+
 const VERSION: u8 = 1;
 /// The length of every chunk of an object except the last.
 pub(super) const CHUNK_BYTES: u64 = 1 << 20;
@@ -22,6 +24,10 @@ pub(super) enum Object {
     Snapshot { height: u64 },
     /// A [`BlockBatch`] with a prefix of `heights`.
     Blocks { heights: Range<u64> },
+    /// A list of the headers of a suffix of `heights`, newest first.
+    Headers { heights: Range<u64> },
+    /// Whether the witness of a restart plan admits the requester's rebuilt signer state, as a `bool`.
+    Admission(AdmissionRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,14 +7,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use crossbeam_channel::RecvTimeoutError;
+use mesa_consensus::{HaltReason, Proposal};
 use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
 };
+use mesa_types::{BlockHeader, ChainId, ValidatorId};
 
+use super::StateSync;
+use super::chain_conflict::LocalChain;
 use super::link::{PeerReceiver, SendFrame};
+use super::linked_ids::MAX_HEADER_COUNT;
 use super::protocol::{
     BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, Object, Reply, Request, SnapshotOffer, SyncMessage, encode,
 };
+use crate::health::Health;
+use crate::operator_recovery::AppliedPlan;
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
@@ -38,8 +45,11 @@ struct CachedObject {
 }
 
 pub(super) struct SyncServer {
+    chain_id: ChainId,
     directory: DataDirectory,
     store: Arc<ChainStore>,
+    health: Arc<Health>,
+    applied_plan: Arc<AppliedPlan>,
     /// The least recently used comes first.
     cache: VecDeque<CachedObject>,
     /// The size of the object that the current request made the server read. It counts even if the reply is short.
@@ -47,8 +57,16 @@ pub(super) struct SyncServer {
 }
 
 impl SyncServer {
-    pub fn new(directory: DataDirectory, store: Arc<ChainStore>) -> Self {
-        Self { directory, store, cache: VecDeque::new(), loaded_bytes: 0 }
+    pub fn new(sync: &StateSync) -> Self {
+        Self {
+            chain_id: sync.protocol.get_chain_id(),
+            directory: sync.directory.clone(),
+            store: sync.store.clone(),
+            health: sync.health.clone(),
+            applied_plan: sync.applied_plan.clone(),
+            cache: VecDeque::new(),
+            loaded_bytes: 0,
+        }
     }
 
     pub fn serve_requests(mut self, requests: PeerReceiver<Request>, send_frame: SendFrame) {
@@ -56,7 +74,7 @@ impl SyncServer {
             match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
                 Ok((peer, request)) => {
                     let start = Instant::now();
-                    let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
+                    let frame = SyncMessage::Reply(self.answer_request(peer, &request)).encode();
                     let byte_count = frame.len().max(std::mem::take(&mut self.loaded_bytes));
                     let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
                     send_frame(peer, frame);
@@ -69,19 +87,22 @@ impl SyncServer {
         }
     }
 
-    fn answer_request(&mut self, request: &Request) -> Reply {
-        let chunk = self.read_chunk(&request.object, request.offset).inspect_err(|error| {
+    fn answer_request(&mut self, peer: ValidatorId, request: &Request) -> Reply {
+        let chunk = self.read_chunk(peer, &request.object, request.offset).inspect_err(|error| {
             tracing::debug!(object = ?request.object, "cannot serve a sync request: {error:#}");
         });
         Reply { id: request.id, chunk: chunk.ok() }
     }
 
-    fn read_chunk(&mut self, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
+    fn read_chunk(&mut self, peer: ValidatorId, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
+        if let Some(reason @ HaltReason::AbandonedCertificate { .. }) = self.health.get_status().halt {
+            return Err(reason.into());
+        }
         let index = self.cache.iter().position(|cached| cached.object == *object);
         let mut content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
             None => {
-                let content = self.load_object(object)?;
+                let content = self.load_object(peer, object)?;
                 if let Content::Encoded(bytes) = &content {
                     self.loaded_bytes = bytes.len();
                 }
@@ -109,13 +130,18 @@ impl SyncServer {
         Ok(Chunk { object_length, bytes })
     }
 
-    fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
+    fn load_object(&self, peer: ValidatorId, object: &Object) -> anyhow::Result<Content> {
         Ok(Content::Encoded(match object {
             Object::Snapshot { height } => {
                 return Ok(Content::File(DirectReader::open(&self.directory.get_snapshot_path(*height))?));
             }
             Object::Sidecar { height } => encode(&self.directory.read_stored_snapshot(*height)?.sidecar),
             Object::Blocks { heights } => encode(&self.read_batch(heights.clone())?),
+            Object::Headers { heights } => {
+                let heights = heights.clone().rev().take(MAX_HEADER_COUNT as usize);
+                encode(&Vec::from_iter(heights.map_while(|height| self.read_header(height))))
+            }
+            Object::Admission(request) => encode(&self.applied_plan.admit_validator(peer, *request)?),
             Object::Offers => {
                 let build_offer = |height| {
                     Some(SnapshotOffer {
@@ -133,6 +159,14 @@ impl SyncServer {
                 )
             }
         }))
+    }
+
+    /// The history and the log each have a copy, and the blocks below a header cannot be linked without it.
+    fn read_header(&self, height: u64) -> Option<BlockHeader> {
+        self.store.find_summary(height).map(|summary| summary.header).or_else(|| {
+            let bytes = self.store.read_proposal(height).ok()??;
+            Some(*Proposal::decode(&self.chain_id, bytes).ok()?.block.get_header())
+        })
     }
 
     fn read_batch(&self, heights: Range<u64>) -> anyhow::Result<BlockBatch> {

@@ -1,5 +1,7 @@
 //! The client side of state sync against scripted peers that send wrong data or none.
 
+mod abandoned_chains;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use super::SyncHandle;
 use super::backfill::verification::verify_batch;
 use super::backfill::{Backfill, BackfillTarget};
 use super::chain_conflict::{
-    ChainConflict, LocalChain, Witnesses, check_adjacent_blocks, check_snapshot_chain,
+    ChainConflict, LocalChain, Witnesses, check_adjacent_blocks, check_snapshot_chain, derive_block_id,
 };
 use super::fetcher::Fetcher;
 use super::protocol::*;
@@ -87,7 +89,10 @@ impl Chain {
 
     /// Confirms and finalizes the last block.
     fn build_confirmation(&self) -> Confirmation {
-        let BlockSummary { header, result } = self.blocks.last().unwrap().summary;
+        self.confirm_block(&self.blocks.last().unwrap().summary)
+    }
+
+    fn confirm_block(&self, BlockSummary { header, result }: &BlockSummary) -> Confirmation {
         let (block_id, result_hash) = (result.block_id, result.compute_hash());
         let vote = Vote {
             slot: header.slot,
@@ -108,7 +113,8 @@ impl LocalChain for Chain {
     }
 
     fn find_summary(&self, height: u64) -> Option<BlockSummary> {
-        self.blocks.iter().map(|block| block.summary).find(|summary| summary.header.height == height)
+        let index = self.blocks.binary_search_by_key(&height, |block| block.summary.header.height);
+        Some(self.blocks[index.ok()?].summary)
     }
 }
 
@@ -281,6 +287,8 @@ fn build_witnesses(peers: &[u16], last_acked_slot: Slot) -> Witnesses {
         own_id: ValidatorId(9),
         peers: peers.iter().copied().map(ValidatorId).collect(),
         last_acked_slot,
+        restart_slot: None,
+        certified_slot: last_acked_slot,
     }
 }
 
@@ -328,43 +336,6 @@ fn a_pruned_source_cannot_replace_the_chain_with_a_block_that_a_quorum_lacks() {
         is_accepted(Chain::with_height(4), Slot(15)),
         "a restart resumes from blocks that one survivor holds"
     );
-}
-
-#[test]
-#[should_panic(expected = "a snapshot of another chain was accepted")]
-fn known_issue_a_pruned_source_replaces_the_chain_if_no_quorum_is_connected() {
-    let (source, (handle, queues)) = (Chain::with_height(10), SyncHandle::new());
-    let answer_request = move |peer, frame: bytes::Bytes| {
-        let Ok(SyncMessage::Request(request)) = SyncMessage::decode(&frame) else {
-            panic!("expected a request")
-        };
-        let bytes = encode(&BlockBatch::Gap { next_height: 9 });
-        let chunk = Some(Chunk { object_length: bytes.len() as u64, bytes });
-        handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
-    };
-    let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(60));
-    let sidecar =
-        SnapshotSidecar { finality: source.build_confirmation(), ancestors: vec![source.blocks[9].summary] };
-    let (sets, witnesses) = (source.build_sets(), build_witnesses(&[1], Slot(7)));
-    let result = check_snapshot_chain(
-        &Chain::with_fork(4, 3),
-        &mut fetcher,
-        &sets,
-        &[ValidatorId(1)],
-        &witnesses,
-        &sidecar,
-    );
-    assert!(result.is_err(), "a snapshot of another chain was accepted");
-}
-
-#[test]
-#[should_panic(expected = "abandoned blocks were accepted")]
-fn known_issue_a_backfill_accepts_abandoned_blocks_below_the_end_of_its_gap() {
-    let (source, mut local_chain) = (Chain::with_fork(6, 5), Chain::with_height(9));
-    local_chain.blocks.drain(3..8);
-    let (blocks, confirmation) = (source.blocks[3..].to_vec(), source.build_confirmation());
-    let blocks = verify_batch(&source.build_sets(), &(4..7), blocks, &[], &confirmation).unwrap();
-    assert!(check_adjacent_blocks(&local_chain, &blocks).is_err(), "abandoned blocks were accepted");
 }
 
 #[test]
@@ -457,15 +428,46 @@ fn a_transfer_below_the_minimum_rate_ends_early() {
     assert!(chunk_count <= 24, "{chunk_count} chunks");
 }
 
-/// The heights that a backfill has yet to store.
-struct MissingHeights(Mutex<Vec<std::ops::Range<u64>>>);
+/// Answers `frame` from `chain` if it is a request for headers, and returns whether it is.
+fn answer_header_request(chain: &Chain, handle: &SyncHandle, peer: ValidatorId, frame: &[u8]) -> bool {
+    let Ok(SyncMessage::Request(Request { id, object: Object::Headers { heights }, .. })) =
+        SyncMessage::decode(frame)
+    else {
+        return false;
+    };
+    let headers = heights.rev().map_while(|height| Some(chain.find_summary(height)?.header));
+    send_object(handle, peer, id, encode(&Vec::from_iter(headers)));
+    true
+}
+
+fn decode_request(frame: &[u8]) -> Request {
+    let Ok(SyncMessage::Request(request)) = SyncMessage::decode(frame) else { panic!("expected a request") };
+    request
+}
+
+fn send_object(handle: &SyncHandle, peer: ValidatorId, id: u64, bytes: Vec<u8>) {
+    let chunk = Some(Chunk { object_length: bytes.len() as u64, bytes });
+    handle.handle_frame(peer, &SyncMessage::Reply(Reply { id, chunk }).encode());
+}
+
+/// The heights of a chain that a backfill has yet to store.
+struct MissingHeights(Mutex<Vec<std::ops::Range<u64>>>, Arc<Chain>);
 
 impl BackfillTarget for MissingHeights {
     fn list_heights(&self) -> Vec<std::ops::Range<u64>> {
         self.0.lock().clone()
     }
 
+    fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        let is_child_missing = self.0.lock().iter().any(|range| range.contains(&(height + 1)));
+        derive_block_id(&*self.1, height).filter(|_| !is_child_missing)
+    }
+
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
+        for StoredBlock { block, .. } in blocks {
+            let expected = self.1.find_block_id(block.get_header().height);
+            assert_eq!(Some(block.get_id()), expected, "abandoned blocks were accepted");
+        }
         let mut ranges = self.0.lock();
         for height in blocks.iter().map(|stored| stored.block.get_header().height) {
             let range =
@@ -491,6 +493,10 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
     let (peer_chain, peer_log, confirmation) =
         (chain.clone(), asked_peers.clone(), chain.build_confirmation());
     let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
+        let is_silent = peer.0 < 5 && matches!(decode_request(&frame).object, Object::Headers { .. });
+        if is_silent || answer_header_request(&peer_chain, &handle, peer, &frame) {
+            return;
+        }
         let Ok(SyncMessage::Request(Request { id, object: Object::Blocks { heights }, offset })) =
             SyncMessage::decode(&frame)
         else {
@@ -515,9 +521,12 @@ fn a_backfill_uses_several_peers_and_completes_despite_13_faulty_ones_of_40() {
         handle.handle_frame(peer, &SyncMessage::Reply(Reply { id, chunk }).encode());
     };
     let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(2));
-    let target = MissingHeights(Mutex::new(vec![1..3, UNAVAILABLE_HEIGHTS, 30..31, 100..LAST_HEIGHT + 1]));
+    let target = MissingHeights(
+        Mutex::new(vec![1..3, UNAVAILABLE_HEIGHTS, 30..31, 100..LAST_HEIGHT + 1]),
+        chain.clone(),
+    );
     let (mut backfill, peers): (_, Vec<_>) =
-        (Backfill::new(ValidatorId(40)), (0..40).map(ValidatorId).collect());
+        (Backfill::new(ValidatorId(40), None), (0..40).map(ValidatorId).collect());
     for step_count in 0.. {
         if target.list_heights() == [UNAVAILABLE_HEIGHTS] {
             break;
@@ -547,6 +556,10 @@ enum BackfillResult {
 impl BackfillTarget for MissingBlock {
     fn list_heights(&self) -> Vec<std::ops::Range<u64>> {
         self.0.lock().is_none().then_some(1..2).into_iter().collect()
+    }
+
+    fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        Chain::with_height(1).find_block_id(height)
     }
 
     fn store_blocks(&self, _: &[StoredBlock]) -> anyhow::Result<()> {
@@ -608,7 +621,7 @@ fn backfill_first_block(
     };
     // Replies are queued before the fetcher waits, so only an unreachable peer reaches the timeout.
     let mut fetcher = Fetcher::new(Arc::new(answer_request), queues.replies, Duration::from_secs(2));
-    let (mut backfill, target) = (Backfill::new(ValidatorId(0)), MissingBlock::default());
+    let (mut backfill, target) = (Backfill::new(ValidatorId(0), None), MissingBlock::default());
     for _ in 0..3 {
         let peers: Vec<_> = connected_peers.lock().iter().copied().collect();
         backfill.run_step(&target, &mut fetcher, &sets, &peers).unwrap();
@@ -646,7 +659,7 @@ fn a_backfill_on_a_saturated_link_requests_few_batches_twice() {
     const REPLY_DURATION: Duration = Duration::from_millis(300);
     let chain = Arc::new(Chain::with_height(256 * BATCH_COUNT));
     let ((handle, queues), (link, requests)) = (SyncHandle::new(), crossbeam_channel::bounded(1_000));
-    let peer_chain = chain.clone();
+    let (peer_chain, header_chain, header_handle) = (chain.clone(), chain.clone(), handle.clone());
     // All peers share one link, which carries one reply at a time.
     let link_thread = std::thread::spawn(move || {
         let confirmation = peer_chain.build_confirmation();
@@ -668,10 +681,14 @@ fn a_backfill_on_a_saturated_link_requests_few_batches_twice() {
         };
         requests.into_iter().map(answer_request).count() as u64
     });
-    let send_frame = Arc::new(move |peer, frame| link.send((peer, frame)).unwrap());
+    let send_frame = Arc::new(move |peer, frame: bytes::Bytes| {
+        if !answer_header_request(&header_chain, &header_handle, peer, &frame) {
+            link.send((peer, frame)).unwrap();
+        }
+    });
     let mut fetcher = Fetcher::new(send_frame, queues.replies, 16 * REPLY_DURATION);
-    let target = MissingHeights(Mutex::new(vec![1..2, 2..256 * BATCH_COUNT + 1]));
-    let (mut backfill, peers) = (Backfill::new(ValidatorId(40)), [0, 1, 2, 3].map(ValidatorId));
+    let target = MissingHeights(Mutex::new(vec![1..2, 2..256 * BATCH_COUNT + 1]), chain.clone());
+    let (mut backfill, peers) = (Backfill::new(ValidatorId(40), None), [0, 1, 2, 3].map(ValidatorId));
     while !target.list_heights().is_empty() {
         backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers).unwrap();
     }

@@ -6,7 +6,7 @@ mod validator_sets;
 
 use std::path::Path;
 
-use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetStatus};
+use mesa_client::api::methods::{GetBalance, GetRawBlocks};
 use mesa_client::api::{ReadMethod, ReadOptions, Readiness, Status};
 use mesa_client::{ClientError, Connection};
 use mesa_storage::SnapshotHeader;
@@ -116,6 +116,34 @@ fn the_only_snapshot_bridges_a_damaged_block_that_nobody_else_has() {
 }
 
 #[test]
+fn a_lagging_survivor_fills_the_hole_of_the_only_log_with_the_later_blocks() {
+    let mut network = PaymentCluster::start(build_replay_tuning());
+    network.confirm_payments(0);
+    let payment = network.get_last_transaction();
+    network.wait_for_blocks(0, 1);
+    network.cluster.kill_validator(0).unwrap();
+    network.wait_for_blocks(1, 400);
+    network.confirm_payments(1);
+    network.wait_for_blocks(1, 1);
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    corrupt_file(&list_files(&network.get_data_path(1).join("log"), "segment")[0], |bytes| {
+        bytes.windows(payment.len()).position(|window| window == payment).unwrap()
+    });
+    let arguments = network.export_validators([0, 1]);
+    (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+    start_validators(&mut network, &[0, 1, 2, 3]);
+    network.assert_votes(1);
+
+    // The log now replays without a peer.
+    let height = network.get_last_payment_height();
+    network.wait_for_blocks(1, 64);
+    network.cluster.kill_all().unwrap();
+    network.cluster.restart_validator(1).unwrap();
+    network.cluster.wait_until_status(1, |status| status.finalized_height >= height).unwrap();
+}
+
+#[test]
 fn a_recovering_validator_does_not_count_toward_the_quorum() {
     let mut network = PaymentCluster::start(build_tuning());
     network.confirm_payments(0);
@@ -163,22 +191,56 @@ fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
 }
 
 #[test]
-#[should_panic(expected = "used exports were applied again")]
-fn known_issue_recent_exports_apply_again_once_both_records_of_their_use_are_lost() {
+fn used_exports_fork_nothing_although_both_records_of_their_use_are_lost() {
     let mut network = PaymentCluster::start(build_tuning());
     network.cluster.kill_all().unwrap();
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
     let arguments = network.export_validators([0, 1]);
-    network.try_recover(2, "apply", &arguments).unwrap();
-    network.cluster.wipe_validator(2).unwrap();
-    for name in ["applied-exports.txt", "validator-2/applied-exports.txt"] {
-        std::fs::remove_file(network.cluster.get_directory().get_path().join(name)).unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        assert!(
+            network.try_recover(index, "apply", &arguments).unwrap().contains("validator 0 is its witness")
+        );
     }
-    assert!(network.try_recover(2, "apply", &arguments).is_err(), "used exports were applied again");
+    start_validators(&mut network, &[0, 2, 3]);
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+    network.cluster.kill_all().unwrap();
+    let directory = network.cluster.get_directory().get_path().to_owned();
+    for index in [2, 3] {
+        network.cluster.wipe_validator(index).unwrap();
+        for name in ["applied-exports.txt".to_owned(), format!("validator-{index}/applied-exports.txt")] {
+            std::fs::remove_file(directory.join(name)).unwrap();
+        }
+        network.try_recover(index, "apply", &arguments).unwrap();
+    }
+
+    // They are a quorum, and none of them has the later chain. Load can only make the sleep miss a fork.
+    (1..4).for_each(|index| network.cluster.restart_validator(index).unwrap());
+    (1..4).for_each(|index| drop(get_status(&mut network, index)));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for index in 1..4 {
+        let status = get_status(&mut network, index);
+        assert_ne!(status.node.readiness, Readiness::Ready, "used exports have resumed a second chain");
+    }
+    network.cluster.restart_validator(0).unwrap();
+    for index in [2, 3] {
+        network.wait_for_log_line(index, "has admitted this validator with the same exports");
+    }
+    network.cluster.kill_all().unwrap();
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    wait_for_history(&mut network, 2);
+    network.assert_votes(2);
 }
 
-#[test]
-fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
+/// Starts the validators at `indexes`, and waits until they are ready.
+fn start_validators(network: &mut PaymentCluster, indexes: &[usize]) {
+    indexes.iter().for_each(|index| network.cluster.restart_validator(*index).unwrap());
+    indexes.iter().for_each(|index| wait_for_history(network, *index));
+}
+
+/// Returns a stopped network in which all but validator 1 have applied a plan that abandons its last 1,500 blocks.
+fn abandon_blocks() -> PaymentCluster {
     let mut network = PaymentCluster::start(build_tuning());
     network.wait_for_blocks(0, 1);
     stop_with_lagging_validator(&mut network, 1_500);
@@ -187,40 +249,41 @@ fn a_validator_that_returns_with_abandoned_blocks_reverts_no_payment() {
     for index in [0, 2, 3] {
         network.try_recover(index, "apply", &arguments).unwrap();
     }
-    [0, 2, 3].into_iter().for_each(|index| network.cluster.restart_validator(index).unwrap());
-    network.cluster.wait_until_ready().unwrap();
     network.payments.clear();
-    network.confirm_payments(0);
-    for index in [0, 2, 3] {
-        wait_for_history(&mut network, index);
-        network.assert_has_payments(index);
-    }
+    network
+}
 
-    // Whichever chain is lower halts. Unless the test has stalled for long, that is the new one.
-    network.cluster.restart_validator(1).unwrap();
-    let is_halted = |status: &Status| status.node.readiness == Readiness::Halted;
-    let addresses = network.cluster.list_rpc_addresses();
-    let is_node_halted = |index: usize| {
-        let fetch_status = async { Connection::connect(&addresses[index]).await?.call(&GetStatus {}).await };
-        network.runtime.block_on(fetch_status).is_ok_and(|response| is_halted(&response.value))
-    };
-    let status = network
-        .cluster
-        .wait_until_status(1, |status| is_halted(status) || [0, 2, 3].into_iter().all(is_node_halted));
-    let is_abandoned_higher = !is_halted(&status.unwrap());
-    network.cluster.kill_all().unwrap();
-    network.cluster.wipe_validator(1).unwrap();
-    if is_abandoned_higher {
-        for index in [0, 2, 3] {
-            assert!(
-                network.try_recover(index, "clear-halt", "").unwrap().contains("but the stored chain has")
-            );
-        }
-        network.restart_from_exports();
+/// Checks that validator 1 halts, that the others continue, and that it rejoins on an empty directory.
+fn assert_only_abandoned_chain_halts(mut network: PaymentCluster) {
+    network.cluster.wait_until_status(1, |status| status.node.readiness == Readiness::Halted).unwrap();
+    for index in [0, 2, 3] {
+        // Without it there is no quorum, and its restart exchange reaches validator 1.
+        network.cluster.kill_validator(index).unwrap();
+        start_validators(&mut network, &[index]);
+        network.confirm_payments(index);
     }
-    network.cluster.start_stopped().unwrap();
-    wait_for_history(&mut network, 1);
+    network.cluster.kill_validator(1).unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    start_validators(&mut network, &[1]);
     network.assert_votes(1);
+}
+
+#[test]
+fn a_validator_that_returns_with_abandoned_blocks_stops_only_itself() {
+    let mut network = abandon_blocks();
+    start_validators(&mut network, &[0, 2, 3]);
+    network.confirm_payments(0);
+    network.cluster.restart_validator(1).unwrap();
+    assert_only_abandoned_chain_halts(network);
+}
+
+#[test]
+fn a_validator_with_abandoned_blocks_that_starts_first_stops_only_itself() {
+    let mut network = abandon_blocks();
+    network.cluster.restart_validator(1).unwrap();
+    get_status(&mut network, 1);
+    start_validators(&mut network, &[0, 2, 3]);
+    assert_only_abandoned_chain_halts(network);
 }
 
 /// The fixture is the disk of validator 1 of 2, which release 0.3.0 rebuilt from an export. Its log has the export's

@@ -92,3 +92,32 @@ fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
         assert!(read_set_proofs(&network.get_data_path(index)).unwrap().is_empty());
     }
 }
+
+#[test]
+fn apply_drops_an_abandoned_set_whose_proof_is_below_the_plan() {
+    let mut network = start_network(VALIDATOR_COUNT);
+    network.cluster.kill_validator(0).unwrap();
+    schedule_change(&network.cluster, "abandoned", "--stake 3=1", &[1, 2, 3]);
+    let path = network.get_data_path(1);
+    network.cluster.wait_until_status(1, |_| !read_set_proofs(&path).unwrap().is_empty()).unwrap();
+    network.cluster.kill_all().unwrap();
+    let proofs = read_set_proofs(&path).unwrap();
+    (1..4).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network.restart_from_exports();
+    network.cluster.start_stopped().unwrap();
+    network
+        .cluster
+        .wait_until_status(0, |status| status.finalized_slot > proofs[0].confirmation.vote.slot)
+        .unwrap();
+    network.cluster.kill_all().unwrap();
+
+    write_set_proofs(&network.get_data_path(0), &proofs).unwrap();
+    (1..4).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network.restart_from_exports();
+    for index in 0..VALIDATOR_COUNT {
+        assert!(
+            read_set_proofs(&network.get_data_path(index)).unwrap().is_empty(),
+            "the abandoned set is kept"
+        );
+    }
+}

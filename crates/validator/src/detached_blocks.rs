@@ -1,0 +1,48 @@
+//! The blocks above a hole in a damaged log. A replay cannot link them, but after a restart (rule R4) no peer may have them.
+
+use std::collections::BTreeSet;
+
+use mesa_consensus::{Core, Proposal};
+use mesa_storage::LogReader;
+use mesa_types::{Block, BlockId, ChainId};
+
+/// About 100 MB. Further blocks must come from peers.
+const MAX_BLOCK_COUNT: usize = 1 << 20;
+/// The next block is searched among this many of the lowest, which include the unfinalized forks.
+const MAX_SEARCHED_COUNT: usize = 256;
+
+pub(crate) struct DetachedBlocks {
+    log: LogReader,
+    /// The height, the id and the parent's id of each.
+    blocks: BTreeSet<(u64, BlockId, BlockId)>,
+}
+
+impl DetachedBlocks {
+    pub fn new(log: LogReader) -> Self {
+        Self { log, blocks: BTreeSet::new() }
+    }
+
+    /// Notes a logged `block` that `core` is about to replay, if it lacks the parent.
+    pub fn record_block(&mut self, core: &Core, block: &Block) {
+        let header = block.get_header();
+        if !core.has_block(header.parent_id) && self.blocks.len() < MAX_BLOCK_COUNT {
+            self.blocks.insert((header.height, block.get_id(), header.parent_id));
+        }
+    }
+
+    /// Removes and reads the lowest block that `core` lacks and can link now. A damaged one is left to the peers.
+    pub fn take_linkable(&mut self, core: &Core, chain_id: &ChainId) -> Option<Proposal> {
+        if self.blocks.is_empty() || !core.can_link_blocks() {
+            return None;
+        }
+        while self.blocks.first().is_some_and(|(height, ..)| *height <= core.get_finalized_height()) {
+            self.blocks.pop_first();
+        }
+        let is_linkable = |(_, id, parent_id): &&(u64, BlockId, BlockId)| {
+            core.has_block(*parent_id) && !core.has_block(*id)
+        };
+        let entry @ (_, block_id, _) = *self.blocks.iter().take(MAX_SEARCHED_COUNT).find(is_linkable)?;
+        self.blocks.remove(&entry);
+        Proposal::decode(chain_id, self.log.read_proposal(&block_id).ok()??).ok()
+    }
+}
