@@ -7,7 +7,11 @@ use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
 
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
-const APPROVE_CHANGE_FEE_UNITS: u8 = 50;
+
+impl Instruction {
+    /// What `approve_change` adds to a transaction's multiple of `min_fee`.
+    pub const APPROVE_CHANGE_FEE_UNITS: u8 = 50;
+}
 /// It covers seven guardians. One fee rests 32 orders, so a higher limit would multiply the work that goes unpaid.
 const MAX_UNPAID_CANCEL_FEE_UNITS: u8 = 2;
 
@@ -28,7 +32,7 @@ impl TransactionBody {
         let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
         let is_approval = matches!(self.instruction, Instruction::ApproveChange(_));
         (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8
-            + if is_approval { APPROVE_CHANGE_FEE_UNITS } else { 0 }
+            + if is_approval { Instruction::APPROVE_CHANGE_FEE_UNITS } else { 0 }
     }
 
     /// Whether `envelope.fee` is the one that an exit and a trade key need: `min_fee`, or from version 4 the required fee.

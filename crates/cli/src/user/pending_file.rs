@@ -34,9 +34,14 @@ impl PendingFile {
             "{} is a key file, which is never overwritten",
             path.display()
         );
-        let directory = path.parent().with_context(context)?;
-        let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory);
-        Ok(Self { path: path.to_owned(), file: file.with_context(context)? })
+        // An existing file keeps its links and its permissions.
+        let permissions = path.metadata().ok().map(|metadata| metadata.permissions());
+        let target =
+            if permissions.is_some() { path.canonicalize().with_context(context)? } else { path.to_owned() };
+        let directory = target.parent().with_context(context)?;
+        let mode = permissions.unwrap_or(Permissions::from_mode(0o666));
+        let file = tempfile::Builder::new().permissions(mode).tempfile_in(directory).with_context(context)?;
+        Ok(Self { path: target, file })
     }
 
     pub fn get_writer(&mut self) -> &mut File {
@@ -47,5 +52,27 @@ impl PendingFile {
         let context = || format!("cannot write {}", self.path.display());
         self.file.as_file().sync_all().with_context(context)?;
         self.file.persist(&self.path).map(drop).with_context(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_links_and_its_mode() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] = ["target.csv", "link.csv"].map(|name| directory.path().join(name));
+        std::fs::write(&target, "old").unwrap();
+        std::fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        std::os::unix::fs::symlink("target.csv", &link).unwrap();
+        let mut file = PendingFile::create(&link).unwrap();
+        file.get_writer().write_all(b"new").unwrap();
+        file.commit_file().unwrap();
+        assert!(link.is_symlink());
+        assert_eq!(std::fs::read_to_string(&target).unwrap(), "new");
+        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 }

@@ -1,5 +1,7 @@
 //! Sponsors, guardians and freezing.
 
+mod approvals;
+
 use crate::list_code_blocks;
 use crate::shell::Shell;
 

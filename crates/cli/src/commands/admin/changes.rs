@@ -13,12 +13,16 @@ use mesa_api::{ReadOptions, SetInfo, Validators};
 use mesa_client::{Client, build_approval, check_change};
 use mesa_crypto::{Committee, KeyFile};
 use mesa_types::governance::ChangeApproval;
-use mesa_types::{Hash, Instruction, SignatureScheme, SigningDomain, Slot, ValidatorChange, ValidatorId};
+use mesa_types::{
+    AssetId, Hash, Instruction, SignatureScheme, SigningDomain, Slot, ValidatorChange, ValidatorId,
+    ValidatorSet,
+};
 
 use super::change_checks::{check_connectivity, check_history, check_running_stake};
 use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
 use super::change_report::{ChangeReport, format_validators};
 use crate::output::OutputFormat;
+use crate::user::catalog::find_account;
 use crate::user::execution::{KeyArguments, Sender, get_outcome_name, parse_duration};
 use crate::user::network::NetworkArguments;
 
@@ -206,6 +210,24 @@ impl SetState {
     }
 }
 
+/// Fails unless `sender` could pay for a change that corrects the minimum fee of `next`.
+async fn check_fee_funds(sender: &Sender, next: &ValidatorSet) -> anyhow::Result<()> {
+    let (payer, asset) = (sender.wallet.get_fee_payer(), sender.catalog.get_asset(AssetId::FEE)?);
+    let balance = find_account(sender.get_client(), payer, asset).await?.balance;
+    let member_count = next.list_stakes().iter().filter(|stake| **stake > 0).count() as u64;
+    let cost =
+        next.min_fee.saturating_mul(member_count * u64::from(1 + Instruction::APPROVE_CHANGE_FEE_UNITS));
+    ensure!(
+        cost <= balance,
+        "at the minimum fee {}, the approvals of a later change would cost {}, but wallet {payer} has {}; check the fee, \
+         or submit from a wallet that could pay that",
+        sender.catalog.format_funds(AssetId::FEE, next.min_fee),
+        sender.catalog.format_funds(AssetId::FEE, cost),
+        sender.catalog.format_funds(AssetId::FEE, balance)
+    );
+    Ok(())
+}
+
 /// Checks every file, and then sends those approvals that the chain lacks until they form a quorum.
 async fn submit_approvals(sender: &Sender, paths: &[PathBuf], allows_repairing: bool) -> anyhow::Result<()> {
     let state = SetState::read_from(sender.get_client().clone()).await?;
@@ -222,6 +244,9 @@ async fn submit_approvals(sender: &Sender, paths: &[PathBuf], allows_repairing: 
     check_running_stake(genesis, current, &next, &status)?;
     if !allows_repairing {
         check_history(current, &next, &status)?;
+    }
+    if next.min_fee > state.min_fee {
+        check_fee_funds(sender, &next).await?;
     }
     let mut signatures = BTreeMap::new();
     for path in paths {
@@ -246,10 +271,19 @@ async fn submit_approvals(sender: &Sender, paths: &[PathBuf], allows_repairing: 
             .wallet
             .execute_instruction(Instruction::ApproveChange(approval.into()), sender.commitment)
             .await?;
-        ensure!(
-            get_outcome_name(&outcome) == "applied",
-            "the approval of validator {validator} did not apply: {outcome}"
-        );
+        if get_outcome_name(&outcome) != "applied" {
+            // An interrupted run may have sent it, or the rest of a quorum, after the finalized state.
+            let later = SetState::read_from(state.client.clone()).await?;
+            if (&later.latest.get_set().members, later.min_fee) == (&next.members, next.min_fee)
+                && later.latest.get_set().number == change.number
+            {
+                break;
+            }
+            ensure!(
+                later.build_report(&change)?.approvers.contains(&validator),
+                "the approval of validator {validator} did not apply: {outcome}"
+            );
+        }
         report.approving_stake += state.latest.get_stake(validator);
         eprintln!(
             "Validator {validator} approves: stake {}, of {} needed",
