@@ -6,6 +6,6 @@
 - **Wrong guess.** A first review found no fix: ignoring the orders crosses the book, and the clients of 0.3.0 refuse `order_expired` in `replace_quotes`. But they accept another wallet's `order_cancelled` there, as an eviction.
   The topic `orders` tells the two apart by the next event, since an eviction directly precedes a placement that does not cross the order.
 - **Limits.** A failing order removes nothing, so nothing has paid for its scan. It therefore reads at most 257 orders, like fill-or-kill, and fails with `limit_exceeded` beyond that.
-  It has no surcharge, which would triple the cost of every maker's order; the scan needs 256 stale orders in the same block. `replace_quotes` cannot fail, so it removes as it reads, up to 4,096 orders.
+  It has no surcharge, which would about quadruple the cost of every maker's order; the scan needs 256 stale orders in the same block. `replace_quotes` cannot fail, so it removes as it reads, up to 4,096 orders.
   A stale order still occupies its id, its funds and its place in a full market until it is removed, as its owner's `orders` topic shows.
 - **Tests.** `an_order_that_expired_in_a_skipped_slot_does_not_prevent_a_quote`, which also asserts the failure under version 3, and the two tests of the limits beside it.

@@ -83,3 +83,13 @@ fn the_key_of_a_wallet_that_requires_approval_moves_nothing_by_itself() {
         "a trade key is exempt"
     );
 }
+
+/// Admission refuses the transaction, so only a faulty leader includes it.
+#[test]
+#[should_panic(expected = "an unapproved transaction consumed a nonce")]
+fn known_issue_a_stolen_key_consumes_the_nonce_of_a_wallet_that_requires_approval() {
+    let pair = &mut start_pair(|_| {});
+    assert_eq!(execute_signed(pair, &[1, 2], None, build_guardians(&[2], 1, true)), Code::Applied);
+    execute_signed(pair, &[1], None, Instruction::Noop);
+    assert_eq!(pair.chain.tables.wallets[1].nonce, 1, "an unapproved transaction consumed a nonce");
+}

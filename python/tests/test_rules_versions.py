@@ -1,0 +1,90 @@
+"""Admission before and after the approval of rules version 4."""
+
+import asyncio
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import PROGRAM, Cluster, run_cluster
+from test_cluster import ALICE_USD, BOB_USD, require_applied
+
+from mesa_client import Client, SigningKey, Wallet, instructions, models
+from mesa_client.instructions import Quote
+
+MARKET = 0
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    name = "name=test under rules version 3"
+    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", name) as cluster:
+        yield cluster
+
+
+async def activate_version_4(cluster: Cluster, wallet: Wallet) -> None:
+    def run_command(*arguments: str | Path) -> str:
+        return subprocess.run([PROGRAM, *arguments], check=True, capture_output=True, text=True).stdout
+
+    config = cluster.directory / "validator-0/config.toml"
+    await asyncio.to_thread(run_command, "admin", "--config", config, "approve-rules", "4")
+    async with asyncio.timeout(120):
+        while "version 4 is active" not in await asyncio.to_thread(
+            run_command, "status", "--rpc", cluster.addresses[0]
+        ):
+            require_applied(await wallet.execute_instruction(instructions.noop()))
+    # Admission learns the version separately from the status.
+    require_applied(await wallet.execute_instruction(instructions.noop()))
+
+
+def get_refusal_name(outcome: object) -> str:
+    assert isinstance(outcome, models.Refused), outcome
+    return outcome.error.data.name
+
+
+async def open_trader(client: Client, wallet: Wallet) -> Wallet:
+    key = SigningKey.generate()
+    require_applied(await wallet.execute_instruction(instructions.set_trade_key(key.public_key)))
+    key.wallet = wallet.id
+    return await Wallet.open(client, key)
+
+
+async def test_admission_refuses_a_trade_key_as_a_guardian_under_version_3(
+    cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    alice.add_cosigner(cluster.read_key("bob"))
+    policy = instructions.set_guardians([bob.id], 1, requires_approval=True)
+    require_applied(await alice.execute_instruction(policy))
+    trader = await open_trader(client, bob)
+    await trader.set_sponsor(cluster.read_key("alice"))
+    assert get_refusal_name(await trader.execute_instruction(instructions.noop())) == "approval_required"
+
+
+async def test_four_guardians_exit_without_fee_funds_from_version_4(
+    cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    new_key = SigningKey.generate()
+    require_applied(await bob.execute_instruction(instructions.open_wallet(new_key.public_key)))
+    new_key.wallet = 4
+    for key in [*map(cluster.read_key, ["operator", "bob", "carol"]), new_key]:
+        alice.add_cosigner(key)
+    policy = instructions.set_guardians([0, 2, 3, 4], 4, requires_approval=True)
+    require_applied(await alice.execute_instruction(policy))
+    amount = (await client.get_balance(ALICE_USD)).value.balance - 2
+    require_applied(await alice.execute_instruction(instructions.deposit(MARKET, ALICE_USD, amount)))
+    withdrawal = instructions.withdraw(MARKET, ALICE_USD, amount)
+    assert get_refusal_name(await alice.execute_instruction(withdrawal)) == "fee_unaffordable"
+    await activate_version_4(cluster, bob)
+    require_applied(await alice.execute_instruction(withdrawal))
+
+
+async def test_a_trade_key_pays_two_fee_units_from_version_4(
+    cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    require_applied(await bob.execute_instruction(instructions.deposit(MARKET, BOB_USD, 10_000)))
+    trader = await open_trader(client, bob)
+    await trader.set_sponsor(cluster.read_key("carol"))
+    quotes = instructions.replace_quotes(MARKET, [Quote(index, "buy", 100, 1) for index in range(32)])
+    assert get_refusal_name(await trader.execute_instruction(quotes)) == "unauthorized_key"
+    await activate_version_4(cluster, alice)
+    require_applied(await trader.execute_instruction(quotes))
