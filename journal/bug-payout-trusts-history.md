@@ -7,7 +7,7 @@
 **Fix.** Before it sends or skips a row, the search proves the closing balance, every record with a posting, and that the payer's last nonce precedes that balance.
 Proving only the matching records fails, since a forged record does not match. Proving only debits lets forged credits hide one. A refusal needs no proof, so a first pass runs without them.
 
-**Not fixed.** No proof shows that a history is complete, so a debit can still be omitted together with an equal adjacent credit, or with the treasury's fee credits (`known_issue_validator_hides_a_payment_with_an_equal_credit`). Live holds, reservations and `findHeight` have no proofs either.
+[Omitted records](bug-payout-misses-omitted-payment.md) have their own entry.
 
 **Cost.** The history is read twice, with one proof for each block that has a posting of the payer. With `--trusted-set`, an older history needs `--since`.
 

@@ -13,6 +13,8 @@
 Returning over trailing free nonces is not enough: while tasks overlap, some transaction is always live above the gap. Signing therefore waits while there is such a gap; the new transaction would have waited behind it anyway. Assigning the gap's nonces instead would break the order of signing. Returning whenever nothing is being submitted would reuse the nonces of stored payments.
 
 Nothing tells an abandoned transaction from one that is being stored. Waiting for its expiry would let the later ones expire too, so it is protected for 10 s or a third of its lifetime. After that it may be `Superseded`, which is true and proven.
+No rule avoids that: until its caller submits it, a stored payment and an abandoned one look the same, and the wallet must consume the nonce before the later ones expire. Sending it instead of a `noop` could pay what a crashed caller never recorded.
+The open case is `known_issue_a_payment_that_is_held_back_is_superseded`.
 
 **Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s. Signing waits for at most half a lifetime.
 

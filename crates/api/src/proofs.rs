@@ -1,5 +1,6 @@
 //! Evidence that lets a client check one validator's answer against a quorum's signatures.
 
+use mesa_types::catalog::CatalogOpening;
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::merkle::MerklePath;
 use mesa_types::{
@@ -36,7 +37,25 @@ define_objects! {
         pub state: Base64,
         /// The block whose state holds the record.
         pub block: ResultProof,
+        /// The account's wallet. Release 0.3.0 omits it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub owner: Option<OwnerProofInfo>,
+        /// Only for account 0. Release 0.3.0 omits it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub catalog: Option<EncodedCatalog>,
     }
+
+    /// A wallet record with its path in the wallet table.
+    pub struct OwnerProofInfo {
+        /// The 80-byte wallet record.
+        pub record: Base64,
+        /// The 48 sibling hashes.
+        #[serde(with = "Canonical")]
+        pub path: MerklePath,
+    }
+
+    /// Every asset and market, as the preimage of their roots in a proof's `state`.
+    pub struct EncodedCatalog(#[serde(with = "Canonical")] pub CatalogOpening);
 
     /// A receipt with its inclusion proof.
     pub struct ReceiptProofInfo {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::SinkExt;
+use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::GetSlot;
 use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServerMessage};
 use parking_lot::Mutex;
@@ -187,6 +188,14 @@ impl Connection {
     ) -> Result<Utf8Bytes, ClientError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let request = Request::encode(id, method, params);
+        // The server would close the connection, which other calls share.
+        if request.len() > MAX_REQUEST_BYTES {
+            let message = format!(
+                "the {method} request has {} bytes, expected at most {MAX_REQUEST_BYTES}",
+                request.len()
+            );
+            return Err(ClientError::InvalidInput(message));
+        }
         let (sender, response) = oneshot::channel();
         self.calls.lock().as_mut().map_err(|error| error.clone())?.insert(id, sender);
         let _guard = CallGuard(&self.calls, id);

@@ -9,14 +9,16 @@
 //!
 //! `examples/` holds a wallet and a market maker.
 
-mod assets;
 mod book;
+mod catalog;
 mod checks;
 mod client;
+mod confirmation;
 mod connection;
 mod draft;
 mod error;
 mod failover;
+mod headers;
 mod lookup;
 mod nonces;
 mod orders;
@@ -34,6 +36,7 @@ mod validator_sets;
 mod wallet;
 
 pub use book::LocalBook;
+pub use catalog::VerifiedCatalog;
 pub use client::{Client, ClientOptions};
 pub use connection::Connection;
 pub use draft::Draft;

@@ -6,19 +6,19 @@ use mesa_api::{
     ResultProof, TransactionRecord,
 };
 use mesa_crypto::Committee;
-use mesa_types::merkle::MerklePath;
-use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
+use mesa_types::merkle::compute_root;
+use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment, Wallet};
 use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
 
 use crate::checks::peek_transaction;
 use crate::{Client, ClientError, Connection};
 
-fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
+pub(crate) fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
 }
 
 /// Returns the proven block's result and its position, which satisfies `options`.
-fn verify_result(
+pub(crate) fn verify_result(
     committee: &Committee,
     proof: &ResultProof,
     options: ReadOptions,
@@ -53,7 +53,7 @@ fn verify_result(
     Ok((result, Context { slot: header.slot, height: header.height, commitment }))
 }
 
-fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
+pub(crate) fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
     let (global, tables) = bytes.split_at_checked(size_of::<Global>())?;
     let [wallets, accounts, assets, holds, markets] =
         bytemuck::try_pod_read_unaligned::<[TableCommitment; 5]>(tables).ok()?;
@@ -85,7 +85,15 @@ pub fn verify_account_proof(
             proof.state.0.len()
         )));
     };
-    let inclusion = AccountProof { account_id, account, path: proof.path.clone(), commitment, result };
+    let inclusion = AccountProof {
+        account_id,
+        account,
+        path: proof.path.clone(),
+        commitment,
+        result,
+        owner: None,
+        catalog: None,
+    };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;
     let value = AccountInfo::new(account_id, &account);
     let AccountInfo { wallet, asset, balance, held, .. } = value;
@@ -120,8 +128,7 @@ pub fn verify_receipt_proof(
 fn decode_proven_receipts(bytes: &[u8], receipts_hash: Hash) -> Option<ReceiptList> {
     let receipts = ReceiptList::decode(bytes.to_vec()).ok()?;
     let leaves: Vec<_> = receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect();
-    let first_leaf = *leaves.first()?;
-    (MerklePath::from_leaves(leaves, 0).compute_root(0, first_leaf) == receipts_hash).then_some(receipts)
+    (compute_root(leaves) == receipts_hash).then_some(receipts)
 }
 
 impl Client {
@@ -165,6 +172,31 @@ impl Client {
         .await
     }
 
+    /// Returns the next nonce of `wallet`, which owns `account`, and checks its proof.
+    pub(crate) async fn read_verified_nonce(
+        &self,
+        wallet: WalletId,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<u64>, ClientError> {
+        self.retry_call(|connection| async move {
+            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+            let context =
+                self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.context;
+            let wallets =
+                decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").wallets;
+            let nonce = proof.owner.and_then(|owner| {
+                let record: Wallet = bytemuck::try_pod_read_unaligned(&owner.record.0).ok()?;
+                let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
+                (owner.path.compute_root(wallet.0, leaf) == wallets.root).then_some(record.nonce)
+            });
+            let error = || ClientError::InvalidProof("the wallet is not part of the block's state".into());
+            Ok(Response { context, value: nonce.ok_or_else(error)? })
+        })
+        .await
+    }
+
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
     pub async fn get_verified_receipt(
         &self,
@@ -175,7 +207,7 @@ impl Client {
             .await
     }
 
-    /// Proves the receipts and slots of `records`. Consecutive records of one block share one proof and one download
+    /// Proves the receipts, slots and heights of `records`. Consecutive records of one block share one proof and one download
     /// of the block.
     pub async fn verify_records(&self, records: &[&TransactionRecord]) -> Result<(), ClientError> {
         for records in records.chunk_by(|first, second| first.slot == second.slot) {
@@ -211,7 +243,9 @@ impl Client {
                     // Another wallet's receipt may have an event of a later rules version.
                     _ => self.read_proven_receipt(connection, id, options).await?,
                 };
-            if !record.receipt.matches_proven(&proven.value) || record.slot != proven.context.slot {
+            if !record.receipt.matches_proven(&proven.value)
+                || (record.slot, record.height) != (proven.context.slot, proven.context.height)
+            {
                 let message = format!("the record of transaction {id} differs from the proven one");
                 return Err(ClientError::InvalidProof(message));
             }

@@ -5,10 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mesa_memory::MappedVec;
+use mesa_types::catalog::MarketOpening;
 use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat};
 use mesa_types::{Hash, MarketId, Side, Slot, WalletId};
 
-use crate::commitment::compute_market_leaf;
 use crate::merkle::HashedTree;
 use crate::order_queues::{OrderQueues, Predecessor};
 use crate::undo::{Journal, list_indexes};
@@ -258,7 +258,12 @@ impl Book {
 
     /// Returns the market's leaf as of the last commit.
     pub(crate) fn compute_leaf(&self) -> Hash {
-        compute_market_leaf(&self.market, self.seat_tree.get_commitment(), self.order_tree.get_commitment())
+        self.get_opening().compute_leaf()
+    }
+
+    pub(crate) fn get_opening(&self) -> MarketOpening {
+        let (seats, orders) = (self.seat_tree.get_commitment(), self.order_tree.get_commitment());
+        MarketOpening { market: self.market, seats, orders }
     }
 
     fn take_undo(&mut self) -> BookUndo {

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::Pod;
+use mesa_types::catalog::{MarketOpening, wrap_markets_root};
 use mesa_types::merkle::{ARITY, DEPTH};
-use mesa_types::state::{Market, StateCommitment, StateTables, TableCommitment};
+use mesa_types::state::{StateCommitment, StateTables, TableCommitment};
 use mesa_types::validator_set::wrap_assets_root;
 use mesa_types::{Governance, Hash, ReceiptList};
 use rayon::prelude::*;
@@ -20,7 +21,8 @@ const TASK_LEAF_COUNT: usize = ARITY.pow(TASK_DEPTH as u32);
 pub fn compute_state_hash(tables: &StateTables) -> Hash {
     let market_leaves: Vec<Hash> = (tables.markets.iter())
         .map(|market| {
-            compute_market_leaf(&market.market, commit_hashed(&market.seats), commit_hashed(&market.orders))
+            let (seats, orders) = (commit_hashed(&market.seats), commit_hashed(&market.orders));
+            MarketOpening { market: market.market, seats, orders }.compute_leaf()
         })
         .collect();
     let commitment = StateCommitment {
@@ -41,7 +43,7 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
 pub(crate) struct HashedGovernance {
     pub(crate) record: Arc<Governance>,
     pub(crate) approvals_hash: Hash,
-    set_hash: Hash,
+    pub(crate) set_hash: Hash,
 }
 
 impl HashedGovernance {
@@ -57,9 +59,7 @@ pub(crate) fn extend_commitment(
     governance: Option<&HashedGovernance>,
 ) -> StateCommitment {
     let StateCommitment { assets, markets, .. } = &mut commitment;
-    if policies.length > 0 {
-        markets.root = Hash::digest(&[b"mesa-policies", &markets.root.0, bytemuck::bytes_of(&policies)]);
-    }
+    markets.root = wrap_markets_root(markets.root, policies);
     if let Some(governance) = governance {
         assets.root = wrap_assets_root(&assets.root, &governance.approvals_hash, &governance.set_hash);
     }
@@ -74,10 +74,6 @@ pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
 pub(crate) fn hash_receipts(receipts: &ReceiptList, range: Range<usize>) -> Vec<Hash> {
     let receipts = range.filter_map(|index| receipts.get(index));
     mesa_crypto::hash_inputs(&Vec::from_iter(receipts.map(|receipt| receipt.as_bytes())))
-}
-
-pub(crate) fn compute_market_leaf(market: &Market, seats: TableCommitment, orders: TableCommitment) -> Hash {
-    Hash::digest(&[bytemuck::bytes_of(market), bytemuck::cast_slice(&[seats, orders])])
 }
 
 fn commit_leaves(leaves: &[Hash]) -> TableCommitment {

@@ -202,6 +202,11 @@ impl HashedTree {
         self.tree.get_commitment()
     }
 
+    /// Returns the path of the existing leaf at `index`.
+    pub(crate) fn get_path(&self, index: u32) -> MerklePath {
+        self.tree.get_path(index, |index| self.leaves.get(index as usize).copied().unwrap_or_default())
+    }
+
     /// Rehashes the records at the sorted `changed` indexes. An index from `length` on was truncated.
     pub(crate) fn update_tree<R: Pod>(
         &mut self,

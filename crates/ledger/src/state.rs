@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
 use mesa_types::state::{
     Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, StateCommitment, StateTables,
     TableDelta, Wallet,
@@ -172,7 +173,29 @@ impl State {
         let account = self.accounts.get(account_id.0)?;
         let path =
             self.account_tree.get_path(account_id.0, |index| bytemuck::cast(self.accounts.read(index)));
-        Some(AccountProof { account_id, account, path, commitment: self.get_commitment(), result })
+        let owner = Some(Box::new((
+            self.wallets.read(account.wallet.0),
+            self.wallet_tree.get_path(account.wallet.0),
+        )));
+        let catalog = (account_id == CATALOG_ACCOUNT).then(|| Box::new(self.open_catalog()));
+        Some(AccountProof {
+            account_id,
+            account,
+            path,
+            commitment: self.get_commitment(),
+            result,
+            owner,
+            catalog,
+        })
+    }
+
+    fn open_catalog(&self) -> CatalogOpening {
+        CatalogOpening {
+            assets: (0..self.assets.len()).map(|index| self.assets.read(index)).collect(),
+            markets: self.books.iter().map(|book| book.lock().get_opening()).collect(),
+            policies: self.policies.get_commitment(),
+            governance: self.governance.as_ref().map(|hashed| (hashed.approvals_hash, hashed.set_hash)),
+        }
     }
 
     /// Arms `fault` for one occurrence, or disarms with `None`.

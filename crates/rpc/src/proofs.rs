@@ -6,8 +6,8 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetSetProofs, GetValidators};
 use mesa_api::{
-    AccountProofInfo, Commitment, Context, ErrorCode, ReceiptProofInfo, Response, ResultProof, RpcError,
-    SetInfo, Validators,
+    AccountProofInfo, Commitment, Context, EncodedCatalog, ErrorCode, OwnerProofInfo, ReceiptProofInfo,
+    Response, ResultProof, RpcError, SetInfo, Validators,
 };
 use mesa_storage::StateView;
 use mesa_types::merkle::MerklePath;
@@ -138,6 +138,11 @@ pub(crate) async fn prove_account(
         state: Base64([bytemuck::bytes_of(&state.global), bytemuck::cast_slice(&tables)].concat().into()),
         path: proof.path,
         block,
+        owner: proof.owner.map(|owner| OwnerProofInfo {
+            record: Base64(Bytes::copy_from_slice(bytemuck::bytes_of(&owner.0))),
+            path: owner.1,
+        }),
+        catalog: proof.catalog.map(|catalog| EncodedCatalog(*catalog)),
     };
     Ok(Response { context, value })
 }

@@ -18,6 +18,12 @@ pub fn hash_node(children: &[Hash; ARITY]) -> Hash {
     Hash(blake3::hash(bytemuck::cast_slice(children)).into())
 }
 
+/// Computes the root of the tree over `leaves`.
+pub fn compute_root(leaves: Vec<Hash>) -> Hash {
+    let first_leaf = leaves.first().copied().unwrap_or_default();
+    MerklePath::from_leaves(leaves, 0).compute_root(0, first_leaf)
+}
+
 /// The siblings of a leaf and of each of its ancestors.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct MerklePath(pub [[Hash; ARITY - 1]; DEPTH]);

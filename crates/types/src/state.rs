@@ -70,7 +70,7 @@ impl Account {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
 #[repr(C)]
 pub struct Asset {
     pub issuer: WalletId,
@@ -92,7 +92,7 @@ pub struct Hold {
     pub expiry_slot: Slot,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
 #[repr(C)]
 pub struct Market {
     pub base_asset: AssetId,
@@ -293,6 +293,10 @@ pub struct AccountProof {
     pub path: crate::merkle::MerklePath,
     pub commitment: StateCommitment,
     pub result: crate::BlockResult,
+    /// The account's wallet, with its path in the wallet table. [`Self::verify`] does not cover it.
+    pub owner: Option<Box<(Wallet, crate::merkle::MerklePath)>>,
+    /// Only for [`crate::catalog::CATALOG_ACCOUNT`]. [`Self::verify`] does not cover it.
+    pub catalog: Option<Box<crate::catalog::CatalogOpening>>,
 }
 
 impl AccountProof {

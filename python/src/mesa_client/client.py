@@ -9,11 +9,12 @@ from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import instructions, models
 from .addresses import encode_address, parse_wallet
+from .catalog import verify_catalog
 from .checks import RunningBalance, check_response
 from .errors import InvalidProofError, MesaError, RpcError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
-from .proofs import Committee, verify_account_proof, verify_receipt_proof
+from .proofs import Committee, verify_account_proof, verify_owner_proof, verify_receipt_proof
 from .record_checks import read_instruction, require_equal
 from .submission import Outcome, Submission
 from .subscription import Subscription
@@ -413,6 +414,28 @@ class Client:
                 f"account {response.value.id} is not that of wallet {wallet} in asset {asset}"
             )
         return response.value
+
+    async def get_verified_catalog(self, **options: Unpack[ReadOptions]) -> Response[models.Catalog]:
+        """Reads the assets and markets, and checks their proof. Take decimals and lot sizes from here."""
+
+        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[models.Catalog]:
+            context = verify_account_proof(committee, 0, response.value, **options).context
+            return Response(context, verify_catalog(response.value))
+
+        params = _add_options({"account": 0}, options)
+        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+
+    async def get_verified_nonce(
+        self, wallet: int, account: int, **options: Unpack[ReadOptions]
+    ) -> Response[int]:
+        """Reads the next nonce of `wallet`, which owns `account`, and checks its proof."""
+
+        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[int]:
+            context = verify_account_proof(committee, account, response.value, **options).context
+            return Response(context, verify_owner_proof(wallet, response.value))
+
+        params = _add_options({"account": account}, options)
+        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
 
     async def get_verified_receipt(
         self, transaction_id: str, **options: Unpack[ReadOptions]

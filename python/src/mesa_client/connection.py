@@ -17,6 +17,7 @@ from .models import ErrorObject, Event, GenesisInfo, Response
 from .proofs import compute_chain_id
 
 T = TypeVar("T")
+_MAX_REQUEST_BYTES = 1 << 20
 _MAX_RESPONSE_BYTES = 128 << 20
 _CLOSE_TIMEOUT_SECONDS = 1
 _NEXT_ADDRESS_SECONDS = 0.25
@@ -131,6 +132,11 @@ class Socket:
         request = msgspec.json.encode(
             {"jsonrpc": "2.0", "id": request_id, "method": method, "params": present}
         )
+        # The server would close the connection, which other calls share.
+        if len(request) > _MAX_REQUEST_BYTES:
+            raise ValueError(
+                f"the {method} request has {len(request)} bytes, expected at most {_MAX_REQUEST_BYTES}"
+            )
         with convert_transport_errors(self.address):
             await self._websocket.send(request, text=True)
 

@@ -177,6 +177,13 @@ class Market(_Model):
     lot_size: int
 
 
+class Catalog(_Model):
+    """The assets and markets of one state, by id."""
+
+    assets: list[Asset]
+    markets: list[Market]
+
+
 class PriceLevel(_Model):
     price: int
     quantity: int
@@ -434,12 +441,19 @@ class ResultProof(_Model):
     confirmation: bytes
 
 
+class OwnerProof(_Model):
+    record: bytes
+    path: bytes
+
+
 class AccountProof(_Model):
     account: int
     record: bytes
     path: bytes
     state: bytes
     block: ResultProof
+    owner: OwnerProof | None = None
+    catalog: bytes | None = None
 
 
 class ReceiptProof(_Model):

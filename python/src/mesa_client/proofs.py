@@ -35,6 +35,7 @@ _MERKLE_DEPTH = 16
 _SIBLING_BYTES = 3 * 32
 _HEADER = struct.Struct("<BQQ32s32sQ32s")
 _ACCOUNT = struct.Struct("<IIQQII")
+_WALLET = struct.Struct("<64xQ8x")
 _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
@@ -169,6 +170,15 @@ def verify_account_proof(
     require_proof(is_included, "the account is not part of the block's state")
     wallet, asset, balance, held, _, status = _ACCOUNT.unpack(proof.record)
     return Response(context, Account(account, wallet, asset, balance, held, is_frozen=status == 2))
+
+
+def verify_owner_proof(wallet: int, proof: AccountProof) -> int:
+    """Returns the next nonce of `wallet` from a `proof` that `verify_account_proof` has accepted."""
+    if proof.owner is None or len(proof.owner.record) != _WALLET.size:
+        raise InvalidProofError("proof is invalid: owner is missing or has the wrong length")
+    root = _compute_root(proof.owner.path, wallet, hash_bytes(proof.owner.record.ljust(128, b"\0")))
+    require_proof(root == proof.state[28:60], "the wallet is not part of the block's state")
+    return int(_WALLET.unpack(proof.owner.record)[0])
 
 
 def get_state_min_fee(state: bytes) -> int:

@@ -40,13 +40,17 @@ class Resolution:
     """How a transaction ended, proven by the signatures of over 2/3 of the stake."""
 
     transaction_id: str
-    receipt: Receipt
-    """The receipt of whichever transaction consumed the nonce."""
+    receipt: Receipt | None
+    """The receipt of whichever transaction consumed the nonce.
+
+    It is `None` if a `noop` was refused, and the nonce was unconsumed at the transaction's expiry slot.
+    """
 
     @property
     def is_applied(self) -> bool:
         """If this is false, the transaction has not applied and never will."""
-        return (self.receipt.id, self.receipt.code) == (self.transaction_id, "applied")
+        receipt = self.receipt
+        return receipt is not None and (receipt.id, receipt.code) == (self.transaction_id, "applied")
 
 
 class Wallet:
@@ -253,8 +257,27 @@ class Wallet:
             raise OutcomeUnknownError(
                 transactions, next(unconsumed, transactions[0]).id, error.last_status
             ) from None
+        except RpcError as error:
+            if not error.is_retryable:
+                with contextlib.suppress(MesaError):
+                    if resolutions := await self._prove_without_noops(transactions, commitment):
+                        return resolutions
+            raise
         receipts = await self._read_nonce_receipts(nonces, slot, commitment)
         return [Resolution(item.id, receipt) for item, receipt in zip(transactions, receipts, strict=True)]
+
+    async def _prove_without_noops(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment
+    ) -> list[Resolution] | None:
+        """Proves from the wallet's nonce how `transactions` ended, unless one can still apply."""
+        proven = await self.client.get_verified_nonce(self.id, self._fee_account, commitment=commitment)
+        chain_nonce, slot = proven.value, proven.context.slot
+        self._nonces.observe_state(chain_nonce, slot)
+        if any(item.nonce >= chain_nonce and item.expiry_slot > slot for item in transactions):
+            return None
+        nonces = [item.nonce for item in transactions if item.nonce < chain_nonce]
+        receipts = dict(zip(nonces, await self._read_nonce_receipts(nonces, slot, commitment), strict=True))
+        return [Resolution(item.id, receipts.get(item.nonce)) for item in transactions]
 
     def _check_sender(self, transaction: SignedTransaction) -> None:
         if transaction.wallet != self.id:

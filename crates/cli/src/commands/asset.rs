@@ -1,10 +1,10 @@
 //! `mesa asset`: lists, creates, mints, burns and freezes assets.
 
 use anyhow::ensure;
-use mesa_api::ReadOptions;
 use mesa_api::methods::{GetMarkets, GetOrders};
+use mesa_api::{MarketInfo, ReadOptions};
 use mesa_client::Client;
-use mesa_types::{AssetId, Instruction, MarketId, WalletId};
+use mesa_types::{AssetId, Code, Instruction, MarketId, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
@@ -133,13 +133,22 @@ impl FreezeArguments {
             return sender.execute_instruction(instruction, output).await;
         }
         sender.state.end_interrupted(&sender.wallet).await?;
-        // Together, so that the holder cannot react between them.
-        let mut reports = sender
-            .submit_together(markets.into_iter().map(freeze_seat).chain([instruction]).collect())
-            .await?;
-        let slot = reports.last().and_then(|report| report.get_applied()).map(|record| record.slot);
-        // Until then, the wallet could deposit more. The journals stay pending meanwhile, so `mesa resolve` reports
-        // an interruption.
+        // A validator may omit a deposit, and the wallet can make one until the account is frozen.
+        let is_unlisted = |market: &&MarketInfo| {
+            self.market.is_none()
+                && [market.base_asset, market.quote_asset].contains(&asset)
+                && !markets.contains(&market.id)
+        };
+        let unlisted_seats = catalog.markets.iter().filter(is_unlisted).map(|market| freeze_seat(market.id));
+        // Together, so that the holder has no time to react between them.
+        let instructions =
+            markets.iter().copied().map(freeze_seat).chain([instruction]).chain(unlisted_seats);
+        let mut reports = sender.submit_together(instructions.collect()).await?;
+        let slot = reports[markets.len()].get_applied().map(|record| record.slot);
+        for report in reports.split_off(markets.len() + 1) {
+            reports.extend(report.discard_failure(Code::NoSeat, &sender.state));
+        }
+        // A market may be new. The journals stay pending meanwhile, so `mesa resolve` reports an interruption.
         if let (Some(slot), None) = (slot, &self.market) {
             let markets = list_markets(ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
             reports.extend(sender.submit_together(markets.into_iter().map(freeze_seat).collect()).await?);

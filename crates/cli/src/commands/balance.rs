@@ -71,7 +71,7 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
     let catalog = if arguments.verify {
-        Catalog::read_compared(&client).await?
+        Catalog::read_verified(&client).await?
     } else {
         Catalog::read(&client).await?
     };

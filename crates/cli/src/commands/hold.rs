@@ -13,7 +13,9 @@ use serde_json::json;
 use super::transfer::PaymentArguments;
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
-use crate::user::catalog::{Catalog, parse_positive_amount, read_account_holds, read_accounts};
+use crate::user::catalog::{
+    Catalog, parse_positive_amount, read_account_holds, read_accounts, verify_owners,
+};
 use crate::user::execution::{Sender, SignerArguments, parse_duration};
 use crate::user::format::format_table;
 use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet};
@@ -113,7 +115,9 @@ impl HoldArguments {
             (self.from.resolve_wallet(sender.get_client()).await?, self.id, sender.wallet.get_id());
         let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
         let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
-        hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))
+        let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
+        let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];
+        verify_owners(sender.get_client(), owners).await.map(|()| found)
     }
 }
 

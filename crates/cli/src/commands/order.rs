@@ -11,7 +11,7 @@ use mesa_types::{Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, 
 
 use crate::output::OutputFormat;
 use crate::user::amount::{format_amount, parse_amount};
-use crate::user::catalog::{Catalog, FundsArguments};
+use crate::user::catalog::{Catalog, FundsArguments, UNPROVEN_MARKETS_ERROR};
 use crate::user::execution::{Sender, SignerArguments, parse_duration};
 use crate::user::format::{format_name, format_table};
 use crate::user::keys::OwnerArguments;
@@ -194,8 +194,11 @@ impl Arguments {
         output: OutputFormat,
         build_instruction: impl AsyncFn(&T, &Sender, &MarketInfo) -> anyhow::Result<Instruction>,
     ) -> anyhow::Result<()> {
-        let has_amount = !matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_));
-        let sender = signed.signer.open_sender_with(&self.network, has_amount).await?;
+        let sender = signed.signer.open_sender(&self.network).await?;
+        // A cancellation has no amount, and must work on every release.
+        if !matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_)) {
+            ensure!(sender.has_proven_markets, UNPROVEN_MARKETS_ERROR);
+        }
         let instruction =
             build_instruction(&signed.arguments, &sender, self.select_market(&sender.catalog)?).await?;
         sender.execute_instruction(instruction, output).await

@@ -16,6 +16,7 @@ use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_payments::{Search, Transfer, find_first_height};
+use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
 };
@@ -56,6 +57,9 @@ pub struct Arguments {
     /// Search the ledger for earlier payments only from this day (UTC) or RFC 3339 time.
     #[arg(long, value_name = "YYYY-MM-DD", value_parser = |text: &str| parse_time(text, 0))]
     since: Option<u64>,
+    /// The wallet's first nonce that the search needs, if no proof shows that the earlier ones precede it.
+    #[arg(long, value_name = "NONCE")]
+    first_nonce: Option<u64>,
     /// The asset of every row, if the file has no asset column.
     #[arg(long)]
     asset: Option<String>,
@@ -277,9 +281,11 @@ impl<'a> Payout<'a> {
         }
         report_line_errors(&errors)?;
         // A wrong account would also hide its earlier payments.
-        let get_owner =
-            |Transfer { row, leg, .. }: &Transfer<'_>| (leg.to, row.payment.wallet, row.payment.asset);
-        verify_owners(self.sender.get_client(), transfers.iter().map(get_owner)).await?;
+        let list_owners = |Transfer { row, leg, .. }: &Transfer<'_>| {
+            let Payment { wallet, asset, .. } = row.payment;
+            [(leg.to, wallet, asset), (leg.from, self.sender.wallet.get_id(), asset)]
+        };
+        verify_owners(self.sender.get_client(), transfers.iter().flat_map(list_owners)).await?;
         let (plan, nonce) = self.check_ledger(&transfers, contents, choices).await?;
         self.check_transfers(&plan.transfers, &wallets).await?;
         self.check_funds(&plan.transfers, &wallets, summary).await?;
@@ -396,18 +402,50 @@ impl<'a> Payout<'a> {
         let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
         let (end_height, options) =
             (payer.context.height + 1, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot));
+        // A confirmation would otherwise cover later payments.
+        let proven = self.sender.get_client().get_verified_catalog(options).await?.context;
+        ensure!(
+            proven.height >= payer.context.height,
+            "the validator reports height {}, but proves only height {}",
+            payer.context.height,
+            proven.height
+        );
         let build_plan =
             |payments: &[_]| choices.plan_transfers(&self.rows, transfers, payments, contents, end_height);
         let cutoffs = choices.list_cutoffs(transfers, contents, end_height);
         let first_height = self.select_first_height(&cutoffs, options).await.context(SEARCH_ERROR)?;
-        if first_height >= end_height {
+        if cutoffs
+            .iter()
+            .all(|cutoff| matches!(cutoff, Some(Cutoff::Height(height)) if *height >= end_height))
+        {
             return Ok((build_plan(&[])?, payer.value.nonce));
         }
         let search = Search { sender: &self.sender, transfers, contents, first_height, options };
         // Proofs take most of a search's time, and a refusal needs none.
         build_plan(&search.list_payments(false).await.context(SEARCH_ERROR)?)?;
-        search.verify_nonce(payer.value.nonce).await.context(SEARCH_ERROR)?;
-        Ok((build_plan(&search.list_payments(true).await.context(SEARCH_ERROR)?)?, payer.value.nonce))
+        let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
+        let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
+        ensure!(
+            first_nonce <= bounds.end_nonce,
+            "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",
+            bounds.end_nonce
+        );
+        Ok((build_plan(&search.list_all_payments(bounds).await.context(SEARCH_ERROR)?)?, payer.value.nonce))
+    }
+
+    /// Returns a nonce below which a search from `first_height`, for rows with `cutoffs`, needs none.
+    fn select_first_nonce(&self, contents: &Contents, cutoffs: &[Option<Cutoff>], first_height: u64) -> u64 {
+        let (Sender { state, wallet, .. }, attempts) = (&self.sender, contents.attempts.iter());
+        let envelopes = attempts.map(|attempt| attempt.transaction.envelope);
+        let sent_nonce = envelopes
+            .filter(|envelope| envelope.wallet == wallet.get_id())
+            .map(|envelope| envelope.nonce)
+            .min();
+        // The run that sent it checked these rows against the earlier nonces.
+        let sent_nonce =
+            sent_nonce.filter(|_| cutoffs.iter().all(|cutoff| matches!(cutoff, Some(Cutoff::Height(_)))));
+        let logged_nonce = state.find_first_nonce(wallet.get_id(), first_height);
+        self.arguments.first_nonce.max(sent_nonce).unwrap_or(0).max(logged_nonce)
     }
 
     /// Describes, by line, the payment that matches each unsent row and is not confirmed, such as another run's.
@@ -451,9 +489,9 @@ impl<'a> Payout<'a> {
         let mut outcomes = wallet.submit_transactions(head, Commitment::Confirmed).await?;
         if let Some(record) = outcomes[0].get_applied() {
             let (id, options) = (head[0].id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
-            let proven = wallet.get_client().get_verified_receipt(id, options).await?.value;
+            let proven = wallet.get_client().get_verified_receipt(id, options).await?;
             ensure!(
-                record.receipt.matches_proven(&proven),
+                record.receipt.matches_proven(&proven.value) && record.height == proven.context.height,
                 "the validator's record of transaction {id} differs from the proven one"
             );
             outcomes.extend(wallet.submit_transactions(tail, Commitment::Confirmed).await?);
@@ -464,6 +502,7 @@ impl<'a> Payout<'a> {
         let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));
         journal.append_record(Record::Ended(endings.collect()))?;
         summary.paid += records.len();
+        records.last().inspect(|record| self.sender.state.log_nonce(record));
         // Later rows would fail for the same cause, and each failure costs a fee.
         if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
             let result = journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;

@@ -35,7 +35,7 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Report {
     id: TransactionId,
-    /// `applied`, `failed`, `superseded`, or `discarded` if it was never sent or was lost in a restore.
+    /// `applied`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent or was lost in a restore.
     status: &'static str,
     slot: Option<Slot>,
     /// The proven receipt of the transaction that consumed the nonce.
@@ -48,6 +48,9 @@ impl Report {
             Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => ("applied", proven),
             Some(Resolution::Executed(proven)) => ("failed", proven),
             Some(Resolution::Superseded(proven)) => ("superseded", proven),
+            Some(Resolution::Expired(context)) => {
+                return Self { id, status: "expired", slot: Some(context.slot), receipt: None };
+            }
             None => return Self { id, status: "discarded", slot: None, receipt: None },
         };
         Self { id, status, slot: Some(context.slot), receipt: Some(value) }
@@ -55,7 +58,9 @@ impl Report {
 
     fn format_text(&self) -> String {
         let Self { id, status, slot: Some(slot), receipt: Some(receipt) } = self else {
-            return format!("Transaction {} will never apply: it did not reach this chain", self.id);
+            let cause =
+                if self.status == "expired" { "it has expired" } else { "it did not reach this chain" };
+            return format!("Transaction {} will never apply: {cause}", self.id);
         };
         match *status {
             "applied" => format!("Transaction {id} applied in slot {slot}"),
@@ -193,7 +198,7 @@ pub fn run_command(
                     };
                     let results = resolve_journal.await.with_context(|| {
                         format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned. \
-                            If its noop is refused, repeat the original command once the transaction has expired")
+                            If its noop is refused, repeat it once the transaction has expired")
                     })?;
                     reports.extend(results.into_iter().map(Report::new));
                 } else if let (Some(address), 1) = (&old_archive, index) {

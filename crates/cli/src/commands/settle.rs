@@ -65,7 +65,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Create(arguments) => {
                 let (client, id_policy) =
                     (network.connect_client().await?, IdPolicy::new(network.allow_wallet_ids, None));
-                let catalog = Catalog::read_compared(&client).await?;
+                let catalog = Catalog::read_verified(&client).await?;
                 let draft = build_draft(&client, &catalog, &arguments, &id_policy).await?;
                 create_draft_file(&client, &catalog, &draft, &arguments.file, output).await
             }

@@ -5,15 +5,19 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{FindHeight, GetBlock, GetTransactionByNonce};
-use mesa_api::{ErrorCode, EventInfo, ReadOptions, TransactionRecord};
+use mesa_api::methods::{FindHeight, GetBlock, GetHold, GetTransactionByNonce};
+use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::Client;
-use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId};
+use mesa_storage::BlockTimeRule;
+use mesa_types::receipt::HoldCloseReason;
+use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 
+use super::own_transactions::{NonceBounds, OwnTransactions};
 use super::sheet::Payment;
 use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
 use crate::user::catalog::read_account_holds;
 use crate::user::execution::{Sender, check_against_proof};
+use crate::user::format::format_time;
 use crate::user::journal::{Contents, Cutoff, RowKey};
 use crate::user::postings::Posting;
 
@@ -46,12 +50,34 @@ pub struct EarlierPayment {
 }
 
 impl EarlierPayment {
+    fn new(record: &TransactionRecord, row: &Payment, payer: WalletId, is_live_hold: bool) -> Self {
+        Self {
+            payment: Payment { reference: record.reference.clone(), ..*row },
+            id: record.receipt.id,
+            transaction: record.transaction.clone(),
+            slot: record.slot,
+            timestamp_ms: record.timestamp_ms,
+            is_recent: false,
+            is_live_hold,
+            height: record.height,
+            nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
+        }
+    }
+
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
         match cutoff {
             Cutoff::Height(height) => self.height < height,
             Cutoff::Nonce(end_nonce) => self.nonce.is_some_and(|nonce| nonce < end_nonce),
         }
     }
+}
+
+/// Computes the time of the block at `height` from proven headers.
+async fn prove_block_time(client: &Client, height: u64) -> anyhow::Result<u64> {
+    let rule = BlockTimeRule::new(&client.get_genesis().genesis);
+    let headers = client.get_verified_headers(rule.list_input_heights(height)).await;
+    let headers = headers.with_context(|| format!("no validator proves the time of height {height}"))?;
+    Ok(rule.compute_time(&Vec::from_iter(headers.iter().map(|header| header.timestamp_ms))))
 }
 
 /// Returns the first height that can hold a payment which was made from `since_ms` on.
@@ -72,12 +98,20 @@ pub async fn find_first_height(
             predecessor.chain_id
         );
     }
+    if let Some(since_ms) = since_ms.filter(|_| height > MAX_LAG_BLOCKS + 1) {
+        let time_ms = prove_block_time(sender.get_client(), height - 1).await?;
+        ensure!(
+            time_ms < since_ms,
+            "the validator reports that --since begins at height {height}, but the preceding block is dated {}",
+            format_time(time_ms)
+        );
+    }
     // The first blocks after an outage are dated at its start.
     Ok(height.saturating_sub(MAX_LAG_BLOCKS).max(1))
 }
 
-/// Proves the records of `postings`, so that a validator can neither alter nor invent one.
-async fn verify_postings(client: &Client, postings: &[Posting<'_>], asset: AssetId) -> anyhow::Result<()> {
+/// Lists the records of `postings` that have a proof.
+fn list_provable_records<'a>(postings: &[Posting<'a>], asset: AssetId) -> Vec<&'a TransactionRecord> {
     let mut records = Vec::new();
     for Posting { record, amount, .. } in postings {
         // A block receipt credits the treasury in every block with a fee, and pays nothing.
@@ -85,6 +119,11 @@ async fn verify_postings(client: &Client, postings: &[Posting<'_>], asset: Asset
         records.extend((!is_treasury_credit).then_some(*record));
     }
     records.dedup_by_key(|record| record.receipt.id);
+    records
+}
+
+/// Proves `records`, so that a validator can neither alter nor invent one.
+pub async fn verify_records(client: &Client, records: &[&TransactionRecord]) -> anyhow::Result<()> {
     let verify_block = async |records: &[&TransactionRecord]| match records {
         // This avoids the download of the whole block.
         [record] => check_against_proof(client, record).await,
@@ -106,32 +145,99 @@ pub struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Returns the record that placed hold `hold_id`, unless it precedes the search and is pruned.
-    async fn read_hold_record(&self, hold_id: u64) -> anyhow::Result<Option<TransactionRecord>> {
+    /// Returns the record that consumed `nonce` of the payer, unless it may precede the search and is pruned.
+    pub async fn read_nonce_record(&self, nonce: u64) -> anyhow::Result<Option<TransactionRecord>> {
         let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
-        let method = GetTransactionByNonce { wallet, nonce: hold_id };
+        let method = GetTransactionByNonce { wallet, nonce };
         // Pruned history does not return, so a retry would only wait for its timeout.
-        match client.read_once(&method, self.options).await {
-            Ok(response) => Ok(response.value),
+        let record = match client.read_once(&method, self.options).await {
+            Ok(response) => response.value,
             Err(error)
                 if error.get_code() == Some(ErrorCode::HistoryUnavailable)
                     && (self.first_height > 1 || !self.sender.state.predecessors.is_empty()) =>
             {
-                Ok(None)
+                return Ok(None);
             }
-            Err(_) => Ok(client.read(&method, self.options).await?.value),
-        }
+            Err(_) => client.read(&method, self.options).await?.value,
+        };
+        record.map(Some).with_context(|| format!("the validator shows no transaction with nonce {nonce}"))
     }
 
     /// Lists the payments, oldest first. Without `verifies_records`, they are one validator's word, which suffices
     /// to refuse a row, but not to send or skip one.
     pub async fn list_payments(&self, verifies_records: bool) -> anyhow::Result<Vec<EarlierPayment>> {
+        let payments = self.search_history(verifies_records, |_| Ok(())).await?;
+        self.date_payments(payments, verifies_records).await
+    }
+
+    /// Like [`Self::list_payments`] with proofs, which also show that no transaction within `bounds` is omitted.
+    pub async fn list_all_payments(&self, bounds: NonceBounds) -> anyhow::Result<Vec<EarlierPayment>> {
+        let (mut own_transactions, rows) = (OwnTransactions::new(self, bounds), self.index_rows());
+        let mut payments = self.search_history(true, |record| own_transactions.insert_record(record)).await?;
+        for (hold, record) in own_transactions.verify_nonces().await? {
+            // The record of a listed hold has no proof.
+            payments.retain(|payment| !payment.is_live_hold || payment.nonce != record.nonce);
+            if !self.is_released(&hold, bounds.slot).await {
+                let row = rows[&(hold.to, hold.amount)];
+                payments.push(EarlierPayment::new(&record, row, self.sender.wallet.get_id(), true));
+            }
+        }
+        self.date_payments(payments, true).await
+    }
+
+    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided.
+    async fn is_released(&self, hold: &HoldInfo, slot: Slot) -> bool {
+        let (client, HoldInfo { from, to, hold_id, amount, expiry_slot }) = (self.sender.get_client(), *hold);
+        if expiry_slot <= slot {
+            return true;
+        }
+        let state = client.read_once(&GetHold { from, hold_id }, self.options).await;
+        let Some(ending) = state.ok().and_then(|state| state.value.ending) else { return false };
+        let event = EventInfo::HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided };
+        ending.receipt.events.contains(&event) && check_against_proof(client, &ending).await.is_ok()
+    }
+
+    /// Sorts `payments`, and marks the recent ones.
+    async fn date_payments(
+        &self,
+        mut payments: Vec<EarlierPayment>,
+        verifies_times: bool,
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
+        let client = self.sender.get_client();
+        let latest = client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value;
+        payments.sort_by_key(|payment| payment.height);
+        for payment in &mut payments {
+            payment.is_recent = latest.timestamp_ms.saturating_sub(payment.timestamp_ms) < COPY_PERIOD_MS;
+        }
+        // The earlier ones are older still.
+        let is_old = |payment: &&EarlierPayment| !payment.is_recent && payment.height >= self.first_height;
+        if let Some(payment) = payments.iter().rfind(is_old).filter(|_| verifies_times) {
+            let latest_ms = prove_block_time(client, latest.height).await?;
+            let time_ms = prove_block_time(client, payment.height).await?;
+            ensure!(
+                latest_ms.saturating_sub(time_ms) >= COPY_PERIOD_MS,
+                "the validator dates transaction {} five days before its latest block, but the proven times are {} and {}",
+                payment.id,
+                format_time(time_ms),
+                format_time(latest_ms)
+            );
+        }
+        Ok(payments)
+    }
+
+    /// Returns a row's payment by its recipient's account and its amount.
+    fn index_rows(&self) -> HashMap<(AccountId, u64), &Payment> {
+        self.transfers.iter().map(|Transfer { leg, row, .. }| ((leg.to, leg.amount), &row.payment)).collect()
+    }
+
+    /// Lists the payments in the accounts' histories and live holds. Passes each proven record to `visit_record`.
+    async fn search_history(
+        &self,
+        verifies_records: bool,
+        mut visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
         let (client, payer) = (self.sender.get_client(), self.sender.wallet.get_id());
-        let rows: HashMap<(AccountId, u64), &Payment> = self
-            .transfers
-            .iter()
-            .map(|Transfer { leg, row, .. }| ((leg.to, leg.amount), &row.payment))
-            .collect();
+        let rows = self.index_rows();
         // A settlement pays several rows with one id.
         let mut assigned_counts = HashMap::<_, usize>::new();
         for attempt in self.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
@@ -139,26 +245,15 @@ impl Search<'_> {
             let key = (attempt.transaction.id, payment.wallet, payment.asset, payment.amount);
             *assigned_counts.entry(key).or_default() += 1;
         }
-        let build_payment = |record: &TransactionRecord, row: &Payment, is_live_hold| EarlierPayment {
-            payment: Payment { reference: record.reference.clone(), ..*row },
-            id: record.receipt.id,
-            transaction: record.transaction.clone(),
-            slot: record.slot,
-            timestamp_ms: record.timestamp_ms,
-            is_recent: false,
-            is_live_hold,
-            height: record.height,
-            nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
-        };
         let mut payments = Vec::new();
         for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
             for hold in holds.iter().filter(|hold| hold.from == account) {
                 if let Some(row) = rows.get(&(hold.to, hold.amount))
-                    && let Some(record) = self.read_hold_record(hold.hold_id).await?
+                    && let Some(record) = self.read_nonce_record(hold.hold_id).await?
                 {
-                    payments.push(build_payment(&record, row, true));
+                    payments.push(EarlierPayment::new(&record, row, payer, true));
                 }
             }
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
@@ -170,7 +265,9 @@ impl Search<'_> {
             };
             let collect_payments = async |postings: Vec<Posting<'_>>| {
                 if verifies_records {
-                    verify_postings(client, &postings, asset).await?;
+                    let records = list_provable_records(&postings, asset);
+                    verify_records(client, &records).await?;
+                    records.into_iter().try_for_each(&mut visit_record)?;
                 }
                 for Posting { record, kind, other_account, amount, .. } in postings {
                     let Ok(amount) = u64::try_from(-amount) else { continue };
@@ -191,11 +288,11 @@ impl Search<'_> {
                         *count -= 1;
                         continue;
                     }
-                    let mut payment = build_payment(record, row, false);
+                    let mut payment = EarlierPayment::new(record, row, payer, false);
                     // This capture does not repeat the reference of its hold.
                     if let Ok(transaction) = Transaction::decode(&record.transaction.0)
                         && let Instruction::CaptureHold { hold_id, .. } = transaction.body.instruction
-                        && let Some(hold_record) = self.read_hold_record(hold_id).await?
+                        && let Some(hold_record) = self.read_nonce_record(hold_id).await?
                     {
                         if verifies_records {
                             check_against_proof(client, &hold_record).await?;
@@ -209,27 +306,6 @@ impl Search<'_> {
             let heights = self.first_height..history.get_end_height();
             history.visit_postings(heights, opening_balance, collect_payments).await?;
         }
-        let now_ms =
-            client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value.timestamp_ms;
-        for payment in &mut payments {
-            payment.is_recent = now_ms.saturating_sub(payment.timestamp_ms) < COPY_PERIOD_MS;
-        }
-        payments.sort_by_key(|payment| payment.height);
         Ok(payments)
-    }
-
-    /// Fails unless the transaction before `nonce` precedes the end of the search. A validator could otherwise combine
-    /// the current nonce with a proven but old balance.
-    pub async fn verify_nonce(&self, nonce: u64) -> anyhow::Result<()> {
-        let has_whole_history = self.first_height == 1 && self.sender.state.predecessors.is_empty();
-        let Some(last_nonce) = nonce.checked_sub(1).filter(|_| has_whole_history) else { return Ok(()) };
-        let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
-        let actual = client.get_verified_nonce_receipt(wallet, last_nonce, self.options).await?.context.slot;
-        let expected = self.options.min_context_slot.unwrap_or_default();
-        ensure!(
-            actual <= expected,
-            "nonce {last_nonce} was consumed in slot {actual}, expected at most {expected}"
-        );
-        Ok(())
     }
 }

@@ -5,6 +5,7 @@ mod cell;
 pub mod duplicates;
 pub mod earlier_payments;
 mod misreads;
+pub mod own_transactions;
 mod references;
 pub mod results;
 pub mod sheet;

@@ -12,7 +12,7 @@ use mesa_types::{
     AccountId, Code, Envelope, Instruction, Reference, Slot, Transaction, TransactionId, WalletId,
 };
 
-use super::catalog::{Catalog, find_account};
+use super::catalog::{Catalog, find_verified_account};
 use super::format::format_events;
 use super::journal::{Journal, StateDirectory};
 use super::keys::{IdPolicy, WalletArgument, read_cosigner, read_wallet_key};
@@ -58,6 +58,7 @@ pub struct KeyArguments {
 pub struct Sender {
     pub wallet: Wallet,
     pub catalog: Catalog,
+    pub has_proven_markets: bool,
     pub commitment: Commitment,
     pub state: StateDirectory,
     pub id_policy: IdPolicy,
@@ -67,43 +68,22 @@ pub struct Sender {
 
 impl SignerArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, true).await
-    }
-
-    /// Without `compares_assets`, this waits for no second validator, and the instruction must contain no amount.
-    pub async fn open_sender_with(
-        &self,
-        network: &NetworkArguments,
-        compares_assets: bool,
-    ) -> anyhow::Result<Sender> {
         let draft = self.draft.clone().map(|path| (path, self.draft_expires_in));
-        Ok(Sender { draft, ..self.keys.open_sender_with(network, compares_assets).await? })
+        Ok(Sender { draft, ..self.keys.open_sender(network).await? })
     }
 }
 
 impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, true).await
-    }
-
-    async fn open_sender_with(
-        &self,
-        network: &NetworkArguments,
-        compares_assets: bool,
-    ) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
-        let catalog = if compares_assets {
-            Catalog::read_compared(&client).await?
-        } else {
-            Catalog::read(&client).await?
-        };
         let state = network.open_state_directory(&client)?;
         if let Some(slot) = state.read_last_slot(id) {
             // After a timeout the nonce may be stale, and the transaction is then superseded without an effect.
             let options = ReadOptions::CONFIRMED.with_min_slot(slot);
             tokio::time::timeout(CATCH_UP_TIMEOUT, client.read(&GetSlot {}, options)).await.ok();
         }
+        let (catalog, has_proven_markets) = Catalog::read_with_proof(&client).await?;
         let mut wallet = Wallet::open(client.clone(), id, key).await?;
         if let Some(text) = &self.sponsor {
             let (sponsor, key) = read_cosigner(text, &client).await?;
@@ -114,7 +94,15 @@ impl KeyArguments {
             wallet.add_cosigner(cosigner, key)?;
         }
         let id_policy = IdPolicy::new(network.allow_wallet_ids, Some(&self.key));
-        Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })
+        Ok(Sender {
+            state,
+            id_policy,
+            wallet,
+            catalog,
+            has_proven_markets,
+            commitment: self.commitment.into(),
+            draft: None,
+        })
     }
 }
 
@@ -209,6 +197,7 @@ impl ExecutionReport {
         })?;
         if let Some(record) = &report.record {
             state.write_last_slot(wallet, record.slot);
+            state.log_nonce(record);
         }
         Ok(report)
     }
@@ -286,6 +275,16 @@ impl ExecutionReport {
         self.outcome.get_applied()
     }
 
+    /// Ends the report without output if the transaction failed with `code`, and otherwise returns it.
+    pub fn discard_failure(self, code: Code, state: &StateDirectory) -> Option<Self> {
+        if self.record.as_ref().is_none_or(|record| record.receipt.code != code) {
+            return Some(self);
+        }
+        state.remove_unproven(&self.envelope);
+        self.journal.mark_reported(state);
+        None
+    }
+
     /// Prints the report, and fails unless the transaction applied.
     pub async fn print_outcome(
         self,
@@ -345,9 +344,9 @@ impl Sender {
         name.resolve_wallet(self.get_client()).await
     }
 
-    /// Returns the sender's account in `asset`.
+    /// Returns the sender's account in `asset`. Without the proof, it could be another asset's or a cosigner's.
     pub async fn find_own_account(&self, asset: &AssetInfo) -> anyhow::Result<AccountId> {
-        Ok(find_account(self.get_client(), self.wallet.get_id(), asset).await?.id)
+        Ok(find_verified_account(self.get_client(), self.wallet.get_id(), asset).await?.id)
     }
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {

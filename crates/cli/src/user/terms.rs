@@ -36,7 +36,7 @@ pub async fn print_terms(client: &Client, draft: &Draft, output: OutputFormat) -
 
 /// Returns the terms as JSON and as text.
 pub async fn describe_terms(client: &Client, draft: &Draft) -> anyhow::Result<(serde_json::Value, String)> {
-    describe_terms_with(client, &Catalog::read_compared(client).await?, draft).await
+    describe_terms_with(client, &Catalog::read_verified(client).await?, draft).await
 }
 
 async fn describe_terms_with(

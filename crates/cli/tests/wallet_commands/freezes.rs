@@ -53,3 +53,27 @@ fn deposits_are_read_again_from_the_slot_of_the_freeze() {
         assert_eq!(proxy.list_parameters(method).last().unwrap()["minContextSlot"], report["record"]["slot"]);
     }
 }
+
+#[test]
+fn omitted_deposit_is_frozen_and_a_market_without_one_is_no_error() {
+    let (shell, proxy) = start_with_deposit();
+    shell.run_text("market create CHF/EUR --lot-size 1 --tick-size 0.01 --key operator");
+    proxy.alter_values("getOrders", |seat| *seat = Value::Null);
+    let output = shell.run_text(&format!("{FREEZE} --rpc {} --output json", proxy.address));
+    assert!(is_deposit_frozen(&shell));
+    assert_eq!(output.lines().count(), 2);
+    assert!(shell.run_text("resolve --key operator").contains("has no interrupted transaction"));
+}
+
+/// No instruction freezes both, and a leader may put any transaction between two others.
+#[test]
+#[should_panic(expected = "the account and the deposit are frozen by different transactions")]
+fn known_issue_a_freeze_is_not_atomic() {
+    let (shell, _) = start_with_deposit();
+    let output = shell.run_text(&format!("{FREEZE} --output json"));
+    assert!(is_deposit_frozen(&shell));
+    assert!(
+        output.lines().any(|report| report.contains("account_frozen") && report.contains("seat_frozen")),
+        "the account and the deposit are frozen by different transactions"
+    );
+}

@@ -39,13 +39,14 @@ fn capture_of_a_whole_hold_proves_its_amount() {
 }
 
 #[test]
-#[should_panic(expected = "the row of the hidden hold was paid")]
-fn known_issue_validator_hides_a_live_hold_from_a_payout() {
+fn validator_cannot_hide_a_live_hold_from_a_payout() {
     let (shell, proxy) = start_with_hold();
     shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,20,EUR,held\n");
     let command = format!("payout pay.csv --key alice --rpc {}", proxy.address);
     shell.assert_failure(&command, "held for capture");
     proxy.alter_values("getHolds", |page| page["items"] = json!([]));
-    shell.build_command(&command).output().unwrap();
-    assert!(shell.read_balance("bob", "EUR") != "1000020.00", "the row of the hidden hold was paid");
+    shell.assert_failure(&command, "held for capture");
+    shell.run_text("hold void --key bob --from alice --id 0");
+    shell.run_text(&command);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
 }

@@ -3,6 +3,7 @@
 mod checks;
 mod duplicates;
 mod model;
+mod omissions;
 
 use std::path::PathBuf;
 use std::process::Stdio;

@@ -1,6 +1,8 @@
 //! Checks each answer against its request and against itself. These checks detect a defect between the executors
 //! and the caller; only a proof detects a Byzantine validator whose answers are consistent.
 
+#[cfg(test)]
+mod decoding_tests;
 mod receipts;
 mod responses;
 mod sequences;

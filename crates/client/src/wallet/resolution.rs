@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt};
-use mesa_api::{Commitment, ReadOptions, Receipt, Response};
+use mesa_api::{Commitment, Context, ReadOptions, Receipt, Response};
 use mesa_types::{Instruction, Slot};
 use tokio::time::Instant;
 
@@ -19,6 +19,9 @@ pub enum Resolution {
     Executed(Response<Receipt>),
     /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
     Superseded(Response<Receipt>),
+    /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
+    /// This is the result only if a `noop` is refused, as for a wallet without fee funds.
+    Expired(Context),
 }
 
 impl Wallet {
@@ -91,16 +94,50 @@ impl Wallet {
     ) -> Result<Vec<Resolution>, ClientError> {
         let nonces: Vec<_> = transactions.iter().map(|transaction| transaction.envelope.nonce).collect();
         let cancelled = if is_cancellation { transactions } else { &[] };
-        let slot =
-            self.consume_nonces(&nonces, cancelled, commitment).await.map_err(|error| match error {
-                // The caller does not know the id of a `noop`.
-                ClientError::OutcomeUnknown { last_status, .. } => {
-                    let chain_nonce = self.nonces.lock().get_first_unconsumed();
-                    let index = nonces.iter().position(|nonce| *nonce >= chain_nonce).unwrap_or(0);
-                    ClientError::OutcomeUnknown { id: transactions[index].id, last_status }
-                }
-                error => error,
-            })?;
+        match self.consume_nonces(&nonces, cancelled, commitment).await {
+            Ok(slot) => self.read_resolutions(transactions, slot, commitment).await,
+            // The caller does not know the id of a `noop`.
+            Err(ClientError::OutcomeUnknown { last_status, .. }) => {
+                let chain_nonce = self.nonces.lock().get_first_unconsumed();
+                let index = nonces.iter().position(|nonce| *nonce >= chain_nonce).unwrap_or(0);
+                Err(ClientError::OutcomeUnknown { id: transactions[index].id, last_status })
+            }
+            Err(error) if error.is_retryable() => Err(error),
+            Err(error) => self.prove_without_noops(transactions, commitment).await.ok_or(error),
+        }
+    }
+
+    /// Proves from the wallet's nonce how `transactions` ended, unless one can still apply.
+    async fn prove_without_noops(
+        &self,
+        transactions: &[SignedTransaction],
+        commitment: Commitment,
+    ) -> Option<Vec<Resolution>> {
+        let proven = self.client.read_verified_nonce(self.id, self.fee_account, commitment.into()).await;
+        let Response { context, value: chain_nonce } = proven.ok()?;
+        self.nonces.lock().observe_state(chain_nonce, context.slot);
+        let is_consumed = |transaction: &SignedTransaction| transaction.envelope.nonce < chain_nonce;
+        let consumed =
+            Vec::from_iter(transactions.iter().filter(|transaction| is_consumed(transaction)).cloned());
+        let mut resolutions =
+            self.read_resolutions(&consumed, context.slot, commitment).await.ok()?.into_iter();
+        let resolve = |transaction| match is_consumed(transaction) {
+            true => resolutions.next(),
+            false => {
+                (transaction.envelope.expiry_slot <= context.slot).then_some(Resolution::Expired(context))
+            }
+        };
+        transactions.iter().map(resolve).collect()
+    }
+
+    /// The nonces of `transactions` are consumed at `slot`.
+    async fn read_resolutions(
+        &self,
+        transactions: &[SignedTransaction],
+        slot: Slot,
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
+        let nonces = Vec::from_iter(transactions.iter().map(|transaction| transaction.envelope.nonce));
         let receipts = self.read_nonce_receipts(&nonces, slot, commitment).await?;
         let resolutions = receipts.into_iter().zip(transactions).map(|(proven, transaction)| {
             if proven.value.id == transaction.id {

@@ -14,6 +14,10 @@ use crate::verdict::{
 /// A set starts at least 128 windows after the start of the window that schedules it.
 const MIN_CHANGE_DELAY_SLOTS: u64 = 127 * 4;
 const RESULT_BYTES: usize = 128;
+const COMMITMENT_BYTES: usize = 36;
+const WALLET_BYTES: usize = 80;
+/// A market's record and its two commitments.
+const MARKET_BYTES: usize = 32 + 2 * COMMITMENT_BYTES;
 /// The offset in a proof's `state` of the accounts' root: after the global record, one commitment and one length.
 const ACCOUNTS_ROOT_OFFSET: usize = 24 + 36 + 4;
 
@@ -87,6 +91,42 @@ pub(crate) fn check_receipt_proof(
     compare_hashes("the proven result_hash", &head.compute_result_hash(), &block.head.compute_result_hash())
 }
 
+/// Returns the table commitment at `index` of a `state` whose hash is verified.
+fn get_commitment(state: &[u8], index: usize) -> &[u8] {
+    &state[24 + index * COMMITMENT_BYTES..][..COMMITMENT_BYTES]
+}
+
+fn compute_table_root(mut nodes: Vec<Hash>) -> Hash {
+    for _ in 0..16 {
+        nodes.resize(nodes.len().next_multiple_of(4), [0; 32]);
+        nodes = nodes.chunks(4).map(|children| blake3::hash(children.as_flattened()).into()).collect();
+    }
+    nodes.first().copied().unwrap_or_default()
+}
+
+/// Returns the commitments of the assets and of the markets, unless `catalog` is malformed.
+fn compute_catalog_commitments(catalog: &[u8]) -> Option<[Vec<u8>; 2]> {
+    let hash_parts = |parts: &[&[u8]]| Hash::from(blake3::hash(&parts.concat()));
+    let (asset_count, rest) = catalog.split_first_chunk::<4>()?;
+    let (assets, rest) = rest.split_at_checked(u32::from_le_bytes(*asset_count) as usize * 32)?;
+    let (market_count, rest) = rest.split_first_chunk::<4>()?;
+    let (markets, rest) = rest.split_at_checked(u32::from_le_bytes(*market_count) as usize * MARKET_BYTES)?;
+    let (policies, governance) = rest.split_first_chunk::<COMMITMENT_BYTES>()?;
+    let assets_root = compute_table_root(assets.as_chunks().0.to_vec());
+    let assets_root = match governance {
+        [0] => assets_root,
+        [1, hashes @ ..] => hash_parts(&[b"mesa-validators", &assets_root, hashes]),
+        _ => return None,
+    };
+    let markets_root =
+        compute_table_root(markets.chunks(MARKET_BYTES).map(|market| hash_parts(&[market])).collect());
+    let markets_root = match *policies == [0; COMMITMENT_BYTES] {
+        true => markets_root,
+        false => hash_parts(&[b"mesa-policies", &markets_root, policies]),
+    };
+    Some([[&asset_count[..], &assets_root].concat(), [&market_count[..], &markets_root].concat()])
+}
+
 pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) -> CheckResult {
     let answer = require_known(session.read_optional::<GetAccountProof>(view, json!({"account": id}))?)?;
     let proof = &answer.value;
@@ -99,6 +139,22 @@ pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) ->
         .map_err(|record| Failure::Wrong(format!("record has {} bytes, expected 32", record.len())))?;
     let root = state.get(ACCOUNTS_ROOT_OFFSET..ACCOUNTS_ROOT_OFFSET + 32).unwrap_or_default();
     compare_hashes("the accounts' root in state", root, &compute_root(proof, id, leaf)?)?;
+    // Release 0.3.0 sends neither field.
+    if let Some(owner) = proof.get("owner") {
+        let (wallet, mut record) =
+            (u32::from_le_bytes([leaf[0], leaf[1], leaf[2], leaf[3]]), read_base64(owner, "record")?);
+        record.extend([0; 128 - WALLET_BYTES]);
+        let root = compute_root(owner, wallet, blake3::hash(&record).into())?;
+        compare_hashes("the wallets' root in state", &get_commitment(&state, 0)[4..], &root)?;
+    }
+    if proof.get("catalog").is_some() {
+        let commitments = compute_catalog_commitments(&read_base64(proof, "catalog")?);
+        let expected = [2, 4].map(|index| get_commitment(&state, index).to_vec());
+        ensure_correct!(
+            commitments == Some(expected),
+            "catalog differs from the assets and markets in state"
+        );
+    }
     session.wait_for_height(answer.height)?;
     let expected = session.get_block(answer.height)?.head.compute_result_hash();
     compare_hashes("the proven result_hash", &head.compute_result_hash(), &expected)

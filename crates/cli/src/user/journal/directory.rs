@@ -204,6 +204,10 @@ impl StateDirectory {
         Ok(transactions.into_iter().map(|(_, found)| found).find(|found| found.id == id))
     }
 
+    pub(super) fn get_nonce_log_path(&self, wallet: WalletId) -> PathBuf {
+        self.path.join(format!("{wallet}.nonces-v1"))
+    }
+
     fn get_slot_path(&self, wallet: WalletId) -> PathBuf {
         self.path.join(format!("{wallet}.slot-v1"))
     }

@@ -5,6 +5,7 @@
 
 mod directory;
 mod migration;
+mod nonce_log;
 mod records;
 mod resolution;
 mod unproven;

@@ -24,6 +24,7 @@ impl From<Option<&Resolution>> for Ending {
             }
             Some(Resolution::Executed(proven)) => format!("failed with {}", format_name(&proven.value.code)),
             Some(Resolution::Superseded(_)) => "superseded by another transaction with the same nonce".into(),
+            Some(Resolution::Expired(_)) => "expired".into(),
             None => "not sent".into(),
         };
         Self::Unapplied { cause }

@@ -142,3 +142,15 @@ fn abandoned_set_is_dropped_unless_it_has_signed() {
         assert!(client.get_verified_balance(BOB_EUR, options).await.unwrap_err().is_contradiction());
     });
 }
+
+#[test]
+fn oversized_request_leaves_the_shared_connection_open() {
+    let shell = Shell::start(1);
+    run_test(async {
+        let connection = mesa_client::Connection::connect(&shell.cluster.get_rpc_address(0)).await.unwrap();
+        let request = mesa_api::methods::GetBalances { accounts: vec![AccountId(u32::MAX); 100_000] };
+        let error = connection.call(&request).await.unwrap_err();
+        connection.call(&GetBalance { account: BOB_EUR }).await.unwrap();
+        assert!(!error.is_retryable() && error.to_string().contains("expected at most 1048576"), "{error}");
+    });
+}

@@ -66,18 +66,3 @@ fn forged_history_neither_pays_nor_skips_a_row() {
     }
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 }
-
-#[test]
-#[should_panic(expected = "the hidden payment was repeated")]
-fn known_issue_validator_hides_a_payment_with_an_equal_credit() {
-    let shell = Shell::start(1);
-    shell.run_text("transfer --key bob --to alice --amount 5 --asset EUR --reference hidden");
-    shell.run_text("transfer --key alice --to carol --amount 5 --asset EUR --reference hidden");
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    proxy.alter_values("getHistory", |page| {
-        page["items"].as_array_mut().unwrap().retain(|record| record["reference"] != "hidden")
-    });
-    write_list(&shell, "pay.csv", &["3,5,EUR,hidden"]);
-    shell.build_command(&format!("payout pay.csv --key alice --rpc {}", proxy.address)).output().unwrap();
-    assert!(shell.read_balance("carol", "EUR") != "1000010.00", "the hidden payment was repeated");
-}

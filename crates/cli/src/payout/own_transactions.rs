@@ -1,0 +1,171 @@
+//! Proves that a search has seen every transaction that the payer sent: each consumed one nonce, and they are consecutive.
+
+use std::collections::HashSet;
+use std::pin::pin;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::StreamExt;
+use mesa_api::methods::{GetRawBlocks, GetTransactionByNonce};
+use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
+use mesa_client::{Connection, SignedTransaction};
+use mesa_types::{AccountId, Code, Slot};
+
+use super::earlier_payments::{Search, verify_records};
+use crate::user::execution::check_against_proof;
+use crate::user::postings::list_postings;
+
+const CONCURRENT_LOOKUPS: usize = 64;
+/// The most records that await their proofs.
+const PROOF_BATCH_RECORDS: usize = 4096;
+
+/// The payer's nonces that a search must cover.
+#[derive(Clone, Copy)]
+pub struct NonceBounds {
+    /// The user, or an earlier proof, shows that lower nonces need no search.
+    pub first_nonce: u64,
+    /// The payer's next nonce. It needs no proof, because no transaction applies with another one.
+    pub end_nonce: u64,
+    /// A slot in which `end_nonce` was the next one.
+    pub slot: Slot,
+}
+
+/// What the proven records show of the payer's transactions.
+pub struct OwnTransactions<'a> {
+    search: &'a Search<'a>,
+    bounds: NonceBounds,
+    /// The accounts whose history is searched.
+    accounts: HashSet<AccountId>,
+    /// The source, the recipient and the amount of each row.
+    legs: HashSet<(AccountId, AccountId, u64)>,
+    proven_nonces: HashSet<u64>,
+    /// The holds that match a row, with the records that placed them.
+    holds: Vec<(HoldInfo, TransactionRecord)>,
+    closed_holds: HashSet<(AccountId, u64)>,
+}
+
+impl<'a> OwnTransactions<'a> {
+    pub fn new(search: &'a Search<'a>, bounds: NonceBounds) -> Self {
+        let legs = search.transfers.iter().map(|transfer| transfer.leg);
+        Self {
+            search,
+            bounds,
+            accounts: legs.clone().map(|leg| leg.from).collect(),
+            legs: legs.map(|leg| (leg.from, leg.to, leg.amount)).collect(),
+            proven_nonces: HashSet::new(),
+            holds: Vec::new(),
+            closed_holds: HashSet::new(),
+        }
+    }
+
+    /// Adds a proven `record`.
+    pub fn insert_record(&mut self, record: &TransactionRecord) -> anyhow::Result<()> {
+        for event in &record.receipt.events {
+            if let EventInfo::HoldClosed { from, hold_id, .. } = *event {
+                self.closed_holds.insert((from, hold_id));
+            }
+        }
+        let (sender, NonceBounds { end_nonce, slot, .. }) = (self.search.sender, self.bounds);
+        let Some(nonce) = record.nonce.filter(|_| record.wallet == Some(sender.wallet.get_id())) else {
+            return Ok(());
+        };
+        // A later transaction supersedes the payout's first.
+        if nonce >= end_nonce || !self.proven_nonces.insert(nonce) {
+            return Ok(());
+        }
+        // A validator could otherwise combine the current nonce with a proven but old balance.
+        ensure!(
+            record.slot <= slot,
+            "nonce {nonce} was consumed in slot {}, expected at most {slot}",
+            record.slot
+        );
+        let chain_id = &sender.get_client().get_genesis().chain_id;
+        if record.receipt.code == Code::Applied
+            && let Ok(transaction) = SignedTransaction::decode(chain_id, record.transaction.0.clone())
+        {
+            ensure!(
+                transaction.envelope.expiry_slot <= slot
+                    || transaction.get_reserved_count() < end_nonce - nonce,
+                "the validator's history omitted the running payout that sent transaction {}",
+                transaction.id
+            );
+        }
+        for event in &record.receipt.events {
+            if let EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot } = *event
+                && self.legs.contains(&(from, to, amount))
+            {
+                self.holds.push((HoldInfo { from, to, hold_id, amount, expiry_slot }, record.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Proves and adds `records`, which the searched history lacks.
+    async fn insert_omitted(&mut self, records: Vec<TransactionRecord>) -> anyhow::Result<()> {
+        verify_records(self.search.sender.get_client(), &Vec::from_iter(&records)).await?;
+        for record in &records {
+            self.insert_record(record)?;
+            if let Some(account) = self.accounts.iter().find(|id| !list_postings(record, **id).is_empty()) {
+                bail!("the validator's history of account {account} omits transaction {}", record.receipt.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Proves each nonce that the history lacks, from the latest down to one that precedes the search. Returns the
+    /// matching holds that the history does not close.
+    pub async fn verify_nonces(mut self) -> anyhow::Result<Vec<(HoldInfo, TransactionRecord)>> {
+        let (search, mut known_nonces) = (self.search, self.proven_nonces.clone());
+        let nonces = (self.bounds.first_nonce..self.bounds.end_nonce).rev();
+        let lookups = futures_util::stream::iter(nonces.filter(move |nonce| !known_nonces.remove(nonce)))
+            .map(async |nonce| (nonce, search.read_nonce_record(nonce).await));
+        let (mut lookups, mut records) = (pin!(lookups.buffered(CONCURRENT_LOOKUPS)), Vec::new());
+        while let Some((nonce, result)) = lookups.next().await {
+            match result? {
+                Some(record) if record.height >= search.first_height => records.push(record),
+                record => {
+                    verify_boundary(search, nonce, record).await?;
+                    break;
+                }
+            }
+            if records.len() == PROOF_BATCH_RECORDS {
+                self.insert_omitted(std::mem::take(&mut records)).await?;
+            }
+        }
+        self.insert_omitted(records).await?;
+        self.holds.retain(|(hold, _)| !self.closed_holds.contains(&(hold.from, hold.hold_id)));
+        Ok(self.holds)
+    }
+}
+
+/// Fails unless `nonce` was consumed before the search. A `record` that is pruned, or precedes a restore or the trusted
+/// set, has no proof.
+async fn verify_boundary(
+    search: &Search<'_>,
+    nonce: u64,
+    record: Option<TransactionRecord>,
+) -> anyhow::Result<()> {
+    let (client, wallet) = (search.sender.get_client(), search.sender.wallet.get_id());
+    if let Some(record) = record
+        && check_against_proof(client, &record).await.is_ok()
+    {
+        return Ok(());
+    }
+    let first_height = search.first_height;
+    let confirm_boundary = async |connection: Connection| {
+        // Without this block, the validator may have pruned the transaction although the search includes it.
+        let method = GetRawBlocks { first_height, limit: Some(1), omit_receipts: true };
+        connection.read(&method, ReadOptions::CONFIRMED).await?;
+        match connection.read(&GetTransactionByNonce { wallet, nonce }, search.options).await {
+            Ok(response) => Ok(response.value.is_some_and(|record| record.height < first_height)),
+            Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(true),
+            Err(error) => Err(error),
+        }
+    };
+    client.confirm_by_stake(confirm_boundary).await.with_context(|| {
+        format!(
+            "no proof shows that nonce {nonce} of wallet {wallet} precedes the search; list more validators or an archive in \
+             --rpc, or pass --first-nonce {} if your own records show that",
+            nonce + 1
+        )
+    })
+}

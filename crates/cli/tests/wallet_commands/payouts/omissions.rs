@@ -1,0 +1,133 @@
+//! A validator that omits or misdates the payer's transactions makes no payout repeat one.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde_json::{Value, json};
+
+use super::write_list;
+use crate::proxy::{Faults, Proxy};
+use crate::shell::Shell;
+
+const PAYMENT: &str = "transfer --key alice --to carol --amount 5 --asset EUR --reference hidden";
+
+fn remove_hidden_records(page: &mut Value) {
+    page["items"].as_array_mut().unwrap().retain(|record| record["reference"] != "hidden")
+}
+
+fn report_pruned_history(response: &mut Value) {
+    let name = "history_unavailable";
+    response.as_object_mut().unwrap().remove("result");
+    response["error"] = json!({ "code": 2005, "message": name, "data": { "name": name } });
+}
+
+/// Returns a proxy and the command that pays the row of [`PAYMENT`] through it.
+fn prepare_payout(shell: &Shell) -> (Proxy, String) {
+    write_list(shell, "pay.csv", &["3,5,EUR,hidden"]);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let command = format!("payout pay.csv --key alice --rpc {}", proxy.address);
+    (proxy, command)
+}
+
+/// Waits until the blocks that `--since` adds exclude `record`, and returns a later record.
+fn send_later_transfer(shell: &Shell, record: &Value) -> Value {
+    while shell.run_json("status")["finalizedHeight"].as_u64()
+        < Some(record["height"].as_u64().unwrap() + 150)
+    {}
+    shell.run_json("transfer --key bob --to operator --amount 1")["record"].take()
+}
+
+fn format_since(record: &Value) -> String {
+    format!("--since {}", jiff::Timestamp::from_millisecond(record["timestampMs"].as_i64().unwrap()).unwrap())
+}
+
+#[test]
+fn validator_cannot_hide_a_payment_with_an_equal_credit() {
+    let shell = Shell::start(1);
+    shell.run_text("transfer --key bob --to alice --amount 5 --asset EUR --reference hidden");
+    shell.run_text(PAYMENT);
+    shell.run_text("wallet skip-nonce --key alice");
+    let (proxy, command) = prepare_payout(&shell);
+    let faults = Faults { alteration: Some(("getHistory", remove_hidden_records)), ..Faults::default() };
+    proxy.set_faults(faults);
+    shell.assert_failure(&command, "omits transaction");
+    let response_alteration = |response: &mut Value| response["result"]["value"] = Value::Null;
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getTransactionByNonce", response_alteration)),
+        ..faults
+    });
+    shell.assert_failure(&command, "shows no transaction with nonce 1");
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
+}
+
+#[test]
+fn validator_cannot_move_the_start_of_a_search() {
+    static FALSE_HEIGHT: AtomicU64 = AtomicU64::new(0);
+    let shell = Shell::start(1);
+    let record = shell.run_json(PAYMENT)["record"].take();
+    FALSE_HEIGHT.store(send_later_transfer(&shell, &record)["height"].as_u64().unwrap(), Ordering::Relaxed);
+    let (proxy, command) = prepare_payout(&shell);
+    proxy.alter_values("findHeight", |height| *height = json!(FALSE_HEIGHT.load(Ordering::Relaxed)));
+    shell.assert_failure(&format!("{command} {}", format_since(&record)), "but the preceding block is dated");
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
+}
+
+#[test]
+fn validator_cannot_make_a_recent_list_old() {
+    let shell = Shell::start(1);
+    write_list(&shell, "first.csv", &["2,1,EUR,a", "3,2,EUR,b"]);
+    shell.run_text("payout first.csv --key alice");
+    let (proxy, command) = prepare_payout(&shell);
+    write_list(&shell, "pay.csv", &["2,1,EUR,c", "3,2,EUR,d"]);
+    proxy.alter_values("getHistory", |page| {
+        page["items"].as_array_mut().unwrap().iter_mut().for_each(|record| record["timestampMs"] = json!(1))
+    });
+    shell.assert_failure(&command, "but the proven times are");
+}
+
+#[test]
+fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
+    let shell = Shell::start(4);
+    let first_record = shell.run_json("transfer --key bob --to operator --amount 1")["record"].take();
+    send_later_transfer(&shell, &first_record);
+    let record = shell.run_json(PAYMENT)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run");
+    let new_machine_command = format!("{command} --state-dir other {since}");
+    shell.run_text(&new_machine_command);
+    let faults = Faults {
+        alteration: Some(("getHistory", remove_hidden_records)),
+        response_alteration: Some(("getTransactionByNonce", report_pruned_history)),
+        ..Faults::default()
+    };
+    let others = [0, 1].map(|index| Proxy::start(&shell.cluster.get_rpc_address(index), None));
+    others.iter().chain([&proxy]).for_each(|proxy| proxy.set_faults(faults));
+    let expected = "pass --first-nonce 1";
+    // The search includes this payment.
+    shell.assert_failure(&format!("{command} {}", format_since(&record)), expected);
+    shell.assert_failure(&new_machine_command, expected);
+    shell.assert_failure(&format!("{new_machine_command} --rpc {}", others[0].address), expected);
+    shell.run_text(&format!("{new_machine_command} --rpc {}", others[1].address));
+    shell.run_text(&format!("{new_machine_command} --first-nonce 1"));
+    shell.run_text(&format!("{command} {since}"));
+}
+
+/// Such a transaction consumes no nonce of the payer, so the state is the same without it.
+#[test]
+#[should_panic(expected = "the hidden leg was paid again")]
+fn known_issue_validator_hides_another_senders_settlement_with_an_equal_credit() {
+    let shell = Shell::start(1);
+    for command in [
+        "create deal.json --leg bob,alice,5,EUR --leg alice,carol,5,EUR --reference hidden",
+        "sign deal.json --key alice --yes",
+        "sign deal.json --key bob --yes",
+        "submit deal.json",
+    ] {
+        shell.run_text(&format!("settle {command}"));
+    }
+    let (proxy, command) = prepare_payout(&shell);
+    shell.assert_failure(&command, "line 2: paid at");
+    proxy.alter_values("getHistory", remove_hidden_records);
+    shell.build_command(&command).output().unwrap();
+    assert!(shell.read_balance("carol", "EUR") != "1000010.00", "the hidden leg was paid again");
+}

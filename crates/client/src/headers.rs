@@ -1,0 +1,61 @@
+//! Proves a range of block headers.
+
+use std::ops::Range;
+
+use mesa_api::methods::GetRawBlocks;
+use mesa_api::{ReadOptions, ResultProof};
+use mesa_crypto::Committee;
+use mesa_types::BlockHeader;
+
+use crate::proof::{require_condition, verify_result};
+use crate::{Client, ClientError, Connection};
+
+/// The most blocks that are read above the range to find a confirmation.
+const MAX_DESCENDANT_COUNT: u64 = 4096;
+/// The page size for those blocks.
+const DESCENDANT_PAGE_ITEMS: u64 = 4;
+
+impl Client {
+    /// Returns the headers at `heights`, which a quorum's signatures prove. This downloads the blocks.
+    pub async fn get_verified_headers(&self, heights: Range<u64>) -> Result<Vec<BlockHeader>, ClientError> {
+        let heights = &heights;
+        self.retry_call(|connection| async move { self.read_proven_headers(&connection, heights).await })
+            .await
+    }
+
+    async fn read_proven_headers(
+        &self,
+        connection: &Connection,
+        heights: &Range<u64>,
+    ) -> Result<Vec<BlockHeader>, ClientError> {
+        let (mut headers, mut results, mut next_height) = (Vec::new(), Vec::new(), heights.start);
+        let confirmation = 'pages: loop {
+            let count = heights.end.saturating_sub(next_height).max(DESCENDANT_PAGE_ITEMS);
+            let limit = Some(count.min(mesa_api::limits::MAX_PAGE_ITEMS as u64) as u32);
+            let method = GetRawBlocks { first_height: next_height, limit, omit_receipts: true };
+            let blocks = connection.read(&method, ReadOptions::CONFIRMED).await?.value;
+            require_condition(
+                !blocks.is_empty() && next_height.saturating_sub(heights.end) < MAX_DESCENDANT_COUNT,
+                "no confirmation follows the headers",
+            )?;
+            for block in blocks {
+                require_condition(
+                    block.header.height == next_height
+                        && block.header.compute_id(&self.get_genesis().chain_id) == block.result.block_id,
+                    "a header is another block's",
+                )?;
+                headers.push(block.header);
+                results.push(block.result);
+                next_height += 1;
+                if let Some(confirmation) = block.confirmation.filter(|_| next_height >= heights.end) {
+                    break 'pages confirmation.0;
+                }
+            }
+        };
+        let proof = ResultProof { header: headers[0], results, confirmation };
+        let verify = |committee: &Committee| verify_result(committee, &proof, ReadOptions::CONFIRMED);
+        self.get_known_sets().verify_proof(connection, &proof, verify).await?;
+        headers.retain(|header| heights.contains(&header.height));
+        Ok(headers)
+    }
+}

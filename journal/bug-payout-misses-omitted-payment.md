@@ -1,0 +1,19 @@
+# A validator could hide a payment from a payout
+
+**Found** by model testers with a proxy that omitted a live hold, or a payment together with an equal credit: the row was paid again. By reading, a false `findHeight`, record height or record time did the same, and so did a hidden reservation.
+
+**Cause.** Each record was proven, but not that the list was complete, nor where it began.
+
+**Fix.** Every transaction of the payer consumes one nonce, and the payout applies only with the true next one. So the search proves a receipt for each nonce that the history lacks, down to one that precedes the search.
+One with a posting exposes the omission. A hold that matches a row is live unless the history closes it, it has expired, or its void is proven. The same receipts show a reservation.
+The time before `--since`, and the five days after which a list is no copy, are computed from proven headers.
+
+A pruned nonce has no proof, and a liar can call any nonce pruned. The state directory therefore logs the heights that its commands proved. Otherwise validators with over 1/3 of the stake must confirm it, or the user passes `--first-nonce`.
+RPC does not authenticate a validator, so they count with the lowest stakes. Checking `held` against the listed holds was rejected: a closed hold of the same amount passes.
+
+**Not fixed.** A settlement or capture that another wallet sent consumes no nonce of the payer. Omitted with an equal credit, it leaves the payer's wallet and account records as they are in a chain without it, so no proof of them can show it.
+Only every receipt of every block would, and a day has 8.6M blocks. A fix needs a posting count in the account record, which changes the state's format, or several validators for every payout.
+
+**Cost.** One lookup for each transaction of the payer that has no posting in the searched accounts, and one proof per block of those. `--since` downloads up to 513 blocks (65 with four validators), and an old match twice that.
+
+**Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded. The reservation has no test. Open: `known_issue_validator_hides_another_senders_settlement_with_an_equal_credit`.
