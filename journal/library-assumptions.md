@@ -46,8 +46,8 @@ Two assumptions cannot be checked against a document:
 - A device writes a 512-byte sector whole or not at all, and an interrupted write damages no other sector. An append rewrites
   the last partial 4 KiB block, as the page cache would. A device that breaks this damages a synced batch, which the scan reports
   as damage if the watermark or a later batch survives.
-- If the file system refuses `O_DIRECT`, a restart without a reboot after a failed `fdatasync` may read pages that never
-  reached the device. With `O_DIRECT`, the scan reads the device.
+- Pages that are written again after a failed `fdatasync` reach the device with the next successful one. A start
+  [relies on that](bug-failed-sync-trusted-after-restart.md).
 
 ## TLS (`rustls` 0.23.49)
 

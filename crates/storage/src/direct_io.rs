@@ -5,6 +5,8 @@
 
 #[cfg(test)]
 pub(crate) mod bad_sectors;
+#[cfg(test)]
+pub(crate) mod failed_syncs;
 
 use std::io::{self, Read};
 use std::ops::Range;

@@ -28,7 +28,7 @@ impl FileSystemInfo {
             tracing::warn!(%data_directory, "data_directory is in memory (tmpfs or ramfs): a reboot loses confirmed blocks and the signer state");
         }
         if !self.has_direct_io {
-            tracing::warn!(%data_directory, "data_directory does not support O_DIRECT: the page cache can hide damage, and a failed fdatasync requires a reboot");
+            tracing::warn!(%data_directory, "data_directory does not support O_DIRECT: the page cache can hide damage");
         }
     }
 }

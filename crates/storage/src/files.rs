@@ -66,6 +66,8 @@ impl NamedFile {
         #[cfg(test)]
         crate::direct_io::bad_sectors::check_write(self, offset, bytes.len())
             .add_context("write", &self.path)?;
+        #[cfg(test)]
+        crate::direct_io::failed_syncs::record_write(self, offset, bytes.len());
         self.file.write_all_at(bytes, offset).add_context("write", &self.path)
     }
 
@@ -80,6 +82,8 @@ impl NamedFile {
     }
 
     pub fn sync_data(&self) -> Result<()> {
+        #[cfg(test)]
+        crate::direct_io::failed_syncs::check_sync(self).add_context("fdatasync", &self.path)?;
         self.file.sync_data().add_context("fdatasync", &self.path)
     }
 }

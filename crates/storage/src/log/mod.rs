@@ -10,6 +10,7 @@ mod scan;
 #[cfg(test)]
 mod tests;
 mod thinning;
+mod unsynced_tail;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
@@ -133,7 +134,7 @@ impl ActiveSegment {
         Self::create(&directory.get_log_path(), header, prior_height, safety_state, buffer)
     }
 
-    /// Removes a torn tail. A batch that a killed process wrote without syncing becomes durable here.
+    /// Removes a torn tail.
     fn resume(
         log_path: &Path,
         name: SegmentName,

@@ -13,6 +13,7 @@ use super::compacted::CompactedSegment;
 use super::format::{
     DecodedRecord, FRAME_BYTES, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark, decode_record,
 };
+use super::unsynced_tail::rewrite_unsynced_tail;
 use super::{LogReader, RecordLocation, StoredSafetyState, WATERMARK_FILE};
 use crate::DataDirectory;
 use crate::direct_io::DirectReader;
@@ -44,6 +45,9 @@ impl LogScan {
             Err(error) if error.is_damage() => None,
             result => Some(result?),
         };
+        if let Some(name) = names.last() {
+            rewrite_unsynced_tail(&log_path, *name, watermark)?;
+        }
         let mut scan = Self::default();
         let first_index = names.iter().rposition(|name| name.prior_height <= above_height).unwrap_or(0);
         let mut expected_sequence = match names.get(first_index) {

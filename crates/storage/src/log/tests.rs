@@ -471,6 +471,32 @@ fn an_unreadable_block_of_a_segment_is_damage_and_the_other_batches_are_kept() {
     }
 }
 
+#[test]
+fn a_batch_whose_sync_failed_is_durable_once_a_start_has_read_it() {
+    use crate::direct_io::failed_syncs::{drop_cached_pages, fail_next_sync};
+
+    for has_watermark in [true, false] {
+        let fixture = Fixture::new();
+        fixture.write_batches(2, SEGMENT_BYTES);
+        let mut log = fixture.open(0).0;
+        let (path, records) = (
+            log.segment.file.path.clone(),
+            [build_proposal(3, 20_000), LogRecord::SafetyState(build_state(3))],
+        );
+        fail_next_sync(&path);
+        assert!(log.append_records(&records).is_err());
+        if !has_watermark {
+            fs::remove_file(&log.watermark_file.path).unwrap();
+        }
+        drop(log);
+        let expected = fixture.open(0).1;
+        assert_eq!(expected.safety_state, StoredSafetyState::Intact(build_state(3)));
+        drop_cached_pages(&path);
+        let actual = fixture.open(0).1;
+        assert_eq!((actual.safety_state, actual.records), (expected.safety_state, expected.records));
+    }
+}
+
 /// A start cannot tell which acked blocks the damaged batch held, so it discards the intact state that follows.
 #[test]
 #[should_panic(expected = "damage in an earlier batch cost the safety state")]

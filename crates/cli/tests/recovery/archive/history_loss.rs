@@ -266,6 +266,10 @@ fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
     std::fs::write(&config_path, text.replace(&absent_archive.get_address(), &archive.get_address()))
         .unwrap();
 
+    // Unlike a full disk, the limit also refuses the overwrite with which a start syncs the killed process's last batch.
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    mesa_storage::BlockLog::open(&mesa_storage::DataDirectory::open(&data_path, chain_id).unwrap(), 0)
+        .unwrap();
     let run_on_full_disk = || {
         let mut command = Command::new("sh");
         command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$0" validator --config "$1""#, PROGRAM]);
@@ -273,6 +277,7 @@ fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
         let output = spawn_child(command).unwrap().wait_with_output().unwrap();
         let log = String::from_utf8(output.stderr).unwrap();
         assert!(log.contains("too large"), "{log}");
+        println!("{log}");
     };
     run_on_full_disk();
     assert_eq!(read_first_stored_height(&data_path), 1, "no archive has answered");
