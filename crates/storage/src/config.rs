@@ -40,8 +40,10 @@ pub struct StoreConfig {
     pub min_compaction_bytes: u64,
     /// The number of index entries that are kept in memory before they are written as a sorted run.
     pub index_memory_entries: usize,
-    /// The limit on the read rate of the scrub. 0 disables the scrub.
+    /// The read rate of the scrub, unless `max_scrub_duration` needs a higher one. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
+    /// The scrub pauses only while its pass is on course to end within this time.
+    pub max_scrub_duration: Duration,
     /// The minimum time between the starts of two passes of the scrub.
     pub scrub_interval: Duration,
 }
@@ -63,6 +65,7 @@ impl Default for StoreConfig {
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,
             scrub_bytes_per_second: 32 << 20,
+            max_scrub_duration: Duration::from_secs(86_400),
             scrub_interval: Duration::from_secs(600),
         }
     }

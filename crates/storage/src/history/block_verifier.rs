@@ -23,6 +23,8 @@ pub(super) struct BlockVerifier<'a> {
     rows: DirectReader,
     data: DirectReader,
     log: SequentialLogReader,
+    /// The receipts of the rows that were read since the caller last reset it.
+    pub receipt_count: u64,
 }
 
 impl<'a> BlockVerifier<'a> {
@@ -34,6 +36,7 @@ impl<'a> BlockVerifier<'a> {
             rows: DirectReader::open(&volume.path.join(ROWS_FILE))?,
             data: DirectReader::open(&volume.path.join(DATA_FILE))?,
             log: SequentialLogReader::new(volume.context.log.clone()),
+            receipt_count: 0,
         })
     }
 
@@ -50,6 +53,7 @@ impl<'a> BlockVerifier<'a> {
             self.rows.read_ahead(row_offset, ROW_BYTES, ROWS_READ_AHEAD_BYTES)?,
             &self.path,
         )?;
+        self.receipt_count += u64::from(row.receipt_count);
         let record = row.get_proposal().map(|location| self.log.verify_record(&location)).transpose()?;
         if row.derivation.is_some() {
             return self.files.read_metadata(&row).map(drop);

@@ -1,9 +1,11 @@
 //! The scrub: a paced background pass over every stored byte that a read or a restart could need.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use super::History;
 use super::block_verifier::BlockVerifier;
 use super::damage::ALL_HEIGHTS;
 use super::height_set::intersect_ranges;
@@ -18,6 +20,38 @@ const STEP_BLOCKS: u64 = 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PROGRESS_SAVE_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A page of a run has about as many bytes as this many receipts with their transactions.
+const RECEIPTS_PER_RUN_PAGE: u64 = 12;
+
+/// Spreads a pass over `max_scrub_duration`. It counts work in receipts, because the bytes that are read include
+/// read-ahead and are not known in advance.
+struct PassSchedule {
+    start_time: Instant,
+    max_duration: Duration,
+    total_work: u64,
+    completed_work: u64,
+}
+
+impl PassSchedule {
+    fn new(history: &History) -> Self {
+        let count_work = |volume: &Arc<Volume>| {
+            let page_count: u64 = volume.list_runs().iter().map(|run| run.get_page_count()).sum();
+            u64::from(volume.get_receipt_count()) + page_count * RECEIPTS_PER_RUN_PAGE
+        };
+        Self {
+            start_time: Instant::now(),
+            max_duration: history.config.max_scrub_duration,
+            total_work: history.list_volumes().iter().map(count_work).sum(),
+            completed_work: 0,
+        }
+    }
+
+    /// Returns the latest time at which the pass must continue.
+    fn get_deadline(&self) -> Instant {
+        let fraction = (self.completed_work + 1) as f64 / (self.total_work + 1) as f64;
+        self.start_time + self.max_duration.mul_f64(fraction.min(1.0))
+    }
+}
 
 pub(crate) struct Scrub<'a> {
     shared: &'a Shared,
@@ -27,6 +61,7 @@ pub(crate) struct Scrub<'a> {
     next_save_time: Instant,
     /// The time by which the rate limit allows the bytes that were read.
     next_read_time: Instant,
+    schedule: PassSchedule,
     /// The snapshots that existed at the end of the preceding pass.
     snapshot_heights: Vec<u64>,
 }
@@ -42,6 +77,7 @@ impl<'a> Scrub<'a> {
             next_pass_time: now + history.config.scrub_interval,
             next_save_time: now + PROGRESS_SAVE_INTERVAL,
             next_read_time: now,
+            schedule: PassSchedule::new(history),
             snapshot_heights: Vec::new(),
         };
         loop {
@@ -91,6 +127,7 @@ impl<'a> Scrub<'a> {
             (None, None) if now >= self.next_pass_time => {
                 self.next_pass_time = now + history.config.scrub_interval;
                 self.remaining_heights = Some(0..history.get_end_height());
+                self.schedule = PassSchedule::new(history);
             }
             (None, None) => self.shared.stop.sleep_until(self.next_pass_time.min(now + POLL_INTERVAL))?,
         }
@@ -145,6 +182,7 @@ impl<'a> Scrub<'a> {
                     first_error.get_or_insert((height, error));
                 }
             }
+            self.schedule.completed_work += std::mem::take(&mut verifier.receipt_count) * u64::from(is_paced);
             self.count_bytes(verifier.take_read_byte_count(), is_paced)?;
         }
         if let Some((first_height, error)) = &first_error {
@@ -170,6 +208,7 @@ impl<'a> Scrub<'a> {
             let result = Cursor::open_sequential(run).and_then(|mut cursor| {
                 (0..run.get_page_count()).try_for_each(|page_index| {
                     let byte_count = size_of_val(cursor.get_page(0, page_index)?);
+                    self.schedule.completed_work += RECEIPTS_PER_RUN_PAGE;
                     self.count_bytes(byte_count as u64, true)
                 })
             });
@@ -224,7 +263,8 @@ impl<'a> Scrub<'a> {
         let duration =
             Duration::from_secs_f64(byte_count as f64 / history.config.scrub_bytes_per_second as f64);
         // The time of the read itself counts toward its share.
-        self.next_read_time = (self.next_read_time + duration).max(Instant::now());
+        self.next_read_time =
+            (self.next_read_time + duration).min(self.schedule.get_deadline()).max(Instant::now());
         self.shared.stop.sleep_until(self.next_read_time)
     }
 }

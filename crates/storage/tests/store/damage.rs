@@ -144,6 +144,22 @@ fn the_scrub_covers_every_byte_of_the_rows_and_the_data() {
     }
 }
 
+/// At its configured rate, the pass would take days.
+#[test]
+fn the_scrub_exceeds_its_rate_to_end_a_pass_in_time() {
+    let model = ChainModel::new(100, 12);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    invert_bytes(&find_file(path.path(), "rows"), [109 * (SNAPSHOT_HEIGHT as usize - 2)]);
+    let config = StoreConfig {
+        scrub_bytes_per_second: 1,
+        max_scrub_duration: Duration::from_millis(200),
+        ..build_config()
+    };
+    let node = Node::start(path.path(), &model, config);
+    wait_until(|| node.store.get_health().scrub_pass_count == 1);
+    assert_eq!(node.store.get_health().damaged_block_count, 1);
+}
+
 #[test]
 fn a_read_that_finds_damage_directs_the_scrub_to_it() {
     let model = ChainModel::new(100, 12);
