@@ -65,6 +65,11 @@ impl Query<'_> {
         prefix | (hash >> 34) as u32
     }
 
+    /// Whether only builds with [`EXTENDED_INDEX_RULES_VERSION`] write this query's keys.
+    pub fn is_extended(&self) -> bool {
+        matches!(self, Self::Trader(_) | Self::HoldEnding(..))
+    }
+
     /// Returns `record`, which the index lists under this query's key, unless the key's hash only collides. A record
     /// without that key is an error.
     pub fn check_candidate(&self, record: TransactionRecord) -> Result<Option<TransactionRecord>> {
@@ -166,6 +171,17 @@ fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, is_extended: bool,
         }
         compute_reference_key(entry).map(visit);
     }
+}
+
+/// Returns a key of a fill or a hold ending in `receipts`, with the index of its receipt.
+pub(super) fn find_extended_key(receipts: &ReceiptList) -> Option<(u32, u32)> {
+    let compute_key = |event| match event {
+        Event::Fill { maker, .. } => Some(Query::Trader(maker.wallet).compute_key()),
+        Event::HoldClosed { from, hold_id, .. } => Some(Query::HoldEnding(from, hold_id).compute_key()),
+        _ => None,
+    };
+    let mut indexed = (0..).zip(receipts.iter()).filter(|(_, receipt)| !receipt.get_code().is_rejection());
+    indexed.find_map(|(index, receipt)| Some((receipt.iter_events().find_map(compute_key)?, index)))
 }
 
 /// Returns the distinct index entries of a block, by ascending ordinal. A rejected entry has none.

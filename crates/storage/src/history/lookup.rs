@@ -44,7 +44,7 @@ impl ChainStore {
         let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
         let mut lookup =
             Lookup { queries, confirmed_height, pending, outcomes: vec![Ok(None); queries.len()] };
-        for (heights, source) in self.shared.list_sources(&chain).iter().rev() {
+        for (heights, source) in self.list_indexed_sources(&chain, queries).iter().rev() {
             match source {
                 _ if lookup.pending.is_empty() => break,
                 Source::Missing => lookup.search_index(source, |_| Err(describe_gap(heights))),

@@ -9,6 +9,7 @@ mod damage;
 mod data_file;
 mod derivation;
 pub(crate) mod height_set;
+mod index_check;
 pub(crate) mod keys;
 mod lookup;
 mod manifest;
@@ -39,6 +40,7 @@ use parking_lot::{Mutex, RwLock};
 use self::block_file::{BlockParts, DATA_FILE};
 use self::chunk_cache::ChunkCache;
 use self::damage::{HealthCounters, ScrubRecord};
+use self::index_check::IndexCheck;
 use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
 use self::pruned_time::PrunedRange;
@@ -86,6 +88,7 @@ pub(crate) struct History {
     volumes: RwLock<Vec<Arc<Volume>>>,
     retention: RetentionHeights,
     pruned_range: Mutex<PrunedRange>,
+    index_check: IndexCheck,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Held during a backfill, which pruning must not deprive of its volume.
@@ -153,6 +156,7 @@ impl History {
             volumes,
             retention,
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
+            index_check: IndexCheck::default(),
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
             maintenance_lock: Mutex::default(),
@@ -161,6 +165,7 @@ impl History {
         // On a full disk, any write of the replay would fail before the maintenance thread has freed space.
         history.prune_now(history.get_end_height().saturating_sub(1))?;
         history.check_structure()?;
+        history.start_index_check()?;
         Ok(history)
     }
 
@@ -356,7 +361,8 @@ impl History {
         self.prune_expired(finalized_height, &StopSignal::default())
     }
 
-    /// Prunes, and then rebuilds or merges at most one run per volume. Returns whether more work may remain.
+    /// Prunes, rebuilds or merges at most one run per volume, and continues the index check. Returns whether more work may
+    /// remain.
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
         let _guard = self.maintenance_lock.lock();
         self.prune_expired(finalized_height, stop)?;
@@ -370,7 +376,7 @@ impl History {
                 result => has_worked |= result?,
             }
         }
-        Ok(has_worked)
+        Ok(self.continue_index_check(stop)? || has_worked)
     }
 
     /// Compacts at most one log segment from `next_sequence`, below the older snapshot, where a start does not read it.

@@ -271,6 +271,27 @@ impl ChainStore {
         )
     }
 
+    /// Like [`Self::list_sources`], but the heights whose index may lack the keys of `queries` count as missing.
+    pub(super) fn list_indexed_sources<'a>(
+        &self,
+        chain: &'a Chain,
+        queries: &[Query<'_>],
+    ) -> Vec<(Range<u64>, Source<'a>)> {
+        let is_extended = queries.iter().any(Query::is_extended);
+        let unchecked_end_height =
+            if is_extended { self.shared.history.get_unchecked_end_height() } else { 0 };
+        let mut sources = Vec::new();
+        for (mut heights, source) in self.shared.list_sources(chain) {
+            if matches!(source, Source::Stored(_)) && heights.start < unchecked_end_height {
+                let end_height = unchecked_end_height.min(heights.end);
+                sources
+                    .push((std::mem::replace(&mut heights.start, end_height)..end_height, Source::Missing));
+            }
+            sources.extend((!heights.is_empty()).then_some((heights, source)));
+        }
+        sources
+    }
+
     /// Searches one source, whose `heights` overlap `bounds`.
     fn search_source(
         &self,
@@ -301,7 +322,7 @@ impl ChainStore {
             height: position.height.min(*request.heights.end()) + 1,
             index: 0,
         };
-        let mut sources = self.shared.list_sources(&chain);
+        let mut sources = self.list_indexed_sources(&chain, &[query]);
         match request.cursor {
             Some(cursor) if request.is_descending => bounds.end = bounds.end.min(cursor),
             Some(cursor) => {

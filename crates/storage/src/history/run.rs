@@ -86,7 +86,7 @@ impl Run {
     }
 
     /// Marks the run for a rebuild if `error` is damage, which readers then see as unavailable history.
-    fn note_damage(&self, error: StorageError) -> StorageError {
+    pub fn note_damage(&self, error: StorageError) -> StorageError {
         if !error.is_damage() {
             return error;
         }

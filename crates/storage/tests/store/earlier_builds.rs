@@ -5,7 +5,7 @@ use mesa_types::receipt::OrderChange;
 use mesa_types::{Event, Hash, MarketId, ReceiptList, Side, WalletId};
 
 use crate::chain_model::*;
-use crate::history::list_volume_files;
+use crate::history::{invert_bytes, list_volume_files, run_backfill};
 
 const MAKER: WalletId = WalletId(7);
 const FILL_HEIGHT: u64 = 10;
@@ -37,30 +37,50 @@ fn write_directory(model: &ChainModel) -> tempfile::TempDir {
     path
 }
 
-/// A build without rules version 3 indexes every block as one of version 2, and no file records which build wrote a run.
+/// A build without rules version 3 indexes every block as one of version 2, and no run names its writer. An unreadable
+/// block above the fill suspends the check, as a long history delays it.
 #[test]
-#[should_panic(expected = "the fill is omitted without an error")]
-fn known_issue_an_outdated_index_omits_the_fills_of_version_3_blocks() {
+fn an_outdated_index_is_rebuilt_and_omits_no_fill_meanwhile() {
     let model = build_model_with_fill(3);
-    let (path, outdated_path) = (write_directory(&model), write_directory(&build_model_with_fill(2)));
-    let count_fills = || {
-        let request = PageRequest {
-            level: ReadLevel::Finalized,
-            heights: 1..=SNAPSHOT_HEIGHT,
-            cursor: None,
-            is_descending: true,
-            limit: 10,
+    for has_damaged_block in [false, true] {
+        let (path, outdated_path) = (write_directory(&model), write_directory(&build_model_with_fill(2)));
+        for source in
+            [".run", "manifest"].into_iter().flat_map(|name| list_volume_files(outdated_path.path(), name))
+        {
+            std::fs::copy(&source, path.path().join(source.strip_prefix(outdated_path.path()).unwrap()))
+                .unwrap();
+        }
+        // Earlier builds do not write this file.
+        let record_path = path.path().join("history/index-check");
+        let _ = std::fs::remove_file(&record_path);
+        let rows_path = list_volume_files(path.path(), "rows").remove(0);
+        invert_bytes(&rows_path, has_damaged_block.then_some(109 * 20));
+        let count_fills = |node: &Node, first_height| {
+            let request = PageRequest {
+                level: ReadLevel::Finalized,
+                heights: first_height..=SNAPSHOT_HEIGHT,
+                cursor: None,
+                is_descending: true,
+                limit: 10,
+            };
+            node.store.list_by_trader(MAKER, &request).map(|page| page.records.len())
         };
+        // The second start resumes from the record.
+        for _ in 0..2 * usize::from(has_damaged_block) {
+            let node = Node::start(path.path(), &model, build_config());
+            let expected = StorageError::HistoryUnavailable { first_height: 1, last_height: 21 };
+            assert_eq!((count_fills(&node, 1), count_fills(&node, 22)), (Err(expected), Ok(0)));
+            wait_until(|| record_path.exists());
+        }
         let node = Node::start(path.path(), &model, build_config());
-        node.store.list_by_trader(MAKER, &request).map(|page| page.records.len())
-    };
-    assert_eq!(count_fills(), Ok(1));
-    for source in
-        [".run", "manifest"].into_iter().flat_map(|name| list_volume_files(outdated_path.path(), name))
-    {
-        std::fs::copy(&source, path.path().join(source.strip_prefix(outdated_path.path()).unwrap())).unwrap();
+        run_backfill(&node.store, &model);
+        node.store.flush().unwrap();
+        wait_until(|| {
+            let actual = count_fills(&node, 1);
+            assert_ne!(actual, Ok(0), "the fill is omitted without an error");
+            actual == Ok(1)
+        });
     }
-    assert_ne!(count_fills(), Ok(0), "the fill is omitted without an error");
 }
 
 /// Only a replay recomputes receipts, and it starts at a snapshot. Release 0.3.0 published snapshots above wrong ones.
