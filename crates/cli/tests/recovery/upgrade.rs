@@ -87,17 +87,35 @@ fn blocks_of_version_1_replay_and_pass_the_audit_after_the_activation() {
 
 #[test]
 fn a_network_directory_of_cac4a66_resumes_with_its_configuration() {
-    assert_network_resumes("network-cac4a66");
+    assert_network_resumes("network-cac4a66", 0);
 }
 
 #[test]
 fn a_network_directory_of_772eec4_resumes_with_its_configuration() {
-    assert_network_resumes("network-772eec4");
+    assert_network_resumes("network-772eec4", 0);
+}
+
+/// Its history also has derived rows, a captured hold and a fill. `answers.json` has that release's answers for them.
+#[test]
+fn a_network_directory_of_4bffb0f_resumes_with_its_configuration_and_answers() {
+    use mesa_client::api::methods::{GetFills, GetHold};
+    use mesa_types::{AccountId, WalletId};
+
+    let network = assert_network_resumes("network-4bffb0f", 5);
+    let actual = network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await.unwrap();
+        let hold = connection.read(&GetHold { from: AccountId(9), hold_id: 0 }, ReadOptions::FINALIZED).await;
+        let fills_query = GetFills { wallet: WalletId(1), cursor: None, limit: None };
+        let fills = connection.read(&fills_query, ReadOptions::FINALIZED).await;
+        (hold.unwrap().value, fills.unwrap().value)
+    });
+    let answers = std::fs::read(network.cluster.get_directory().get_path().join("answers.json")).unwrap();
+    assert_eq!(actual, serde_json::from_slice(&answers).unwrap());
 }
 
 /// The fixture is the directory of a released build's one-validator network, which was killed after two payments,
 /// the second of them above its newest snapshot. Only its ports are changed, to free ones.
-fn assert_network_resumes(fixture_name: &str) {
+fn assert_network_resumes(fixture_name: &str, other_transaction_count: usize) -> PaymentCluster {
     let mut cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(1)).unwrap();
     cluster.wipe_validator(0).unwrap();
     let (path, config) = (cluster.get_directory().get_path(), cluster.get_config(0));
@@ -123,6 +141,7 @@ fn assert_network_resumes(fixture_name: &str) {
     network.confirm_payments(0);
     network.assert_has_payments(0);
     let codes: Vec<_> = list_blocks(&network).into_iter().flat_map(|(_, codes)| codes).collect();
-    assert_eq!(codes, [Code::Applied; 2 + PAYMENTS_PER_BATCH]);
+    assert_eq!(codes, vec![Code::Applied; 2 + other_transaction_count + PAYMENTS_PER_BATCH]);
     assert!(!std::fs::read_to_string(network.cluster.get_log_path(0)).unwrap().contains("damaged"));
+    network
 }
