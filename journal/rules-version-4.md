@@ -10,6 +10,11 @@ Four validators of 0.3.0 were upgraded one at a time and then approved version 4
 It accepted every receipt, including about 150 in which a quote removed a stale order, and the command of 0.3.0 accepted the 30 of those that it was given. There was no incident, and `mesa audit` passed.
 In a second run, a validator that stayed on 0.3.0 halted at the activation, and caught up on the new build.
 
+## The model checker's counts
+
+Two tests require equal state counts under every version, and version 4 had 19 more. The version changes the block ids, which break ties between the blocks of a slot; versions 1 to 3 had the same order by chance.
+With descending ids all four versions have 115,580 states, and with ascending ones 115,599. The model now builds ascending ids, and the assertion is unchanged.
+
 ## Left out
 
 **A stolen key consumes the nonces of a wallet that requires approval.** Admission refuses such a transaction, so it takes a faulty leader, or a transaction that was queued before the policy was set.

@@ -136,9 +136,14 @@ impl Universe {
                 max_payload_bytes: 0,
                 pending_ancestors: Vec::new(),
             };
-            let block = template
-                .build_block(&protocol.get_chain_id(), Bytes::new(), index as u64)
-                .expect("an empty block is valid");
+            // Ids break ties between the blocks of a slot, so they ascend by index under every rules version.
+            let block = (0..)
+                .map(|timestamp_ms| {
+                    template.build_block(&protocol.get_chain_id(), Bytes::new(), timestamp_ms)
+                })
+                .map(|block| block.expect("an empty block is valid"))
+                .find(|block| usize::from(block.get_id().0[0] >> 4) == index)
+                .expect("the timestamps are unbounded");
             let (id, window) = (block.get_id(), get_window(template.slot));
             // The parent's version selects the schedule, and genesis has the first version.
             let leader = match &parent.proposal {
