@@ -6,8 +6,8 @@ use std::time::Duration;
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{
-    AddressError, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response, WalletAddress,
-    WalletName,
+    AddressError, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response, ServedResponse,
+    WalletAddress, WalletName,
 };
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{ChainId, Hash, Slot, WalletId};
@@ -155,6 +155,22 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
         self.retry_call(|connection| self.read_checked(connection, method, options)).await
+    }
+
+    /// Like [`Self::read`], and also returns whether the validator is stale. It then answers only with a minimum slot.
+    pub async fn read_with_staleness<M: ReadMethod>(
+        &self,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<ServedResponse<M::Output>, ClientError> {
+        self.retry_call(|connection| async move {
+            let ServedResponse { context, value, stale } =
+                connection.read_with_staleness(method, options).await?;
+            let response = Response { context, value };
+            check_response(&self.get_genesis().chain_id, method, Some(options), &response)?;
+            Ok(ServedResponse { context, value: response.value, stale })
+        })
+        .await
     }
 
     /// Like [`Self::read`], but asks each validator at most once.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::SinkExt;
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::GetSlot;
-use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServerMessage};
+use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServedResponse, ServerMessage};
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -77,9 +77,13 @@ pub(crate) struct ReadParams<'a, M> {
 
 /// Decodes a JSON-RPC response.
 pub(crate) fn decode_response<T: DeserializeOwned>(text: &str) -> Result<Response<T>, ClientError> {
+    decode_result(text)
+}
+
+fn decode_result<T: DeserializeOwned>(text: &str) -> Result<T, ClientError> {
     #[derive(Deserialize)]
     struct Reply<T> {
-        result: Option<Response<T>>,
+        result: Option<T>,
         error: Option<RpcError>,
     }
     match serde_json::from_str(text)? {
@@ -179,6 +183,15 @@ impl Connection {
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
         decode_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+    }
+
+    /// Like [`Self::read`], and also returns whether the validator is stale.
+    pub async fn read_with_staleness<M: ReadMethod>(
+        &self,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<ServedResponse<M::Output>, ClientError> {
+        decode_result(&self.send_request(M::NAME, ReadParams { method, options }).await?)
     }
 
     async fn send_request(

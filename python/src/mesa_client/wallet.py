@@ -30,9 +30,18 @@ from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
 _NOOP = noop()
+"""The wallet's own, which has no salt."""
 _MAX_STORAGE_SECONDS = 10
 """The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
 _GAP_POLL_SECONDS = 0.005
+_MAX_EXIT_FEE_UNITS = 2
+"""Those of an exit with seven guardians."""
+_WITHDRAW_TAG, _CANCEL_ORDER_TAG, _REPLACE_QUOTES_TAG = 10, 12, 13
+
+
+def _is_exit(instruction: Instruction) -> bool:
+    tag, has_no_quote = instruction.encoding[0], instruction.encoding[5:] == bytes(1)
+    return tag in (_WITHDRAW_TAG, _CANCEL_ORDER_TAG) or (tag == _REPLACE_QUOTES_TAG and has_no_quote)
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,6 +81,7 @@ class Wallet:
         """The sponsor and its fee account."""
         self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
+        self._lacks_increased_fee = False
         self._nonces = NonceTracker(info.nonce)
         self._assignment_lock = asyncio.Lock()
 
@@ -105,6 +115,7 @@ class Wallet:
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:
         """Signs with the known keys and the chain's next nonce, so the wallet's next transaction voids it."""
         expiry_slot = await self.client.estimate_slot_after(lifetime)
+        await self._check_exit_funds([instruction], expiry_slot)
         # The validator that answers may lag behind an outcome that another one reported.
         nonce = max((await self._refresh_nonce()).value.nonce, self._nonces.outcome_nonce)
         body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
@@ -129,6 +140,7 @@ class Wallet:
         """Signs with consecutive nonces and the required fee. Store the result if it must survive a crash."""
         instructions = list(instructions)
         expiry_slot = await self._estimate_expiry_slot()
+        await self._check_exit_funds(instructions, expiry_slot)
         await self._synchronize_nonces()
         transactions = [
             self._sign_instruction(nonce, expiry_slot, instruction)
@@ -138,6 +150,15 @@ class Wallet:
         for transaction in transactions:
             self._nonces.register_transaction(transaction, storage_timeout)
         return transactions
+
+    async def _check_exit_funds(self, instructions: Sequence[Instruction], expiry_slot: int) -> None:
+        """Before a fee increase, records whether an exit needs the current fee, which can go unpaid."""
+        first_fee, last_fee = self.client.list_min_fees(expiry_slot)
+        if first_fee < last_fee and any(map(_is_exit, instructions)):
+            account = self._sponsor[1] if self._sponsor else self._fee_account
+            funds = (await self.client.get_balance(account, commitment="confirmed")).value
+            max_fees = _MAX_EXIT_FEE_UNITS * last_fee * len(instructions)
+            self._lacks_increased_fee = funds.balance - funds.held < max_fees
 
     async def _synchronize_nonces(self) -> None:
         """Lets the next nonce return over refused and expired transactions."""
@@ -311,8 +332,10 @@ class Wallet:
                 for nonce in self._nonces.select_consumable(unconsumed)
             ]
             min_slot = previous_slot = options.get("min_context_slot", 0)
+            min_fees = self.client.list_min_fees(expiry_slot)
             for outcome in await self._run_submission(noops, commitment, is_first=True):
-                if isinstance(outcome, Refused):
+                # After a fee change, the next round signs the new fee.
+                if isinstance(outcome, Refused) and min_fees == self.client.list_min_fees(expiry_slot):
                     raise RpcError(outcome.error)
                 if isinstance(outcome, Executed):
                     min_slot = options["min_context_slot"] = max(min_slot, outcome.slot)
@@ -361,6 +384,9 @@ class Wallet:
                         await self._fill_gaps(submission.endpoint_index, min(missing_nonces))
         finally:
             self._nonces.finish_submissions((transaction, None) for transaction in own.values())
+        if any(isinstance(item, Refused) and item.error.data.name == "fee_too_low" for item in outcomes):
+            with contextlib.suppress(MesaError):
+                await self.client.refresh_sets()
         if any(isinstance(outcome, Superseded) for outcome in outcomes):
             # Another process uses this wallet. If the read fails, the next outcome repeats it.
             with contextlib.suppress(MesaError):
@@ -402,15 +428,16 @@ class Wallet:
     def _build_body(
         self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool
     ) -> TransactionBody:
-        # A trade key must pay exactly the current minimum fee.
+        # A trade key and an unpaid exit must pay exactly the current minimum fee.
         min_fees = self.client.list_min_fees(expiry_slot)
-        min_fee = min_fees[0] if self._is_trade_key else max(min_fees)
+        is_exact = self._is_trade_key or (self._lacks_increased_fee and _is_exit(instruction))
+        min_fee = min_fees[0] if is_exact else max(min_fees)
         sponsor, fee_account = None, self._fee_account
         if self._sponsor and (self._sponsor[0] in self._keys or not omits_remote_signers):
             sponsor, fee_account = self._sponsor
         cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]
-        # Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
-        salt = None if instruction == _NOOP else generate_salt()
+        # Equal gap repairs must have one id, or a repeated one would conflict with the previous one.
+        salt = None if instruction is _NOOP else generate_salt()
         body = TransactionBody(
             self.id, nonce, expiry_slot, min_fee, fee_account, instruction, cosigners, salt, sponsor
         )

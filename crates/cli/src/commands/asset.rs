@@ -109,6 +109,7 @@ impl FreezeArguments {
         output: OutputFormat,
     ) -> anyhow::Result<()> {
         let sender = self.signer.open_sender(network).await?;
+        sender.id_policy.check_argument(self.wallet)?;
         let (client, catalog) = (sender.get_client(), &sender.catalog);
         let (wallet, info) =
             (self.wallet.resolve_wallet(client).await?, catalog.find_asset(Some(&self.asset))?);

@@ -1,6 +1,8 @@
 //! `mesa draft`: collects the signatures of a transaction from several machines, through a file.
 
+use std::fs::File;
 use std::io::{IsTerminal, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -75,7 +77,27 @@ impl FileSigner {
         Ok((wallet, key))
     }
 
-    fn replace_file(&self, draft: Draft) -> anyhow::Result<Draft> {
+    /// Locks the file that is at the path once the lock is held, because each signer replaces it.
+    fn lock_file(&self) -> std::io::Result<File> {
+        loop {
+            let file = File::open(&self.file)?;
+            // NFS cannot lock a file that is open for reading. Signers that write at the same instant race there.
+            if file.lock().is_err() || file.metadata()?.ino() == std::fs::metadata(&self.file)?.ino() {
+                return Ok(file);
+            }
+        }
+    }
+
+    /// Adds the signatures of `signed` to the file, which another signer may have replaced since it was read.
+    fn update_file(&self, client: &Client, signed: Draft) -> anyhow::Result<Draft> {
+        let read_current = || {
+            let lock = self.lock_file()?;
+            let mut draft = Draft::decode_json(&client.get_genesis().chain_id, &std::fs::read(&self.file)?)?;
+            draft.merge_signatures(signed)?;
+            anyhow::Ok((lock, draft))
+        };
+        let (_lock, draft) =
+            read_current().with_context(|| format!("{} was not signed", self.file.display()))?;
         let mut file = PendingFile::create(&self.file)?;
         file.get_writer().write_all(&draft.encode_json())?;
         file.commit_file().map(|()| draft)
@@ -115,7 +137,7 @@ pub async fn run_subcommand(
             if !yes {
                 ask_for_approval(&terms, wallet)?;
             }
-            signer.replace_file(draft)?
+            signer.update_file(&client, draft)?
         }
         Command::Sponsor(signer) => {
             let (mut draft, (wallet, key)) =
@@ -124,7 +146,7 @@ pub async fn run_subcommand(
             let min_fee = current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry_slot));
             let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);
             draft.add_sponsor_signature(&client, wallet, &key, max_fee).await?;
-            signer.replace_file(draft)?
+            signer.update_file(&client, draft)?
         }
         Command::Submit { files, commitment } => {
             let mut draft = read_draft(&files[0])?;

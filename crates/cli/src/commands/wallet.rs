@@ -99,7 +99,7 @@ enum Command {
     RemoveGuardians(SignerArguments),
     /// As a guardian, replace a wallet's key. Name further guardians with --cosigner.
     Recover {
-        /// The wallet's address or id.
+        /// The wallet's address, or with --allow-wallet-ids its id.
         wallet: WalletName,
         #[command(flatten)]
         new_key: NewKeyArguments,
@@ -237,6 +237,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             }
             Command::Recover { wallet, new_key, signer } => {
                 let sender = signer.open_sender(&network).await?;
+                sender.id_policy.check_argument(WalletArgument::Name(wallet))?;
                 let wallet = sender.get_client().resolve_wallet(wallet)?;
                 let key = new_key.get_key(|path| link_new_key(path, wallet))?;
                 sender.execute_instruction(Instruction::RecoverWallet { wallet, key }, output).await

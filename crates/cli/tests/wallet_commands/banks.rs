@@ -119,3 +119,21 @@ fn draft_pays_a_fee_increase_that_is_scheduled_before_its_expiry() {
     }
     shell.run_text("draft sponsor payment.json --key carol");
 }
+
+#[test]
+fn signature_that_is_added_during_another_signing_stays() {
+    static DIRECTORY: std::sync::OnceLock<std::path::PathBuf> = std::sync::OnceLock::new();
+    let shell = Shell::start(1);
+    DIRECTORY.set(shell.directory.path().to_owned()).unwrap();
+    shell.run_text("settle create deal.json --leg alice,bob,11,USD --leg bob,alice,10,EUR");
+    shell.write_file("copy.json", shell.read_file("deal.json"));
+    shell.run_text("settle sign copy.json --key bob --yes");
+    let proxy = crate::proxy::Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // The command has read the file by then. The copy replaces it once.
+    proxy.alter_values("getBalances", |_| {
+        let directory = DIRECTORY.get().unwrap();
+        std::fs::rename(directory.join("copy.json"), directory.join("deal.json")).ok();
+    });
+    shell.run_text(&format!("settle sign deal.json --key alice --yes --rpc {}", proxy.address));
+    shell.run_text("settle submit deal.json");
+}

@@ -13,6 +13,14 @@ fn wallet_id_of_a_stranger_is_paid_only_on_request() {
     let address = report["address"].as_str().unwrap();
     shell.write_file("pay.csv", "wallet,amount,asset\n4,7,USD\n");
     for command in [
+        "wallet link dave.json 4",
+        "wallet set-guardians carol --key dave.json --sponsor carol",
+        "asset create CHF --decimals 2 --freezable --key operator",
+        "wallet open-account CHF --owner 4 --key operator",
+    ] {
+        shell.run_text(command);
+    }
+    for command in [
         "transfer --key alice --to 4 --amount 1",
         "hold place --key alice --to 4 --amount 2 --expires-in 1h",
         "asset mint --key operator --to 4 --amount 3",
@@ -20,6 +28,9 @@ fn wallet_id_of_a_stranger_is_paid_only_on_request() {
         "settle create deal.json --leg alice,4,1,USD",
         "payout pay.csv --key alice",
         "wallet set-guardians 4 --key bob",
+        "asset freeze 4 --asset CHF --key operator",
+        "asset unfreeze 4 --asset CHF --key operator",
+        &format!("wallet recover 4 --public-key {} --key carol", key.as_str().unwrap()),
     ] {
         shell.assert_failure(command, "wallet id 4 has no checksum");
         shell.run_text(&format!("{command} --allow-wallet-ids"));

@@ -154,3 +154,22 @@ fn oversized_request_leaves_the_shared_connection_open() {
         assert!(!error.is_retryable() && error.to_string().contains("expected at most 1048576"), "{error}");
     });
 }
+
+#[test]
+fn read_reports_that_its_validator_is_stale() {
+    let shell = Shell::start(1);
+    let proxies: [_; 1] = start_proxies(&shell);
+    run_test(async {
+        let wallet = open_wallet(&shell, &proxies, TEST_TIMEOUT).await;
+        let response_alteration = |response: &mut serde_json::Value| {
+            response["result"]["stale"] = serde_json::json!({ "cause": "halted", "ageMs": 45 })
+        };
+        proxies[0].set_faults(Faults {
+            response_alteration: Some(("getBalance", response_alteration)),
+            ..Faults::default()
+        });
+        let (method, options) = (GetBalance { account: BOB_EUR }, mesa_api::ReadOptions::CONFIRMED);
+        let response = wallet.get_client().read_with_staleness(&method, options).await.unwrap();
+        assert_eq!(response.stale.map(|stale| stale.age_ms), Some(45));
+    });
+}
