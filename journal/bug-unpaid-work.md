@@ -1,7 +1,16 @@
-# Some limits rise without a fee (open)
+# Some limits rise without a fee (partly fixed)
 
-- **Found by** a model that read the code.
-- **Restart.** The state does not record which nonces paid. A wallet with 1,000 unpaid nonces may have 16,016 unconfirmed entries after a restart, instead of 1, until one of them goes unpaid. Test: `known_issue_a_restart_counts_unpaid_nonces_as_paid`.
+**Found by** a model that read the code.
+
+## Fixed
+
+- **Restart.** The state does not record which nonces paid, and a start counted all of them. A wallet with 1,000 unpaid nonces could have 16,016 unconfirmed entries instead of 1.
+  A start now counts one fee per wallet, and replayed blocks add theirs. Cost: after a restart, an idle wallet's burst needs up to three confirmations to reach full speed on that validator. Test: `restart_counts_no_earlier_nonce_as_paid`, the former expected failure.
+- **Block server.** It served a peer the same blocks as fast as that peer received them. One rate for all requests would have to exceed the chain's, so only heights up to the highest one served to that peer are limited, to 16 MiB/s.
+  Cost: a peer that lost its disk gets such heights at that rate from each validator. Test: `only_repeated_heights_are_limited_to_16_mib_per_second_and_peer`; without the limit, it serves 100 blocks instead of 16.
+
+## Open
+
 - **Replays.** A lane is credited for each entry whose nonce the chain consumes, whichever lane carried it. The chain's rate bounds the gain. Test: `known_issue_a_replay_raises_the_limit_of_its_lane`.
+  Not crediting a copy that arrives after its block would pass that test and gain nothing, because a copier that forwards at once earns the same. Crediting only the first or the packed copy lets it take an honest lane's credit, and so have that lane's batches dropped.
 - **Holds.** A wallet's first 32 holds cost `min_fee` each, so about 57,000 wallets fill half of the table. No rule tells them from users. Test: `known_issue_many_wallets_fill_half_of_the_table_at_the_minimum_fee`.
-- **Block server.** Its queue is bounded and fair, but it serves a peer as fast as that peer receives. No test shows this, because it is a rate and no limit is defined.

@@ -62,7 +62,6 @@ From reading:
 - An origin that omits just under a third of the stake is never suspected. Those peers request its batches for every block.
 - 13 faulty validators and one slow one can make an honest lane suspect, which costs its clients about a slot.
 - A wallet whose batch all peers have lost or evicted waits 32 slots, and its later entries count against the send limit meanwhile.
-- After a restart, every consumed nonce counts as a paid fee until the wallet's next unpaid transaction.
 
 ## What held
 

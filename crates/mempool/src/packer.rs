@@ -49,6 +49,8 @@ struct Packer<'a> {
     wallets: &'a mut WalletTable,
     /// The entries that were reached before their predecessor.
     waiting: HashMap<(WalletId, u64), Candidate<'a>>,
+    /// Each takes its nonce before any other entry, so that a trade key cannot prevent its revocation.
+    key_changes: HashMap<(WalletId, u64), Vec<Candidate<'a>>>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
     segments: Vec<Segment>,
     byte_count: usize,
@@ -65,15 +67,27 @@ pub(crate) fn select_entries(
     request: &PackingRequest,
     is_available: &impl Fn(BatchId) -> bool,
 ) -> Vec<Segment> {
+    // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
+    let get_skippable_count = |origin| {
+        pool.get_receive_limit(origin).min(request.cost_target as usize / 4).div_ceil(MIN_ENTRY_BYTES)
+    };
+    let mut key_changes = HashMap::<_, Vec<_>>::default();
+    for (origin, lane) in pool.iter_lanes() {
+        let entries =
+            lane.iter_batches().flat_map(|batch| batch.iter_key_changes().map(move |entry| (batch, entry)));
+        for (batch, entry) in entries.take(get_skippable_count(origin)) {
+            if batch.id.is_none_or(is_available) {
+                key_changes.entry((entry.wallet, entry.nonce)).or_default().push((origin, batch, entry));
+            }
+        }
+    }
     let start_scan = |origin, first_slot: Slot| {
         let batches = pool
             .iter_batches(origin)
             .filter(move |batch| batch.arrival_slot >= first_slot && batch.id.is_none_or(is_available));
         let candidates =
             batches.flat_map(move |batch| batch.iter_pending().map(move |entry| (origin, batch, entry)));
-        // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
-        let skippable_bytes = pool.get_receive_limit(origin).min(request.cost_target as usize / 4);
-        (origin, first_slot, candidates, skippable_bytes.div_ceil(MIN_ENTRY_BYTES))
+        (origin, first_slot, candidates, get_skippable_count(origin))
     };
     let recent_slot = Slot(request.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
     let mut lanes =
@@ -81,8 +95,18 @@ pub(crate) fn select_entries(
     // A hash, because the slot's remainder would favor the same lane in every window of this leader.
     lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
     let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
-    let mut packer =
-        Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
+    let mut packer = Packer {
+        request,
+        wallets,
+        waiting,
+        key_changes,
+        unpaid_bytes,
+        segments,
+        byte_count,
+        entry_count,
+        cost,
+        is_full,
+    };
     while !packer.is_full
         && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
     {
@@ -115,12 +139,23 @@ impl<'a> Packer<'a> {
         if nonce > expected_nonce {
             self.waiting.entry((wallet, nonce)).or_insert(candidate);
         }
-        let mut is_packed = nonce == expected_nonce && self.append_entry(candidate);
+        let mut is_packed = nonce == expected_nonce && self.append_preferred(candidate);
         while is_packed && !self.waiting.is_empty() && !self.is_full {
             nonce += 1;
-            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_entry(next));
+            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_preferred(next));
         }
         candidate.2.nonce < self.wallets.predict_nonce(wallet)
+    }
+
+    /// Appends a key change with the nonce of `candidate`, or else `candidate`.
+    fn append_preferred(&mut self, candidate: Candidate<'a>) -> bool {
+        let key = (candidate.2.wallet, candidate.2.nonce);
+        let key_changes = if self.key_changes.is_empty() { None } else { self.key_changes.remove(&key) };
+        key_changes
+            .into_iter()
+            .flatten()
+            .chain([candidate])
+            .any(|next| !self.is_full && self.append_entry(next))
     }
 
     /// Appends the entry if it fits, will consume its nonce, and is within its wallet's allowance.

@@ -17,8 +17,7 @@ fn build_table(record: &Wallet) -> WalletTable {
 }
 
 #[test]
-#[should_panic(expected = "after a restart, the nonce limit is")]
-fn known_issue_a_restart_counts_unpaid_nonces_as_paid() {
+fn restart_counts_no_earlier_nonce_as_paid() {
     let (mut running, record) =
         (build_table(&Wallet::default()), Wallet { nonce: 1_000, ..Wallet::default() });
     running.set_wallet(WALLET, &record);

@@ -3,8 +3,8 @@
 use std::hash::BuildHasher;
 
 use bytemuck::Zeroable;
-use foldhash::HashMap;
 use foldhash::quality::RandomState;
+use foldhash::{HashMap, HashSet};
 use mesa_memory::MappedVec;
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
 use mesa_types::state::Wallet;
@@ -50,6 +50,8 @@ pub struct WalletTable {
     recovery_heights: HashMap<WalletId, u64>,
     /// The wallets whose key or trade key the last confirmed block changed.
     rekeyed_wallets: Vec<WalletId>,
+    /// The wallets that consumed a nonce without a fee in the last confirmed block.
+    unpaid_wallets: HashSet<WalletId>,
 }
 
 fn saturate_count(count: u64) -> u32 {
@@ -66,7 +68,8 @@ impl WalletTable {
         self.hasher.hash_one(key) as u32
     }
 
-    /// Stores the confirmed record of `wallet`. Its opening and each consumed nonce count as a paid fee.
+    /// Stores the confirmed record of `wallet`. Its first record counts as one paid fee, because the state does not
+    /// show which nonces were paid. Each nonce that is consumed afterwards counts as one more.
     pub fn set_wallet(&mut self, wallet: WalletId, record: &Wallet) {
         let trade_key = if record.trade_key == PublicKey::ZERO { &record.key } else { &record.trade_key };
         let key_fingerprints = [&record.key, trade_key].map(|key| self.compute_fingerprint(key));
@@ -76,7 +79,7 @@ impl WalletTable {
             self.rekeyed_wallets.push(wallet);
         }
         let consumed_count = saturate_count(record.nonce.saturating_sub(row.nonce));
-        let fee_count = consumed_count.saturating_add((row.key_fingerprints == [0; 2]).into());
+        let fee_count = if row.key_fingerprints == [0; 2] { 1 } else { consumed_count };
         *row = Row {
             nonce: record.nonce,
             key_fingerprints,
@@ -89,6 +92,7 @@ impl WalletTable {
     pub(crate) fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
         let records = &executed.delta.wallets.0;
         self.rekeyed_wallets.clear();
+        self.unpaid_wallets.clear();
         self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
         records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
@@ -99,11 +103,13 @@ impl WalletTable {
         }
         for (index, receipt) in executed.receipts.iter().enumerate() {
             let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
-            if (self.is_unpaid(receipt)
+            let is_unpaid = self.is_unpaid(receipt);
+            if (is_unpaid
                 || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(get_entry()))
                 && let Some(envelope) = Envelope::peek(get_entry())
             {
                 self.revoke_allowance(envelope.wallet);
+                self.unpaid_wallets.extend(is_unpaid.then_some(envelope.wallet));
             }
             // Leaders do not wait for a recovery, because anyone could then stall a wallet with failing ones.
             if receipt.as_bytes().len() <= MAX_RECOVERY_RECEIPT_BYTES
@@ -164,6 +170,12 @@ impl WalletTable {
     /// Whether the last transaction of `wallet` paid no fee.
     pub(crate) fn has_unpaid_fee(&self, wallet: WalletId) -> bool {
         self.rows.get(wallet.to_index()).is_some_and(|row| row.allowance == 0)
+    }
+
+    /// Whether `wallet` consumed a nonce without a fee in the last confirmed block. Unlike a rejection, which also
+    /// revokes the allowance, no leader can cause that.
+    pub(crate) fn has_just_missed_fee(&self, wallet: WalletId) -> bool {
+        self.unpaid_wallets.contains(&wallet)
     }
 
     /// Returns the lowest nonce of `wallet` that must wait for further confirmations.

@@ -76,8 +76,8 @@ impl Schedule {
         table: &WalletTable,
         free_bytes: usize,
         is_first: bool,
+        mut batch: PayloadBuilder,
     ) -> Bytes {
-        let mut batch = PayloadBuilder::default();
         let mut turns = 0..if is_first { self.ready_wallets.len() } else { usize::MAX };
         while batch.get_byte_count() < free_bytes.min(BATCH_BYTES)
             && turns.next().is_some()

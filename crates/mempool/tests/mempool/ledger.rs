@@ -70,12 +70,19 @@ impl Ledger {
         let Transaction { body, authorizations, .. } = Transaction::decode(entry).unwrap();
         let (Envelope { nonce, expiry_slot, fee, .. }, index) =
             (body.envelope, body.envelope.wallet.to_index());
-        let keys = body.iter_signers().map(|wallet| self.wallets[wallet.to_index()].key);
+        let (trade_key, sender_key) = (self.wallets[index].trade_key, authorizations[0].public_key);
+        let mut keys = Vec::from_iter(body.iter_signers().map(|wallet| self.wallets[wallet.to_index()].key));
+        if trade_key != PublicKey::ZERO && sender_key == trade_key {
+            keys[0] = trade_key;
+        }
         let rejections = [
             (!has_valid_signatures(entry), Code::InvalidSignature),
             (expiry_slot < slot, Code::Expired),
             (fee < MIN_FEE, Code::FeeTooLow),
-            (!keys.eq(authorizations.iter().map(|signer| signer.public_key)), Code::UnauthorizedKey),
+            (
+                !keys.into_iter().eq(authorizations.iter().map(|signer| signer.public_key)),
+                Code::UnauthorizedKey,
+            ),
             (nonce != self.wallets[index].nonce, Code::WrongNonce),
         ];
         if let Some((_, code)) = rejections.into_iter().find(|(is_rejected, _)| *is_rejected) {
@@ -89,6 +96,7 @@ impl Ledger {
         self.fee_funds[payer_index] = remainder;
         match body.instruction {
             Instruction::RotateKey { key } => self.wallets[index].key = key,
+            Instruction::SetTradeKey { key } => self.wallets[index].trade_key = key,
             Instruction::RecoverWallet { wallet, key } => self.wallets[wallet.to_index()].key = key,
             _ => {}
         }

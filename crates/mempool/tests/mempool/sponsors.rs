@@ -161,8 +161,7 @@ fn fees_that_a_later_state_may_have_paid_cause_no_final_refusal() {
 }
 
 #[test]
-#[should_panic(expected = "the origin dropped")]
-fn known_issue_a_leader_revokes_an_allowance_soon_after_a_cosigners_recovery() {
+fn altered_entry_soon_after_a_cosigners_recovery_drops_no_transaction() {
     let mut network = Network::new(4, LANE_VERSION);
     let recovery = Instruction::RecoverWallet { wallet: WalletId(SPONSOR), key: PublicKey::ZERO };
     network.submit_transaction(0, build_edited(2, 0, |body| body.instruction = recovery)).unwrap();
@@ -174,4 +173,5 @@ fn known_issue_a_leader_revokes_an_allowance_soon_after_a_cosigners_recovery() {
     assert_eq!(network.ledger.count_entries(Code::UnauthorizedKey), 1);
     let dropped_count = network.take_dropped_keys(0).len();
     assert!(dropped_count == 0, "the origin dropped {dropped_count} valid transactions, expected 0");
+    assert_eq!(network.get_nonce(1), 1_000);
 }
