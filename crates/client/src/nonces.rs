@@ -73,6 +73,18 @@ impl NonceTracker {
         self.live.last_key_value().map_or(self.first_unconsumed, |(nonce, _)| nonce.saturating_add(1))
     }
 
+    /// Assigns one nonce, and leaves a gap of `skipped_count` below it. Pass the transaction to [`Self::record_id`].
+    pub(crate) fn assign_nonce_ahead(
+        &mut self,
+        skipped_count: u64,
+        expiry_slot: Slot,
+        storage_deadline: Instant,
+    ) -> u64 {
+        let nonce = self.get_next_nonce().saturating_add(skipped_count);
+        self.insert_unsigned(nonce, expiry_slot, storage_deadline);
+        nonce
+    }
+
     /// Assigns the `count` nonces above every live transaction. Pass each transaction to [`Self::record_id`].
     pub(crate) fn assign_nonces(
         &mut self,
@@ -82,18 +94,20 @@ impl NonceTracker {
     ) -> Range<u64> {
         let first_nonce = self.get_next_nonce();
         let nonces = first_nonce..first_nonce.saturating_add(count as u64);
-        for nonce in nonces.clone() {
-            let storage_deadline = Some(storage_deadline);
-            let live = LiveTransaction {
-                id: None,
-                expiry_slot,
-                storage_deadline,
-                submission_count: 0,
-                is_cancelled: false,
-            };
-            self.live.insert(nonce, vec![live]);
-        }
+        nonces.clone().for_each(|nonce| self.insert_unsigned(nonce, expiry_slot, storage_deadline));
         nonces
+    }
+
+    fn insert_unsigned(&mut self, nonce: u64, expiry_slot: Slot, storage_deadline: Instant) {
+        let storage_deadline = Some(storage_deadline);
+        let live = LiveTransaction {
+            id: None,
+            expiry_slot,
+            storage_deadline,
+            submission_count: 0,
+            is_cancelled: false,
+        };
+        self.live.insert(nonce, vec![live]);
     }
 
     pub(crate) fn record_id(&mut self, transaction: &SignedTransaction) {

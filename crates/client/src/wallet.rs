@@ -1,5 +1,6 @@
 //! Signs and submits one wallet's transactions.
 
+mod key_change;
 mod reservation;
 mod resolution;
 mod signing;
@@ -52,7 +53,7 @@ fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
 /// A wallet with its key. Its methods may run concurrently, and transactions apply in the order of signing.
 ///
 /// The nonce of a refused or expired transaction is assigned again, or gets a `noop` if later transactions wait for
-/// it. So does that of an abandoned one. The wallet never signs an instruction twice, so no retry can pay twice.
+/// it. So does that of an abandoned one. The wallet never signs a payment twice, so no retry can pay twice.
 pub struct Wallet {
     client: Client,
     id: WalletId,
@@ -142,14 +143,23 @@ impl Wallet {
         &self.client
     }
 
-    /// Signs `instruction`, submits it and waits for its outcome at `commitment`.
+    /// Signs `instruction`, submits it and waits for its outcome at `commitment`. A superseded key change is
+    /// repeated with [`Self::sign_key_change_retry`].
     pub async fn execute_instruction(
         &self,
         instruction: Instruction,
         commitment: Commitment,
     ) -> Result<Outcome, ClientError> {
         let transactions = self.sign_instructions([instruction]).await?;
-        Ok(self.submit_transactions(&transactions, commitment).await?.remove(0))
+        let mut outcome = self.submit_transactions(&transactions, commitment).await?.remove(0);
+        let mut retry_count = 0;
+        while outcome == Outcome::Superseded
+            && let Some(retry) = self.sign_key_change_retry(&transactions[0], retry_count).await?
+        {
+            outcome = self.submit_transactions(&[retry], commitment).await?.remove(0);
+            retry_count += 1;
+        }
+        Ok(outcome)
     }
 
     /// Signs `instructions` with consecutive nonces and the required fee. Pass the result to

@@ -178,6 +178,16 @@ pub async fn check_against_proof(client: &Client, record: &TransactionRecord) ->
     Ok(())
 }
 
+/// Who signed a submitted transaction.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Command,
+    /// Anyone may have submitted it before.
+    Draft,
+    /// This wallet signed it ahead of its next nonce, and fills the gap.
+    KeyChangeRetry(&'a Wallet),
+}
+
 impl ExecutionReport {
     /// Records `transaction` durably, submits it and times both commitments. Anyone may have submitted a draft.
     pub async fn submit_transaction(
@@ -187,11 +197,22 @@ impl ExecutionReport {
         commitment: Commitment,
         is_draft: bool,
     ) -> anyhow::Result<Self> {
+        let source = if is_draft { Source::Draft } else { Source::Command };
+        Self::submit_from_source(client, state, transaction, commitment, source).await
+    }
+
+    async fn submit_from_source(
+        client: &Client,
+        state: &StateDirectory,
+        transaction: SignedTransaction,
+        commitment: Commitment,
+        source: Source<'_>,
+    ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
         let report =
-            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, is_draft, journal).await;
+            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, source, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
@@ -208,19 +229,21 @@ impl ExecutionReport {
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
-        is_draft: bool,
+        source: Source<'_>,
         journal: Journal,
     ) -> anyhow::Result<Self> {
         let (id, transactions) = (transaction.id, [transaction]);
         let start = Instant::now();
         let get_elapsed_ms = || Some((start.elapsed().as_secs_f64() * 1e4).round() / 10.0);
-        let outcomes = if is_retry {
+        let outcomes = if let Source::KeyChangeRetry(wallet) = source {
+            wallet.submit_transactions(&transactions, Commitment::Confirmed).await
+        } else if is_retry {
             client.resubmit_transactions(&transactions, Commitment::Confirmed).await
         } else {
             client.submit_transactions(&transactions, Commitment::Confirmed).await
         };
         let mut outcome = outcomes?.remove(0);
-        if is_draft && matches!(outcome, Outcome::Refused(_)) {
+        if matches!(source, Source::Draft) && matches!(outcome, Outcome::Refused(_)) {
             // A lagging validator may refuse a transaction that has applied. The quorum round shows how far it lags.
             let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
             client
@@ -369,14 +392,27 @@ impl Sender {
             let body = Transaction::decode(&transaction.bytes)?.body;
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
-        ExecutionReport::submit_transaction(
-            self.get_client(),
-            &self.state,
-            transaction,
-            self.commitment,
-            false,
-        )
-        .await
+        let submit = |transaction, source| {
+            ExecutionReport::submit_from_source(
+                self.get_client(),
+                &self.state,
+                transaction,
+                self.commitment,
+                source,
+            )
+        };
+        let (mut report, mut retry_count) = (submit(transaction.clone(), Source::Command).await?, 0);
+        // If signing fails, the report is still true and must end its journal.
+        while report.outcome == Outcome::Superseded
+            && report.is_proven
+            && let Ok(Some(retry)) = self.wallet.sign_key_change_retry(&transaction, retry_count).await
+        {
+            eprintln!("Transaction {} superseded; signing the key change again", report.id);
+            report.journal.mark_reported(&self.state);
+            report = submit(retry, Source::KeyChangeRetry(&self.wallet)).await?;
+            retry_count += 1;
+        }
+        Ok(report)
     }
 
     /// Submits `instructions` at the same time, with consecutive nonces. Repeating them must be harmless.

@@ -16,6 +16,7 @@ mod payouts;
 mod proxy;
 mod shell;
 mod text_output;
+mod trade_keys;
 mod wrong_answers;
 
 use crate::shell::Shell;
