@@ -22,6 +22,7 @@ class ResourceKind(IntEnum):
 
 Resource = tuple[ResourceKind, int]
 PLACE_HOLD_TAG = 15
+KEY_CHANGE_TAGS = (18, 19)
 _HOLDS = (ResourceKind.HOLDS, 0)
 _REGISTRY = (ResourceKind.REGISTRY, 0)
 

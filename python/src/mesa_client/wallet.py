@@ -12,7 +12,7 @@ from .client import Client, ReadOptions
 from .drafts import Draft
 from .errors import MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
-from .instructions import PLACE_HOLD_TAG, Instruction, noop
+from .instructions import KEY_CHANGE_TAGS, PLACE_HOLD_TAG, Instruction, noop
 from .keys import SigningKey
 from .models import (
     Commitment,
@@ -34,6 +34,9 @@ _NOOP = noop()
 _MAX_STORAGE_SECONDS = 10
 """The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
 _GAP_POLL_SECONDS = 0.005
+_MAX_KEY_CHANGE_RETRIES = 16
+_MAX_SKIPPED_NONCES = 16_384
+"""A submission fills this many nonces with `noop`s within the default transaction lifetime."""
 _MAX_EXIT_FEE_UNITS = 2
 """Those of an exit with seven guardians."""
 _WITHDRAW_TAG, _CANCEL_ORDER_TAG, _REPLACE_QUOTES_TAG = 10, 12, 13
@@ -66,7 +69,7 @@ class Wallet:
     """A wallet with its key. Its methods may run concurrently; transactions apply in signing order.
 
     The nonce of a refused or expired transaction is assigned again, or gets a `noop` if later transactions
-    wait for it. So does that of an abandoned one. No instruction is signed twice, so no retry pays twice.
+    wait for it. So does that of an abandoned one. No payment is signed twice, so no retry pays twice.
     """
 
     def __init__(self, client: Client, key: SigningKey, info: WalletInfo) -> None:
@@ -127,8 +130,28 @@ class Wallet:
     async def execute_instruction(
         self, instruction: Instruction, commitment: Commitment = "finalized"
     ) -> Outcome:
-        """Signs `instruction`, submits it and waits for its outcome."""
-        return (await self.execute_instructions([instruction], commitment))[0]
+        """Signs `instruction`, submits it and waits for its outcome.
+
+        While the wallet has a trade key, a superseded key change is signed again, up to 16 times.
+        """
+        [first] = await self.sign_instructions([instruction])
+        [outcome] = await self.submit_transactions([first], commitment)
+        for retry_index in range(
+            _MAX_KEY_CHANGE_RETRIES if instruction.encoding[0] in KEY_CHANGE_TAGS else 0
+        ):
+            if not isinstance(outcome, Superseded):
+                break
+            expiry_slot = await self._estimate_expiry_slot()
+            info = (await self._refresh_nonce()).value
+            if info.trade_key is None:
+                break
+            # Leaders give a key change its nonce once the trade key reaches it, and `noop`s fill the rest.
+            consumed_count = 0 if retry_index % 2 else max(info.nonce - first.nonce, 0)
+            nonce = self._nonces.next_nonce + min(2 * consumed_count, _MAX_SKIPPED_NONCES)
+            retry = self._sign_instruction(nonce, expiry_slot, instruction)
+            self._nonces.register_transaction(retry, _MAX_STORAGE_SECONDS)
+            [outcome] = await self.submit_transactions([retry], commitment)
+        return outcome
 
     async def execute_instructions(
         self, instructions: Iterable[Instruction], commitment: Commitment = "finalized"
