@@ -11,6 +11,6 @@ Comparing with a second listed validator left a single `--rpc` address unprotect
 A liar can omit the field as release 0.3.0 does, so the fallback is a proof too: the Rust client rebuilds the asset root, with the approvals of the latest set's proof. Orders are then refused, except cancellations.
 
 **Cost.** Two more proofs per payment, each of which waits for a confirmation. That answer grows by 32 bytes per asset and 104 per market, to at most 140 kB. No second validator is asked.
-Orders need an upgraded validator, and so do payments while a change has pending approvals.
+Orders need an upgraded validator, and so do payments while a change has pending approvals. At first every signing command did, so a run against 0.3.0 could not submit the remaining approvals; those without an amount now need no proof.
 
 **Tests.** `catalog.rs` in the commands' tests: all four failed with the previous binary, which paid. `test_catalog_is_proven` in Python.

@@ -6,6 +6,7 @@ mod resolution;
 mod signing;
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
@@ -61,6 +62,8 @@ pub struct Wallet {
     is_trade_key: bool,
     fee_account: AccountId,
     hold_fee: u64,
+    /// Whether the fee account could not pay a scheduled higher fee when the last exit was signed.
+    lacks_increased_fee: AtomicBool,
     /// With its fee account.
     sponsor: Option<(Cosigner, AccountId)>,
     cosigners: Vec<Cosigner>,
@@ -121,6 +124,7 @@ impl Wallet {
             is_trade_key: public_key != info.key,
             fee_account,
             hold_fee: 0,
+            lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
             nonces: NonceTracker::new(info.nonce).into(),
@@ -195,6 +199,7 @@ impl Wallet {
     ) -> Result<Vec<SignedTransaction>, ClientError> {
         self.check_keys()?;
         let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
+        self.check_exit_funds(&instructions, expiry_slot).await?;
         let nonces = self.assign_nonces(instructions.len(), expiry_slot, lifetime).await?;
         let sign_pair = |(nonce, instruction)| {
             let transaction = self.sign_instruction(nonce, expiry_slot, instruction, first_marker.take());
@@ -316,6 +321,10 @@ impl Wallet {
         let mut submission = Submission::new(&self.client, transactions, commitment, may_be_held);
         loop {
             if let Some(outcomes) = submission.poll_outcomes()? {
+                let is_fee_too_low = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.get_name() == ErrorCode::FeeTooLow);
+                if outcomes.iter().any(is_fee_too_low) {
+                    self.client.refresh_sets().await.ok();
+                }
                 if outcomes.contains(&Outcome::Superseded) {
                     // Another process uses this wallet. If the read fails, the next outcome repeats it.
                     self.refresh_nonce(ReadOptions::CONFIRMED).await.ok();
@@ -356,7 +365,7 @@ impl Wallet {
         }
         let nonces: Vec<_> =
             self.nonces.lock().list_gaps(gap.nonce, Instant::now()).take(MAX_BATCH_TRANSACTIONS).collect();
-        let sign_noop = |nonce| self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None);
+        let sign_noop = |nonce| self.sign_noop(nonce, expiry_slot);
         let noops: Vec<_> = nonces.into_iter().map(sign_noop).collect();
         if noops.is_empty() {
             return Ok(());

@@ -194,11 +194,13 @@ impl Arguments {
         output: OutputFormat,
         build_instruction: impl AsyncFn(&T, &Sender, &MarketInfo) -> anyhow::Result<Instruction>,
     ) -> anyhow::Result<()> {
-        let sender = signed.signer.open_sender(&self.network).await?;
-        // A cancellation has no amount, and must work on every release.
-        if !matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_)) {
+        let sender = if matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_)) {
+            signed.signer.open_sender_without_amounts(&self.network).await?
+        } else {
+            let sender = signed.signer.open_sender(&self.network).await?;
             ensure!(sender.has_proven_markets, UNPROVEN_MARKETS_ERROR);
-        }
+            sender
+        };
         let instruction =
             build_instruction(&signed.arguments, &sender, self.select_market(&sender.catalog)?).await?;
         sender.execute_instruction(instruction, output).await

@@ -73,6 +73,10 @@ fn omitted_catalog_permits_no_unproven_amount() {
         ..faults
     });
     shell.assert_failure(&format!("{TRANSFER} {rpc}"), "are not those of the block's state");
+    // Release 0.3.0 gives this failure while a change has approvals.
+    for command in ["order cancel --all", "wallet revoke-trade-key", "resolve"] {
+        shell.run_text(&format!("{command} --key alice {rpc}"));
+    }
     proxy.set_faults(faults);
     for command in [ORDER, "market list"] {
         shell.assert_failure(&format!("{command} {rpc}"), "list a validator of a later release");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::{Commitment, Context, ReadOptions, Receipt, Response};
-use mesa_types::{Instruction, Slot};
+use mesa_types::Slot;
 use tokio::time::Instant;
 
 use super::Wallet;
@@ -175,13 +175,16 @@ impl Wallet {
             let unconsumed =
                 BTreeSet::from_iter(nonces.iter().copied().filter(|nonce| *nonce >= chain_nonce));
             let Some(&first_nonce) = unconsumed.first() else { return Ok(context.slot) };
-            let sign_noop = |nonce| self.sign_instruction(nonce, expiry_slot, Instruction::Noop, None);
+            let sign_noop = |nonce| self.sign_noop(nonce, expiry_slot);
             let consumable = self.nonces.lock().select_consumable(unconsumed.into_iter(), Instant::now());
             let noops: Vec<_> = consumable.into_iter().map(sign_noop).collect();
+            let min_fees = self.client.list_min_fees(expiry_slot);
             let outcomes = self.run_submission(&noops, commitment, true).await?;
             let previous_slot = options.min_context_slot;
             for outcome in outcomes {
                 match outcome {
+                    // The next round signs the new fee.
+                    Outcome::Refused(_) if min_fees != self.client.list_min_fees(expiry_slot) => {}
                     Outcome::Refused(error) => return Err(ClientError::Rpc(error)),
                     Outcome::Executed(record) => {
                         options.min_context_slot = options.min_context_slot.max(Some(record.slot));

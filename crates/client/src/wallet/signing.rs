@@ -1,9 +1,10 @@
 //! Builds a wallet's transactions, with its sponsor and cosigners.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mesa_api::ReadOptions;
-use mesa_api::methods::GetWallet;
+use mesa_api::methods::{GetBalance, GetWallet};
 use mesa_crypto::SigningKey;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::transaction::MAX_SIGNERS;
@@ -11,6 +12,14 @@ use mesa_types::{Envelope, Instruction, Resource, ShortList, Slot, TransactionBo
 
 use super::{Wallet, add_read, add_salt, find_fee_account};
 use crate::{ClientError, Draft, SignedTransaction};
+
+/// Those of an exit with seven guardians.
+const MAX_EXIT_FEE_UNITS: u64 = 2;
+
+fn is_exit(instruction: &Instruction) -> bool {
+    matches!(instruction, Instruction::Withdraw { .. } | Instruction::CancelOrder { .. })
+        || matches!(instruction, Instruction::ReplaceQuotes { quotes, .. } if quotes.is_empty())
+}
 
 /// Another wallet that signs. Without its key, it signs a [`Draft`] elsewhere.
 pub(super) struct Cosigner {
@@ -57,10 +66,11 @@ impl Wallet {
         lifetime: Duration,
     ) -> Result<Draft, ClientError> {
         let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
+        self.check_exit_funds(std::slice::from_ref(&instruction), expiry_slot).await?;
         let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
         // The validator that answered may lag behind an outcome that another one reported.
         let nonce = chain_nonce.max(self.nonces.lock().get_outcome_nonce());
-        let body = self.build_body(nonce, expiry_slot, instruction, None, |_| true);
+        let body = self.build_body(nonce, expiry_slot, instruction, None, true, |_| true);
         let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
         for wallet in draft.list_missing_signers() {
             if let Some(key) = self.find_key(wallet) {
@@ -68,6 +78,22 @@ impl Wallet {
             }
         }
         Ok(draft)
+    }
+
+    /// Before a fee increase, records whether an exit needs the current fee, which can go unpaid.
+    pub(super) async fn check_exit_funds(
+        &self,
+        instructions: &[Instruction],
+        expiry_slot: Slot,
+    ) -> Result<(), ClientError> {
+        let [first_fee, last_fee] = self.client.list_min_fees(expiry_slot);
+        if first_fee < last_fee && instructions.iter().any(is_exit) {
+            let account = self.sponsor.as_ref().map_or(self.fee_account, |(_, account)| *account);
+            let funds = self.client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await?.value;
+            let max_fees = last_fee.saturating_mul(MAX_EXIT_FEE_UNITS * instructions.len() as u64);
+            self.lacks_increased_fee.store(funds.balance - funds.held < max_fees, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// The sponsor is first.
@@ -94,7 +120,14 @@ impl Wallet {
         )))
     }
 
-    /// Omits the cosigners without a key, so that a `noop` needs no other machine.
+    /// Signs the wallet's own `noop`. Equal ones have one id, or a repeated gap repair would conflict with the previous
+    /// one. It omits the cosigners without a key, so that it needs no other machine.
+    pub(super) fn sign_noop(&self, nonce: u64, expiry_slot: Slot) -> SignedTransaction {
+        let has_key = |cosigner: &Cosigner| cosigner.key.is_some();
+        self.sign_body(&self.build_body(nonce, expiry_slot, Instruction::Noop, None, false, has_key))
+    }
+
+    /// [`Self::check_keys`] must have passed.
     pub(super) fn sign_instruction(
         &self,
         nonce: u64,
@@ -102,8 +135,10 @@ impl Wallet {
         instruction: Instruction,
         marker: Option<Resource>,
     ) -> SignedTransaction {
-        let body =
-            self.build_body(nonce, expiry_slot, instruction, marker, |cosigner| cosigner.key.is_some());
+        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, marker, true, |_| true))
+    }
+
+    fn sign_body(&self, body: &TransactionBody) -> SignedTransaction {
         let (id, bytes) = body.encode_signed(&self.client.get_genesis().chain_id, |wallet, id| {
             self.find_key(wallet).expect("each included signer has a key").authorize_transaction(id)
         });
@@ -116,19 +151,20 @@ impl Wallet {
         expiry_slot: Slot,
         instruction: Instruction,
         marker: Option<Resource>,
+        needs_salt: bool,
         is_included: impl Fn(&Cosigner) -> bool,
     ) -> TransactionBody {
-        // A trade key must pay exactly the current minimum fee.
+        // A trade key and an unpaid exit must pay exactly the current minimum fee.
         let [first_fee, last_fee] = self.client.list_min_fees(expiry_slot);
-        let min_fee = if self.is_trade_key { first_fee } else { first_fee.max(last_fee) };
+        let is_exact =
+            self.is_trade_key || is_exit(&instruction) && self.lacks_increased_fee.load(Ordering::Relaxed);
+        let min_fee = if is_exact { first_fee } else { first_fee.max(last_fee) };
         let sponsor = self.sponsor.as_ref().filter(|(sponsor, _)| is_included(sponsor));
         let fee_account = sponsor.map_or(self.fee_account, |(_, account)| *account);
         let envelope = Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account };
         let cosigners = self.iter_cosigners().filter(|cosigner| is_included(cosigner));
         let cosigners = ShortList::try_from_iter(cosigners.map(|cosigner| cosigner.wallet))
             .expect("add_cosigner limits the count");
-        // Equal noops must have one id, or a repeated gap repair would conflict with the previous one.
-        let needs_salt = instruction != Instruction::Noop;
         let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.is_sponsored = sponsor.is_some();
