@@ -26,6 +26,7 @@ use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::ReceiptHandle;
 use crate::routing::PeerSender;
 use crate::rules_approval::log_rules_changes;
+use crate::sole_quorum::is_start_permitted;
 use crate::state_sync::SyncHandle;
 
 /// The longest time for which the published status may be out of date.
@@ -133,6 +134,17 @@ impl Driver {
         {
             let entry = read_entry(records, &self.chain_id)?;
             if entry.is_none() {
+                // The core signs nothing until its replay has ended.
+                let slot = self.store.get_position(ReadLevel::Confirmed).slot;
+                let committee = self.membership.identity.sets.get_committee(slot);
+                if !is_start_permitted(
+                    &committee,
+                    self.validator,
+                    &self.peer_sender.network,
+                    self.start.elapsed(),
+                ) {
+                    break;
+                }
                 self.stored_records = None;
             }
             if let Some(LogEntry::Proposal(proposal)) = &entry {

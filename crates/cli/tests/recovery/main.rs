@@ -8,6 +8,7 @@ mod guard;
 mod history;
 mod replacement;
 mod restart;
+mod second_process;
 mod support;
 mod upgrade;
 

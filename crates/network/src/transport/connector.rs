@@ -118,7 +118,7 @@ impl Handshaker {
                 Err(error) => tracing::debug!(%peer, address, %error, "dial failed"),
             }
         }
-        self.shared.set_key_in_use(peer, is_key_in_use && dial_time > self.predecessor_deadline);
+        self.shared.set_key_in_use(peer, is_key_in_use, dial_time <= self.predecessor_deadline);
         self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
     }
 
@@ -135,7 +135,7 @@ impl Handshaker {
             Ok(None) => Ok(false),
             Ok(Some((peer, connection))) => {
                 self.shared.counters.connections_established.add(1);
-                self.shared.set_key_in_use(peer, false);
+                self.shared.set_key_in_use(peer, false, false);
                 let command = Command::Adopt { peer, connection: Box::new(connection) };
                 Ok(self.shared.get_mailbox(peer).post_command(command))
             }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use mesa_types::ValidatorId;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::mailbox::{Command, Mailbox};
@@ -77,7 +77,7 @@ pub struct SharedState {
     /// The process id of each peer whose flag is set.
     pub process_ids: Mutex<FxHashMap<ValidatorId, u64>>,
     /// The peers that refused the last dial because another process has this validator's key.
-    refusing_peers: Mutex<FxHashSet<ValidatorId>>,
+    refusing_peers: Mutex<FxHashMap<ValidatorId, bool>>,
     pub query_handler: OnceLock<QueryHandler>,
     pub counters: Counters,
 }
@@ -96,10 +96,11 @@ impl SharedState {
         }
     }
 
-    /// Records whether `peer` is connected to another process with this validator's key.
-    pub fn set_key_in_use(&self, peer: ValidatorId, is_key_in_use: bool) {
+    /// Records whether `peer` is connected to another process with this validator's key. With `is_early`, that may be
+    /// a dead predecessor whose connection has yet to time out.
+    pub fn set_key_in_use(&self, peer: ValidatorId, is_key_in_use: bool, is_early: bool) {
         let mut peers = self.refusing_peers.lock();
-        let _ = if is_key_in_use { peers.insert(peer) } else { peers.remove(&peer) };
+        let _ = if is_key_in_use { peers.insert(peer, is_early) } else { peers.remove(&peer) };
     }
 
     /// Returns the index of the I/O thread that owns `peer`.
@@ -151,7 +152,17 @@ impl NetworkHandle {
 
     /// Lists the peers that refuse this process because another one with its key is connected to them.
     pub fn list_refusing_peers(&self) -> Vec<ValidatorId> {
-        self.0.refusing_peers.lock().iter().copied().filter(|peer| !self.is_connected(*peer)).collect()
+        let peers = self.0.refusing_peers.lock();
+        peers
+            .iter()
+            .filter(|(peer, is_early)| !**is_early && !self.is_connected(**peer))
+            .map(|(peer, _)| *peer)
+            .collect()
+    }
+
+    /// Whether `peer` has refused the last dial because of any process with this key, even a dead predecessor.
+    pub fn is_key_in_use(&self, peer: ValidatorId) -> bool {
+        self.0.refusing_peers.lock().contains_key(&peer) && !self.is_connected(peer)
     }
 
     /// Lists the peers that are kept connected.

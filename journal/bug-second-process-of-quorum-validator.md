@@ -1,0 +1,14 @@
+# A second process of a validator with over 2/3 of the stake forked the chain
+
+**Found by** a model tester of the operators' tools.
+
+**Symptom.** Two copies of one directory both became `ready`, and each finalized another payment with the same nonce.
+
+**Cause.** Peers refuse a second process, so it gets no R2 reply. A validator that is a quorum alone needs none, and its peers lack the 1/3 of the stake whose refusals end a running process.
+
+**Fix.** Such a validator ends its replay only once half of its peers' stake has accepted it, or after 2 s if no more stake refuses than accepts it.
+Requiring a reply would keep it from running while its peers are down, and obeying any refusal would let one faulty peer stop the ledger.
+
+**Cost.** It starts up to 2 s later. A second process that reaches no peer within that time still signs, as does that of the only validator.
+
+**Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`.
