@@ -566,8 +566,20 @@ fn a_plan_joins_a_damaged_log_with_the_survivor_that_has_its_missing_block() {
 
 #[test]
 fn a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves() {
-    let (mut harness, certified) = start_rebuilt_validator();
-    harness.core.record_applied_plan(false);
-    build_chain(&harness, 4..20).iter().for_each(|proposal| drop(harness.receive_proposal(proposal)));
-    assert_eq!(harness.core.get_status().certified_slot, certified.block.get_header().slot);
+    // In the second chain, the first abandoned block is above the fence, like a new one.
+    for slots in [[4, 5, 6, 7], [4, 12, 13, 14]] {
+        let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
+        let chain = build_chain(&harness, slots);
+        let plan = build_plan(&harness, &[build_certified_point(&harness, &chain[0])]).unwrap();
+        replay_log(&mut harness, plan.build_state(None), &[]);
+        harness.core.record_applied_plan(false);
+        let get_peer = |output| match output {
+            Output::Send { to, message: Message::RangeRequest(_) } => Some(to),
+            _ => None,
+        };
+        let from = (0..20).find_map(|_| harness.advance_time(50).into_iter().find_map(get_peer)).unwrap();
+        chain.into_iter().for_each(|proposal| drop(harness.handle_input(Input::Proposal { from, proposal })));
+        let status = harness.core.get_status();
+        assert_eq!((status.certified_slot, status.usage.block_count), (Slot(4), 1), "slots {slots:?}");
+    }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use mesa_types::{BlockHeader, ValidatorId};
+use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
 use crate::interface::RecoveryPhase;
@@ -23,6 +23,8 @@ pub(super) struct AbandonedChain {
     pub has_applied_plan: bool,
     /// The replies with a certificate far above our window.
     deferred_replies: BTreeMap<ValidatorId, RestartReply>,
+    /// The peers that were asked for ranges while a plan was pending.
+    range_peers: BTreeSet<ValidatorId>,
 }
 
 impl AbandonedChain {
@@ -32,6 +34,7 @@ impl AbandonedChain {
             reset_signers: BTreeSet::new(),
             has_applied_plan: false,
             deferred_replies: BTreeMap::new(),
+            range_peers: BTreeSet::new(),
         }
     }
 }
@@ -42,13 +45,20 @@ impl Core {
         matches!(self.state.halt, Some(HaltReason::AbandonedCertificate { .. }))
     }
 
-    /// Whether a pending plan excludes the block of `header`, which a peer has served beyond the requested ones. Every
-    /// new block is above the fence, so the abandoned ones above it lack their parent.
-    pub(super) fn is_block_excluded(&self, header: &BlockHeader) -> bool {
-        self.abandoned.has_applied_plan
+    /// Notes that `peer` is asked for a range, which may reach beyond the plan's block.
+    pub(super) fn record_range_peer(&mut self, peer: ValidatorId) {
+        if self.abandoned.has_applied_plan && self.state.is_restart_pending() {
+            self.abandoned.range_peers.insert(peer);
+        }
+    }
+
+    /// Whether the block at `slot` may be an abandoned one that `from` has served above a pending plan. It can look
+    /// like the first new block, so only the sender's R2 reply tells them apart.
+    pub(super) fn is_block_excluded(&self, from: ValidatorId, slot: Slot) -> bool {
+        self.abandoned.range_peers.contains(&from)
             && self.state.is_restart_pending()
-            && header.slot > self.state.get_certified_slot()
-            && (get_window(header.slot) <= self.state.fence || self.tree.get(header.parent_id).is_none())
+            && slot > self.state.get_certified_slot()
+            && !self.recovery.has_replied(from)
     }
 
     fn holds_over_one_third(&self, window: Window, validators: impl Iterator<Item = ValidatorId>) -> bool {

@@ -92,7 +92,7 @@ impl Core {
     /// Returns the charge to `from` if its budget admits the proposal, and the block is new and correctly signed.
     fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Option<Work> {
         let header = proposal.block.get_header();
-        if self.is_block_excluded(header) {
+        if self.is_block_excluded(from, header.slot) {
             return None;
         }
         // Otherwise some validators would drop an indebted leader's block, and have to repair it.

@@ -70,6 +70,10 @@ impl Recovery {
         self.replied.remove(&peer);
     }
 
+    pub fn has_replied(&self, peer: ValidatorId) -> bool {
+        self.replied.contains(&peer)
+    }
+
     pub fn is_active(&self) -> bool {
         self.phase == RecoveryPhase::Active
     }

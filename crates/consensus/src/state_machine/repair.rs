@@ -134,6 +134,9 @@ impl Core {
                     .filter(|_| fetch.attempt_count == 1)
                     .or_else(|| self.choose_repair_peer())?;
                 self.counters.repair_request_count += 1;
+                if matches!(request, Message::RangeRequest(_)) {
+                    self.record_range_peer(peer);
+                }
                 self.outputs.send_message(peer, request.clone());
             }
             let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;

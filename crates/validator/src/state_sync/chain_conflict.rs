@@ -178,20 +178,24 @@ pub(super) fn check_snapshot_chain(
 ) -> anyhow::Result<()> {
     let height = chain.get_confirmed_height();
     let ancestor = sidecar.ancestors.iter().rfind(|ancestor| ancestor.header.height <= height);
+    let mut is_linked = false;
     if let Some(BlockSummary { header, result }) = ancestor
         && let Some(expected) = chain.find_block_id(header.height)
     {
-        return Ok(ChainConflict::compare_ids(header.height, expected, result.block_id)?);
+        ChainConflict::compare_ids(header.height, expected, result.block_id)?;
+        is_linked = true;
     }
-    let has_local_block = check_peer_chains(chain, fetcher, sets, sources)?;
+    let has_local_block = is_linked || check_peer_chains(chain, fetcher, sets, sources)?;
     let snapshot = sidecar.ancestors.last().context("the sidecar has no ancestors")?;
     // A source can serve the local block and an abandoned snapshot, so its block alone proves nothing.
     let is_new = height == 0 && witnesses.restart_slot == Some(Slot::GENESIS);
     if !is_new && witnesses.restart_slot.is_some_and(|slot| snapshot.header.slot > slot) {
+        let is_certified = snapshot.header.slot <= witnesses.certified_slot;
         ensure!(
-            witnesses.has_correct_holder(fetcher, sets, snapshot)
-                || (has_local_block
-                    && snapshot.header.slot <= witnesses.certified_slot
+            (is_certified && is_linked)
+                || witnesses.has_correct_holder(fetcher, sets, snapshot)
+                || (is_certified
+                    && has_local_block
                     && check_descent(chain, fetcher, sets, &witnesses.peers, snapshot)?),
             "no headers link the block at height {} to the stored chain, and the peers that supply it have at most \
              1/3 of the stake; {REMEDY}",

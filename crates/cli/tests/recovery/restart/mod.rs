@@ -110,6 +110,8 @@ fn the_only_snapshot_bridges_a_damaged_block_that_nobody_else_has() {
     });
     network.restart_from_exports();
     network.cluster.start_stopped().unwrap();
+    // Validator 0 restarts itself to load the snapshot, which would end a request.
+    network.cluster.wait_until_status(0, |status| status.finalized_height > height).unwrap();
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(0);
     assert_eq!(read_balance(&network, 0), INITIAL_BALANCE + 2 * PAYMENTS_PER_BATCH as u64);
@@ -239,11 +241,11 @@ fn start_validators(network: &mut PaymentCluster, indexes: &[usize]) {
     indexes.iter().for_each(|index| wait_for_history(network, *index));
 }
 
-/// Returns a stopped network in which all but validator 1 have applied a plan that abandons its last 1,500 blocks.
-fn abandon_blocks() -> PaymentCluster {
-    let mut network = PaymentCluster::start(build_tuning());
+/// Returns a stopped network in which all but validator 1 have applied a plan that abandons its last `block_count` blocks.
+fn abandon_blocks(tuning: Tuning, block_count: u64) -> PaymentCluster {
+    let mut network = PaymentCluster::start(tuning);
     network.wait_for_blocks(0, 1);
-    stop_with_lagging_validator(&mut network, 1_500);
+    stop_with_lagging_validator(&mut network, block_count);
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
     let arguments = network.export_validators([0]);
     for index in [0, 2, 3] {
@@ -270,7 +272,7 @@ fn assert_only_abandoned_chain_halts(mut network: PaymentCluster) {
 
 #[test]
 fn a_validator_that_returns_with_abandoned_blocks_stops_only_itself() {
-    let mut network = abandon_blocks();
+    let mut network = abandon_blocks(build_tuning(), 1_500);
     start_validators(&mut network, &[0, 2, 3]);
     network.confirm_payments(0);
     network.cluster.restart_validator(1).unwrap();
@@ -279,7 +281,7 @@ fn a_validator_that_returns_with_abandoned_blocks_stops_only_itself() {
 
 #[test]
 fn a_validator_with_abandoned_blocks_that_starts_first_stops_only_itself() {
-    let mut network = abandon_blocks();
+    let mut network = abandon_blocks(build_tuning(), 1_500);
     network.cluster.restart_validator(1).unwrap();
     get_status(&mut network, 1);
     start_validators(&mut network, &[0, 2, 3]);

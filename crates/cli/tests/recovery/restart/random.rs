@@ -123,11 +123,56 @@ fn run_seed(seed: u64) {
     }
 }
 
-#[test]
-fn the_ledger_resumes_after_random_losses() {
+/// Validator 1 returns with an abandoned chain, and is then a peer of a validator that fetches the new one again.
+fn run_seed_with_abandoned_peer(seed: u64) {
+    let random = &mut Random(Hash::digest(&[&seed.to_le_bytes()]));
+    let (is_abandoned_higher, index) = (seed.is_multiple_of(2), [0, 2, 3][random.choose_below(3)]);
+    let block_count = if is_abandoned_higher { 1_500 } else { 300 } + random.choose_below(100) as u64;
+    let mut network = abandon_blocks(build_tuning(), block_count);
+    let mut indexes = if is_abandoned_higher { vec![0, 1, 2, 3] } else { vec![0, 2, 3] };
+    random.shuffle_items(&mut indexes);
+    println!("seed {seed}: {block_count} abandoned blocks, start order {indexes:?}, backfill on {index}");
+    indexes.iter().for_each(|index| network.cluster.restart_validator(*index).unwrap());
+    [0, 2, 3].into_iter().for_each(|index| wait_for_history(&mut network, index));
+    network.confirm_payments(index);
+    network.wait_for_blocks(index, if is_abandoned_higher { 300 } else { block_count + 300 });
+    let heights = Vec::from_iter((1..network.get_last_payment_height() + 250).step_by(50));
+    let read_ids = |network: &mut PaymentCluster, index| {
+        Vec::from_iter(heights.iter().map(|height| wait_for_block_id(network, index, *height)))
+    };
+    let expected = read_ids(&mut network, index);
+    if !is_abandoned_higher {
+        network.cluster.restart_validator(1).unwrap();
+        get_status(&mut network, 1);
+    }
+
+    network.cluster.kill_validator(index).unwrap();
+    std::fs::remove_dir_all(network.get_data_path(index).join("history")).unwrap();
+    start_validators(&mut network, &[index]);
+    network.confirm_payments(index);
+    for index in [0, 2, 3] {
+        assert_eq!(
+            read_ids(&mut network, index),
+            expected,
+            "the finalized chain of validator {index} has changed"
+        );
+    }
+}
+
+fn run_seeds(run_seed: fn(u64)) {
     let seeds = match std::env::var("MESA_RESTART_SEED") {
         Ok(seed) => vec![seed.parse().unwrap()],
         Err(_) => Vec::from_iter(0..4),
     };
     std::thread::scope(|scope| seeds.into_iter().for_each(|seed| drop(scope.spawn(move || run_seed(seed)))));
+}
+
+#[test]
+fn the_ledger_resumes_after_random_losses() {
+    run_seeds(run_seed);
+}
+
+#[test]
+fn a_peer_with_an_abandoned_chain_changes_no_finalized_block() {
+    run_seeds(run_seed_with_abandoned_peer);
 }

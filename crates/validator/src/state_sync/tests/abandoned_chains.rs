@@ -136,6 +136,22 @@ fn a_pending_plan_takes_no_snapshot_above_its_certificate_from_one_source() {
 }
 
 #[test]
+fn a_pending_plan_takes_no_snapshot_above_its_certificate_although_its_sidecar_extends_the_local_chain() {
+    for (certified_slot, expected) in [(Slot(5), false), (Slot(13), true)] {
+        let source = Chain::with_height(10);
+        let (mut fetcher, peers) = connect_peers(vec![Chain::with_height(0), Chain::with_height(10)], true);
+        let ancestors = source.blocks.iter().map(|block| block.summary).collect();
+        let sidecar = SnapshotSidecar { finality: source.build_confirmation(), ancestors };
+        let witnesses =
+            Witnesses { peers, restart_slot: Some(Slot(5)), ..build_witnesses(&[], certified_slot) };
+        let (local_chain, sets) = (Chain::with_height(2), source.build_sets());
+        let result =
+            check_snapshot_chain(&local_chain, &mut fetcher, &sets, &[ValidatorId(1)], &witnesses, &sidecar);
+        assert_eq!(result.is_ok(), expected);
+    }
+}
+
+#[test]
 fn after_a_restart_a_snapshot_needs_a_link_or_a_correct_holder() {
     let build_pruned = || build_history(10, u64::MAX, 0..9);
     let (resumed, lagging, restart_slot) = (Chain::with_fork(4, 3), Chain::with_height(4), Some(Slot(5)));
