@@ -15,5 +15,6 @@ RPC does not authenticate a validator, so they count with the lowest stakes. Che
 Only every receipt of every block would, and a day has 8.6M blocks. A fix needs a posting count in the account record, which changes the state's format, or several validators for every payout.
 
 **Cost.** One lookup for each transaction of the payer that has no posting in the searched accounts, and one proof per block of those. `--since` downloads up to 513 blocks (65 with four validators), and an old match twice that.
+After 20,000 such transactions in 500 batches, a dry run of one row took 4.2, 3.9 and 4.1 s, against 0.3, 0.2 and 0.5 s before. The runs alternated on 4 validators over loopback, on a shared 32-core VM at a load average of 370 (the new binary in the optimized dev profile).
 
 **Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded. The reservation has no test. Open: `known_issue_validator_hides_another_senders_settlement_with_an_equal_credit`.
