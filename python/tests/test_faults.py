@@ -18,6 +18,7 @@ from mesa_client import (
     ClientOptions,
     InvalidResponseError,
     OutcomeUnknownError,
+    RpcError,
     Wallet,
     instructions,
     is_applied,
@@ -183,6 +184,16 @@ async def test_wrong_reads_are_errors(cluster: Cluster) -> None:
         for oldest_first in (False, True):
             with pytest.raises(InvalidResponseError, match="has a gap"):
                 [record async for record in wallet.client.iter_history(BOB_EUR, oldest_first=oldest_first)]
+
+
+async def test_a_history_from_before_a_restore_ends_with_an_error(cluster: Cluster) -> None:
+    async with open_wallet(cluster, 1) as (wallet, [proxy]):
+        await wallet.execute_instructions([PAYMENT])
+        proxy.alterations = {"getHistory": lambda page: page.update(previousChainId="ab" * 32)}
+        records = wallet.client.iter_history(BOB_EUR)
+        assert (await anext(records)).wallet == wallet.id
+        with pytest.raises(RpcError, match=r"archive of chain abab.*history_unavailable"):
+            await anext(records)
 
 
 async def test_submissions_reads_and_subscriptions_leave_a_frozen_validator(cluster: Cluster) -> None:

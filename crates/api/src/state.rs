@@ -2,7 +2,7 @@
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
 use mesa_types::state::{Account, Asset, Hold, Market, Order, Policy, Seat};
-use mesa_types::{AccountId, AssetId, MarketId, PublicKey, Side, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, ChainId, MarketId, PublicKey, Side, Slot, WalletId};
 
 use crate::encoding::{Decimal, decode_symbol};
 
@@ -150,6 +150,16 @@ define_objects! {
         pub items: Vec<T>,
         /// The `cursor` of the next page, or null after the last.
         pub next_cursor: Option<String>,
+        /// Set by a `getHistory` without `minHeight` for an account from before a restore: no page has its earlier
+        /// records, which only an archive of this chain has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub previous_chain_id: Option<ChainId>,
+    }
+}
+
+impl<T> Page<T> {
+    pub fn new(items: Vec<T>, next_cursor: Option<String>) -> Self {
+        Self { items, next_cursor, previous_chain_id: None }
     }
 }
 

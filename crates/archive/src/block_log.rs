@@ -3,7 +3,8 @@
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use mesa_storage::{
-    BlockLog, DataDirectory, DirectoryOwner, LogReader, LogRecord, LogReplay, StoredBlock, StoredSafetyState,
+    BlockLog, DataDirectory, DirectoryOwner, HistoryReader, LogReader, LogRecord, LogReplay, StoredBlock,
+    StoredSafetyState,
 };
 use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 
@@ -62,9 +63,9 @@ pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result
 pub(crate) fn inspect_log(
     directory: &DataDirectory,
     height: u64,
-) -> anyhow::Result<(LogReplay, Option<String>)> {
-    let recovered = BlockLog::open(directory, height)?.1;
-    Ok((recovered.records, check_marker(directory, recovered.safety_state)?))
+) -> anyhow::Result<(LogReplay, LogReader, Option<String>)> {
+    let (log, recovered) = BlockLog::open(directory, height)?;
+    Ok((recovered.records, log.get_reader(), check_marker(directory, recovered.safety_state)?))
 }
 
 impl ArchiveLog {
@@ -97,27 +98,40 @@ impl ArchiveLog {
     }
 }
 
-/// Returns the consecutive blocks from `next_height`. After damage, the log has the refetched blocks behind the gap.
+/// Returns the consecutive blocks from `next_height`. After damage, a block below the snapshot is repaired only in
+/// `history`, and the log has a later one again behind the gap.
 pub(crate) fn read_blocks(
     chain_id: ChainId,
     records: LogReplay,
+    history: HistoryReader,
     mut next_height: u64,
 ) -> impl Iterator<Item = anyhow::Result<ConfirmedBlock>> {
-    let mut last_confirmation: Option<Confirmation> = None;
-    records.filter_map(move |record| match record {
-        Ok(LogRecord::Confirmation { confirmation, .. }) => {
-            last_confirmation = Some(confirmation);
-            None
+    let (mut records, mut last_confirmation, mut missing_height) =
+        (records.peekable(), None::<Confirmation>, 0);
+    let mut read_next_block = move || loop {
+        let is_gap = records.peek().is_none_or(
+            |record| matches!(record, Ok(LogRecord::Proposal { height, .. }) if *height > next_height),
+        );
+        if is_gap && missing_height != next_height {
+            if let Some(stored) = history.find_block_without_receipts(next_height)? {
+                next_height += 1;
+                return Ok(Some(stored.into()));
+            }
+            missing_height = next_height;
         }
-        Ok(LogRecord::Proposal { block_id, height, bytes }) if height == next_height => {
-            next_height += 1;
-            let confirmation =
-                last_confirmation.take().filter(|confirmation| confirmation.vote.block_id == block_id);
-            Some(decode_block(&chain_id, &bytes, confirmation))
+        match records.next().transpose()? {
+            Some(LogRecord::Confirmation { confirmation, .. }) => last_confirmation = Some(confirmation),
+            Some(LogRecord::Proposal { block_id, height, bytes }) if height == next_height => {
+                next_height += 1;
+                let confirmation =
+                    last_confirmation.take().filter(|confirmation| confirmation.vote.block_id == block_id);
+                return decode_block(&chain_id, &bytes, confirmation).map(Some);
+            }
+            Some(_) => {}
+            None => return Ok(None),
         }
-        Ok(_) => None,
-        Err(error) => Some(Err(error.into())),
-    })
+    };
+    std::iter::from_fn(move || read_next_block().transpose())
 }
 
 fn decode_block(

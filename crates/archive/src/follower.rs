@@ -1,22 +1,25 @@
 //! The loops that extend the log with new blocks and that repair the history.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
-use mesa_storage::{ChainPosition, ChainStore, StoredBlock};
-use mesa_validator::node_parts::{LinkedIds, check_adjacent_blocks, derive_block_id};
+use mesa_storage::{ChainPosition, ChainStore};
+use mesa_validator::node_parts::{LinkedIds, LocalChain, check_adjacent_blocks, derive_block_id};
 use tokio::runtime::Handle;
 
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
+use crate::conflict::{CONFLICT_REASON_PREFIX, Conflict};
 use crate::freshness::Freshness;
-use crate::repair_links::is_header_linked;
-use crate::sources::Sources;
+use crate::sources::{LinkTarget, Sources, VerifiedPage};
 
+const CONFLICT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
+    pub data_directory: PathBuf,
     pub log: ArchiveLog,
     pub sources: Sources,
     pub freshness: Arc<Freshness>,
@@ -39,17 +42,26 @@ impl Follower {
         }
         tracing::info!(height = self.tip.height, "replayed the block log");
         while self.freshness.get_halt_reason().is_none() {
-            if self.freshness.is_current() {
+            let is_current = self.freshness.is_current();
+            if is_current {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
             let height = self.tip.height + 1;
-            let Some(blocks) = self.runtime.block_on(self.sources.fetch_blocks(height)) else { continue };
+            let target = LinkTarget::Validators { current_tip_id: is_current.then_some(self.tip.block_id) };
+            let Some(VerifiedPage { blocks, is_proven }) =
+                self.runtime.block_on(self.sources.fetch_blocks(height, target))
+            else {
+                continue;
+            };
             let (actual, expected) = (blocks[0].block.get_header().parent_id, self.tip.block_id);
             if actual != expected {
-                self.freshness.record_halt(format!(
-                    "a quorum confirmed a block at height {height} with parent {actual}, expected {expected}"
-                ));
-                break;
+                let reason = format!(
+                    "{CONFLICT_REASON_PREFIX} a block at height {height} with parent {actual}, expected {expected}"
+                );
+                record_conflict(&self.data_directory, &self.freshness, reason, is_proven)?;
+                self.sources.select_next_source();
+                std::thread::sleep(CONFLICT_RETRY_DELAY);
+                continue;
             }
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
@@ -77,53 +89,76 @@ impl Follower {
     }
 }
 
-/// Replaces damaged and missing blocks of the history. A range that no source has does not delay the later ones.
-/// Halts the archive, and returns, if a source proves another block than a stored one.
+/// Halts the archive if the other chain `is_proven` to be the validators'.
+fn record_conflict(
+    data_directory: &Path,
+    freshness: &Freshness,
+    reason: String,
+    is_proven: bool,
+) -> anyhow::Result<()> {
+    if is_proven {
+        let result = Conflict::Abandoned.write_reason(data_directory, &reason);
+        freshness.record_halt(reason);
+        result
+    } else if freshness.is_current() {
+        Ok(())
+    } else {
+        Conflict::Disputed.write_reason(data_directory, &reason)
+    }
+}
+
+/// Compares the stored chain with the validators', at the highest height that both have.
+async fn compare_chains(
+    data_directory: &Path,
+    store: &Arc<ChainStore>,
+    freshness: &Freshness,
+    sources: &mut Sources,
+) -> anyhow::Result<()> {
+    let (validators, stored_height) = (&mut sources.fork_check.validators, store.get_confirmed_height());
+    let height = validators.fetch_tip(stored_height).await.map_or(0, |tip| tip.height.min(stored_height));
+    let Some(expected) = store.find_block_id(height).filter(|_| height > 0) else { return Ok(()) };
+    let Some(anchor) = validators.fetch_anchor(height).await.filter(|anchor| anchor.block_id != expected)
+    else {
+        return Ok(());
+    };
+    // The validators' answers are not signed, so a halt needs a confirmation as well.
+    if let Some(page) = sources.fetch_blocks(height, LinkTarget::Validators { current_tip_id: None }).await
+        && let Err(conflict) = check_adjacent_blocks(store, &page.blocks[..1])
+    {
+        return record_conflict(data_directory, freshness, conflict.to_string(), page.is_proven);
+    }
+    let reason = format!("a validator has block {} at height {height}, expected {expected}", anchor.block_id);
+    record_conflict(data_directory, freshness, reason, false)
+}
+
+/// Replaces damaged and missing blocks of the history with ancestors of the stored chain. A range that no source has
+/// does not delay the later ones. While the archive is not current, it also looks for a conflict with the validators.
 pub(crate) fn repair_history(
+    data_directory: &Path,
     store: &Arc<ChainStore>,
     freshness: &Freshness,
     mut sources: Sources,
     runtime: &Handle,
 ) -> anyhow::Result<()> {
-    let has_conflict = |blocks: &[StoredBlock]| {
-        check_adjacent_blocks(store, blocks)
-            .map_err(|error| freshness.record_halt(error.to_string()))
-            .is_err()
-    };
-    let (chain_id, mut ids) = (sources.sets.history.get_latest().get_chain_id(), LinkedIds::default());
+    let mut ids = LinkedIds::default();
     loop {
         sources.sets.discard_abandoned_proofs(store)?;
-        if let Some(height) = freshness.take_disputed_height()
-            && let Some(blocks) = runtime.block_on(sources.fetch_blocks(height))
-            && has_conflict(&blocks[..1])
-        {
-            return Ok(());
+        if freshness.is_current() {
+            Conflict::Disputed.remove_record(data_directory)?;
+        } else if freshness.get_halt_reason().is_none() {
+            runtime.block_on(compare_chains(data_directory, store, freshness, &mut sources))?;
         }
         let ranges = store.list_backfill_heights();
         for (index, mut heights) in ranges.iter().cloned().enumerate() {
             ids.insert_next_stored_id(&ranges[index..], |height| derive_block_id(store, height));
             while !heights.is_empty()
-                && let Some(mut blocks) = runtime.block_on(sources.fetch_blocks(heights.start))
+                && let Some(VerifiedPage { mut blocks, .. }) =
+                    runtime.block_on(sources.fetch_blocks(heights.start, LinkTarget::Stored(&mut ids)))
             {
                 blocks.truncate((heights.end - heights.start) as usize);
-                let fetch_headers = |height| {
-                    let page = runtime.block_on(sources.fetch_blocks(height))?;
-                    Some(page.iter().map(|stored| *stored.block.get_header()).collect())
-                };
-                if !is_header_linked(
-                    &mut ids,
-                    &chain_id,
-                    blocks[blocks.len() - 1].block.get_header(),
-                    fetch_headers,
-                ) {
-                    tracing::warn!(
-                        first_height = heights.start,
-                        "no headers link a source's blocks to the stored chain"
-                    );
-                    sources.select_next_source();
-                    break;
-                }
-                if has_conflict(&blocks) {
+                // The stored blocks on the two sides of `heights` are then of different chains.
+                if let Err(conflict) = check_adjacent_blocks(store, &blocks) {
+                    freshness.record_halt(conflict.to_string());
                     return Ok(());
                 }
                 store.backfill_blocks(&blocks)?;

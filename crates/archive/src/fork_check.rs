@@ -1,79 +1,140 @@
-//! Keeps another archive's abandoned blocks out of the log.
-//!
-//! A confirmation stays valid after a restart has abandoned its block (rule R4), and an archive that stored such blocks
-//! may have the only copy of the pruned ones before them. A validator's answer is unverified, so it only shortens a page.
+//! Links the pages of sources to the chain that the validators run, or to the stored chain.
 
-use std::time::{Duration, Instant};
+use std::ops::Range;
 
+use anyhow::{Context, ensure};
 use mesa_api::methods::GetRawBlocks;
-use mesa_api::{ErrorCode, ReadOptions, Response};
-use mesa_client::ClientError;
-use mesa_storage::StoredBlock;
-use mesa_types::{ChainId, Slot, ValidatorId};
+use mesa_api::{RawBlock, ReadOptions};
+use mesa_types::{BlockHeader, ChainId, Slot};
+use mesa_validator::node_parts::LinkedIds;
 
+use crate::header_links::{HeaderSources, find_last_linked_index};
 use crate::sources::Endpoint;
+use crate::validator_chain::{Anchor, ValidatorChain, ValidatorTip};
 
-/// After no validator has answered, pages are not checked for this long, because each attempt can time out.
-const RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The leading blocks of a page that may be stored.
+pub(crate) struct LinkedPrefix {
+    pub block_count: usize,
+    /// Whether over 1/3 of the stake has a descendant of them.
+    pub is_proven: bool,
+    /// A validator that has such a descendant, and so the right set proofs.
+    pub holder_id: Option<usize>,
+}
 
 pub(crate) struct ForkCheck {
-    validators: Vec<Endpoint>,
-    index: usize,
-    retry_time: Instant,
+    chain_id: ChainId,
+    pub validators: ValidatorChain,
+    header_sources: HeaderEndpoints,
+    /// The last anchor with its ancestors, which serve every page below it.
+    linked: Option<(Anchor, LinkedIds)>,
 }
 
 impl ForkCheck {
-    pub fn new(chain_id: ChainId, validator_addresses: &[String]) -> Self {
-        let addresses = (0..).zip(validator_addresses).filter(|(_, address)| !address.is_empty());
-        let validators = addresses
-            .map(|(id, address)| Endpoint::new(address, Some((chain_id, ValidatorId(id)))))
-            .collect();
-        Self { validators, index: 0, retry_time: Instant::now() }
+    pub fn new(chain_id: ChainId, validators: ValidatorChain, endpoints: Vec<Endpoint>) -> Self {
+        Self { chain_id, validators, header_sources: HeaderEndpoints { endpoints, index: 0 }, linked: None }
     }
 
-    /// Shortens the consecutive `blocks` until a validator does not contradict them.
-    pub async fn remove_abandoned_blocks(&mut self, blocks: &mut Vec<StoredBlock>) {
-        let mut failure_count = 0;
-        while !blocks.is_empty() && Instant::now() >= self.retry_time {
-            match has_other_block(&mut self.validators[self.index], blocks).await {
-                Ok(false) => return,
-                Ok(true) => {
-                    blocks.truncate(blocks.len() / 2);
-                    failure_count = 0;
+    /// Links the unverified `page` to a block of the validators. Returns `None` if no validator that answers has
+    /// reached it, unless over 1/3 of the stake answers and `requires_holder` is set.
+    pub async fn link_to_validators(
+        &mut self,
+        first_height: u64,
+        page: &[RawBlock],
+        requires_holder: bool,
+    ) -> anyhow::Result<Option<LinkedPrefix>> {
+        let Some(tip) = self.validators.fetch_tip(first_height).await else { return Ok(None) };
+        if tip.height < first_height {
+            ensure!(
+                !(requires_holder && tip.is_proven),
+                "the validators' chain ends at height {}",
+                tip.height
+            );
+            return Ok(None);
+        }
+        let (anchor, mut ids) =
+            self.update_anchor(first_height..first_height + page.len() as u64, &tip).await?;
+        let result = self.link_to_ids(&mut ids, first_height, page).await;
+        self.linked = Some((anchor, ids));
+        let block_count = result.with_context(|| format!("the validators have block {}", anchor.block_id))?;
+        Ok(Some(LinkedPrefix { block_count, is_proven: anchor.is_proven, holder_id: Some(tip.holder_id) }))
+    }
+
+    /// Returns the last anchor if it is above `heights` and the validators do not contradict it, or else a new one.
+    async fn update_anchor(
+        &mut self,
+        heights: Range<u64>,
+        tip: &ValidatorTip,
+    ) -> anyhow::Result<(Anchor, LinkedIds)> {
+        if let Some((anchor, ids)) = self.linked.take()
+            && (heights.end..=tip.height).contains(&anchor.height)
+        {
+            match self.validators.fetch_anchor(anchor.height).await {
+                Some(latest) if latest.is_proven && latest.block_id == anchor.block_id => {
+                    return Ok((latest, ids));
                 }
-                Err(_) => failure_count += 1,
-            }
-            // One faulty validator must not refuse every page.
-            self.index = (self.index + 1) % self.validators.len();
-            if failure_count == self.validators.len() {
-                self.retry_time = Instant::now() + RETRY_DELAY;
+                Some(latest) if latest.is_proven => {}
+                // The validators may have pruned it since.
+                _ if anchor.is_proven => return Ok((anchor, ids)),
+                Some(latest) if latest == anchor && !tip.is_proven => return Ok((anchor, ids)),
+                _ => {}
             }
         }
+        let anchor = self.validators.find_anchor(heights.end - 1, tip).await;
+        let anchor =
+            anchor.with_context(|| format!("no validator serves its block at height {}", tip.height))?;
+        let mut ids = LinkedIds::default();
+        ids.insert_id(anchor.height, anchor.block_id);
+        Ok((anchor, ids))
+    }
+
+    /// Returns the number of leading blocks of `page` that are in `ids` or ancestors of one, and fails without any.
+    pub async fn link_to_ids(
+        &mut self,
+        ids: &mut LinkedIds,
+        first_height: u64,
+        page: &[RawBlock],
+    ) -> anyhow::Result<usize> {
+        let page_ids = Vec::from_iter(page.iter().map(|block| block.header.compute_id(&self.chain_id)));
+        let search =
+            find_last_linked_index(ids, &self.chain_id, (first_height, &page_ids), &mut self.header_sources);
+        let index = search
+            .await
+            .with_context(|| format!("no parent ids lead to its block at height {first_height}"))?;
+        Ok(index + 1)
     }
 }
 
-/// Whether `validator` has another block than `blocks` at the highest height that both have.
-async fn has_other_block(validator: &mut Endpoint, blocks: &[StoredBlock]) -> anyhow::Result<bool> {
-    let first_height = blocks[0].block.get_header().height;
-    let mut height = first_height + blocks.len() as u64 - 1;
-    for _ in 0..2 {
-        let method = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: true };
-        let Response { context, value } =
-            match validator.read(&method, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS)).await {
-                // A restart never abandons a pruned block.
-                Err(error)
-                    if error.downcast_ref().and_then(ClientError::get_code)
-                        == Some(ErrorCode::HistoryUnavailable) =>
-                {
-                    return Ok(false);
-                }
-                result => result?,
-            };
-        match value.first() {
-            Some(block) => return Ok(block.result != blocks[(height - first_height) as usize].result),
-            None if (first_height..height).contains(&context.height) => height = context.height,
-            None => break,
-        }
+struct HeaderEndpoints {
+    endpoints: Vec<Endpoint>,
+    index: usize,
+}
+
+impl HeaderSources for HeaderEndpoints {
+    fn count_sources(&self) -> usize {
+        self.endpoints.len()
     }
-    Ok(false)
+
+    async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockHeader>> {
+        let (mut headers, count) = (Vec::new(), (heights.end - heights.start) as usize);
+        while headers.len() < count {
+            let limit = Some((count - headers.len()).min(mesa_api::limits::MAX_PAGE_ITEMS) as u32);
+            let method = GetRawBlocks {
+                first_height: heights.start + headers.len() as u64,
+                limit,
+                omit_receipts: true,
+            };
+            let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+            let page = self.endpoints[self.index].read(&method, options).await.ok()?.value;
+            if page.is_empty() {
+                return None;
+            }
+            headers.extend(page.iter().map(|block| block.header));
+        }
+        headers.truncate(count);
+        Some(headers)
+    }
+
+    fn select_next_source(&mut self) {
+        self.index = (self.index + 1) % self.endpoints.len();
+    }
 }

@@ -47,8 +47,6 @@ pub(crate) struct Freshness {
     /// When the latest read barrier began. Validators are asked for their finalized height only on demand.
     barrier_time: watch::Sender<Instant>,
     passed_barrier_count: AtomicU64,
-    /// A height at which a validator claims another block than the stored one.
-    disputed_height: Mutex<Option<u64>>,
 }
 
 /// Whether the `stakes` whose `flags` are set hold over 1/3 of the total.
@@ -86,7 +84,6 @@ impl Freshness {
             first_reported_heights: Mutex::new(vec![None; address_count]),
             barrier_time: watch::Sender::new(Instant::now()),
             passed_barrier_count: AtomicU64::new(0),
-            disputed_height: Mutex::default(),
         }
     }
 
@@ -98,11 +95,6 @@ impl Freshness {
 
     pub fn get_halt_reason(&self) -> Option<&String> {
         self.halt_reason.get()
-    }
-
-    /// Returns a height at which a validator has claimed another block since the last call. The claim is unverified.
-    pub fn take_disputed_height(&self) -> Option<u64> {
-        self.disputed_height.lock().take()
     }
 
     /// Call it before the server starts, and before the store gets a block.
@@ -128,7 +120,8 @@ impl Freshness {
         )
     }
 
-    fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
+    /// Whether the validators whose `flags` are set, by id, have over 1/3 of the stake.
+    pub fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
         // The latest set counts once it has started. Its predecessor has started in any case.
         let previous_slot = self.sets.get_latest().get_set().start_slot.0.saturating_sub(1);
         let committee =
@@ -190,18 +183,14 @@ impl Freshness {
     }
 
     /// Whether `endpoint` has the archive's block at `height`.
-    async fn has_stored_block(&self, endpoint: &mut Endpoint, store: &Arc<ChainStore>, height: u64) -> bool {
+    async fn has_stored_block(endpoint: &mut Endpoint, store: &Arc<ChainStore>, height: u64) -> bool {
         let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
         let Ok(Response { value: block, .. }) =
             endpoint.read(&GetBlock { height: Some(height) }, options).await
         else {
             return false;
         };
-        let stored_id = store.find_block_id(height);
-        if stored_id.is_some_and(|id| id != block.id) {
-            *self.disputed_height.lock() = Some(height);
-        }
-        stored_id == Some(block.id)
+        store.find_block_id(height) == Some(block.id)
     }
 
     async fn poll_validator(
@@ -241,7 +230,7 @@ impl Freshness {
             let has_reached = if let Some(height) = result.ok().filter(|height| *height >= min_height) {
                 let wait = publications.wait_for(|()| store.get_position(level).height >= height);
                 let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
-                has_height && (height == 0 || self.has_stored_block(&mut endpoint, &store, height).await)
+                has_height && (height == 0 || Self::has_stored_block(&mut endpoint, &store, height).await)
             } else {
                 false
             };

@@ -2,7 +2,7 @@
 //!
 //! A block passes through the modules in this order:
 //!
-//! 1. `sources` fetches it, and verifies it against a confirmation.
+//! 1. `sources` fetches it, has `fork_check` link it to the validators' chain, and verifies it against a confirmation.
 //! 2. `follower` syncs it to the `block_log`.
 //! 3. `execution` runs both executors on it, and `publisher` passes it to the chain store and to clients.
 //!
@@ -12,18 +12,20 @@
 
 mod block_log;
 mod config;
+mod conflict;
 mod execution;
 mod follower;
 mod fork_check;
 mod freshness;
+mod header_links;
 mod monitor;
 mod node;
 mod publisher;
-mod repair_links;
 mod sets;
 mod sources;
 mod startup;
 mod successor;
+mod validator_chain;
 
 pub use config::ArchiveConfig;
 pub use startup::run_archive;

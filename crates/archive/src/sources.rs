@@ -1,20 +1,23 @@
-//! Fetches blocks from untrusted nodes, one node at a time, and verifies them against confirmations.
+//! Fetches blocks from untrusted nodes, one node at a time, links them to the chain, and verifies them against confirmations.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
 use mesa_client::{ClientError, Connection};
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, StoredBlock};
-use mesa_types::{ChainId, Slot, ValidatorId};
-use mesa_validator::node_parts::{BatchBlock, verify_batch, verify_batch_without_receipts};
+use mesa_types::{BlockId, ChainId, Slot, ValidatorId};
+use mesa_validator::node_parts::{BatchBlock, LinkedIds, verify_batch, verify_batch_without_receipts};
 
 use crate::ArchiveConfig;
-use crate::fork_check::ForkCheck;
+use crate::conflict::CONFLICT_REASON_PREFIX;
+use crate::fork_check::{ForkCheck, LinkedPrefix};
+use crate::freshness::Freshness;
 use crate::sets::StoredSets;
+use crate::validator_chain::ValidatorChain;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -67,7 +70,7 @@ impl Endpoint {
         self.run_request(|connection| async move { connection.read(method, options).await }).await
     }
 
-    async fn run_request<T, F: Future<Output = Result<T, ClientError>>>(
+    pub async fn run_request<T, F: Future<Output = Result<T, ClientError>>>(
         &mut self,
         send_request: impl FnOnce(Connection) -> F,
     ) -> anyhow::Result<T> {
@@ -76,12 +79,27 @@ impl Endpoint {
                 Some(connection) => connection,
                 None => self.open_connection().await?,
             };
-            let result = send_request(connection.clone()).await;
-            self.connection = Some(connection);
-            Ok(result?)
+            self.connection = Some(connection.clone());
+            Ok(send_request(connection).await?)
         };
-        tokio::time::timeout(REQUEST_TIMEOUT, request).await?
+        tokio::time::timeout(REQUEST_TIMEOUT, request).await.inspect_err(|_| self.connection = None)?
     }
+}
+
+/// The chain to which the blocks of a page must be linked.
+pub(crate) enum LinkTarget<'a> {
+    /// That of the validators. A validator's page needs no link if it extends `current_tip_id`, a block that over
+    /// 1/3 of the stake has just reported.
+    Validators { current_tip_id: Option<BlockId> },
+    /// The stored chain, which has these blocks.
+    Stored(&'a mut LinkedIds),
+}
+
+/// Consecutive blocks that a confirmation covers.
+pub(crate) struct VerifiedPage {
+    pub blocks: Vec<StoredBlock>,
+    /// Whether over 1/3 of the stake has a descendant of them.
+    pub is_proven: bool,
 }
 
 pub(crate) struct Sources {
@@ -89,7 +107,7 @@ pub(crate) struct Sources {
     endpoints: Vec<Endpoint>,
     /// The first this many endpoints are validators.
     validator_count: usize,
-    fork_check: ForkCheck,
+    pub fork_check: ForkCheck,
     /// A caller that executes the blocks must not depend on the receipts that the sources have stored.
     omits_receipts: bool,
     index: usize,
@@ -102,14 +120,22 @@ pub(crate) struct Sources {
 
 impl Sources {
     /// `config` must have a validator's address.
-    pub fn new(sets: Arc<StoredSets>, config: &ArchiveConfig, omits_receipts: bool) -> Self {
+    pub fn new(
+        sets: Arc<StoredSets>,
+        freshness: Arc<Freshness>,
+        config: &ArchiveConfig,
+        omits_receipts: bool,
+    ) -> Self {
         let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
         let addresses = Vec::from_iter(addresses.filter(|address| !address.is_empty()));
+        let chain_id = sets.history.get_latest().get_chain_id();
+        let build_endpoints = || addresses.iter().map(|address| Endpoint::new(address, None)).collect();
+        let validators = ValidatorChain::new(chain_id, &config.validator_addresses, freshness);
         Self {
             validator_count: config.validator_addresses.iter().filter(|address| !address.is_empty()).count(),
-            fork_check: ForkCheck::new(sets.history.get_latest().get_chain_id(), &config.validator_addresses),
+            fork_check: ForkCheck::new(chain_id, validators, build_endpoints()),
             sets,
-            endpoints: addresses.iter().map(|address| Endpoint::new(address, None)).collect(),
+            endpoints: build_endpoints(),
             omits_receipts,
             index: rand::random_range(0..addresses.len()),
             turn_start_time: Instant::now(),
@@ -120,14 +146,18 @@ impl Sources {
     }
 
     /// Returns verified blocks from `first_height`, or `None` after every source has failed once.
-    pub async fn fetch_blocks(&mut self, first_height: u64) -> Option<Vec<StoredBlock>> {
+    pub async fn fetch_blocks(
+        &mut self,
+        first_height: u64,
+        mut target: LinkTarget<'_>,
+    ) -> Option<VerifiedPage> {
         if self.turn_start_time.elapsed() > MAX_TURN_DURATION {
             self.select_next_source();
         }
         let mut failures = Vec::new();
         for _ in 0..self.endpoints.len() {
-            match self.fetch_from_current_source(first_height).await {
-                Ok(blocks) => return Some(blocks),
+            match self.fetch_from_current_source(first_height, &mut target).await {
+                Ok(page) => return Some(page),
                 Err(error) => failures.push(format!("{}: {error:#}", self.endpoints[self.index].address)),
             }
             tracing::debug!(first_height, failure = failures.last(), "a source failed");
@@ -147,20 +177,76 @@ impl Sources {
         (self.index, self.turn_start_time) = ((self.index + 1) % self.endpoints.len(), Instant::now());
     }
 
-    /// Fetches the sets up to that of `slot`, which the current source has confirmed.
-    async fn poll_sets(&mut self, slot: Slot) -> anyhow::Result<()> {
+    /// Fetches the sets up to that of `slot`, which validator `holder_id` has confirmed, or else the current source.
+    async fn poll_sets(&mut self, slot: Slot, holder_id: Option<usize>) -> anyhow::Result<()> {
         if slot >= self.next_set_poll_slot {
             let history = &self.sets.history;
             let fetch_proofs =
                 |connection: Connection| async move { connection.fetch_set_proofs(history).await };
-            self.endpoints[self.index].run_request(fetch_proofs).await?;
+            let holder = holder_id.and_then(|id| self.fork_check.validators.endpoints[id].as_mut());
+            holder.unwrap_or(&mut self.endpoints[self.index]).run_request(fetch_proofs).await?;
             self.next_set_poll_slot = Slot(slot.0.saturating_add(SET_POLL_INTERVAL_SLOTS));
         }
         Ok(())
     }
 
+    async fn fetch_from_current_source(
+        &mut self,
+        first_height: u64,
+        target: &mut LinkTarget<'_>,
+    ) -> anyhow::Result<VerifiedPage> {
+        let mut blocks = self.fetch_confirmed_page(first_height).await?;
+        let LinkedPrefix { block_count, is_proven, holder_id } =
+            self.link_page(first_height, &blocks, target).await?;
+        // The headers are not verified yet, so a confirmation must cover the linked one. It then covers its ancestors.
+        let last_index = (block_count - 1..blocks.len())
+            .find(|index| blocks[*index].confirmation.is_some())
+            .context("it served no confirmation")?;
+        blocks.truncate(last_index + 1);
+        self.poll_sets(blocks[block_count - 1].header.slot, holder_id).await?;
+        let mut blocks = verify_blocks(&self.sets.history, first_height, blocks, self.omits_receipts)?;
+        blocks.truncate(block_count);
+        Ok(VerifiedPage { blocks, is_proven })
+    }
+
+    async fn link_page(
+        &mut self,
+        first_height: u64,
+        page: &[RawBlock],
+        target: &mut LinkTarget<'_>,
+    ) -> anyhow::Result<LinkedPrefix> {
+        let is_validator = self.index < self.validator_count;
+        let build_prefix = |block_count| LinkedPrefix { block_count, is_proven: false, holder_id: None };
+        match target {
+            LinkTarget::Stored(ids) => {
+                self.fork_check.link_to_ids(ids, first_height, page).await.map(build_prefix)
+            }
+            LinkTarget::Validators { current_tip_id }
+                if is_validator && *current_tip_id == Some(page[0].header.parent_id) =>
+            {
+                Ok(build_prefix(page.len()))
+            }
+            LinkTarget::Validators { .. } => {
+                let prefix = self.fork_check.link_to_validators(first_height, page, !is_validator).await?;
+                if !prefix.as_ref().is_some_and(|prefix| prefix.is_proven) && !is_validator {
+                    self.check_no_conflict().await?;
+                }
+                Ok(prefix.unwrap_or(build_prefix(page.len())))
+            }
+        }
+    }
+
+    /// Fails if the current source has halted on a conflicting chain.
+    async fn check_no_conflict(&mut self) -> anyhow::Result<()> {
+        let fetch_status = |connection: Connection| async move { connection.call(&GetStatus {}).await };
+        let status = self.endpoints[self.index].run_request(fetch_status).await?.value;
+        let reason = status.node.halt_reason.unwrap_or_default();
+        ensure!(!reason.starts_with(CONFLICT_REASON_PREFIX), "it has halted, because {reason}");
+        Ok(())
+    }
+
     /// Fetches pages until one has a confirmation, and returns the blocks up to the last confirmation.
-    async fn fetch_from_current_source(&mut self, first_height: u64) -> anyhow::Result<Vec<StoredBlock>> {
+    async fn fetch_confirmed_page(&mut self, first_height: u64) -> anyhow::Result<Vec<RawBlock>> {
         let (mut blocks, mut byte_count, start_time) = (Vec::<RawBlock>::new(), 0, Instant::now());
         loop {
             if self.is_at_tip {
@@ -179,13 +265,6 @@ impl Sources {
             blocks.extend(page);
             if let Some(last_index) = blocks.iter().rposition(|block| block.confirmation.is_some()) {
                 blocks.truncate(last_index + 1);
-                self.poll_sets(blocks[last_index].header.slot).await?;
-                let mut blocks =
-                    verify_blocks(&self.sets.history, first_height, blocks, self.omits_receipts)?;
-                if self.index >= self.validator_count {
-                    self.fork_check.remove_abandoned_blocks(&mut blocks).await;
-                    ensure!(!blocks.is_empty(), "a validator has another block at height {first_height}");
-                }
                 return Ok(blocks);
             }
             ensure!(

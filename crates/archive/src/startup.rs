@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::ArchiveConfig;
 use crate::block_log::{open_log, read_blocks};
+use crate::conflict::Conflict;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::follower::{Follower, repair_history};
 use crate::freshness::{Freshness, check_validator_addresses};
@@ -41,6 +42,9 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         config.validator_addresses.len(),
         rpc_config.stall_timeout,
     ));
+    if let Some(reason) = Conflict::Abandoned.read_reason(&config.data_directory)? {
+        freshness.record_halt(reason);
+    }
 
     let (execution, snapshot, stored) = Execution::start(&settings, &directory)?;
     let (log, records) = open_log(&directory, snapshot.header.height)?;
@@ -100,19 +104,29 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     runtime.spawn(server.clone().serve_connections(listener));
     freshness.start_polling(chain_id, &config.validator_addresses, &store, &handle);
 
-    let [sources, repair_sources] =
-        [true, false].map(|omits_receipts| Sources::new(sets.clone(), config, omits_receipts));
+    let [sources, repair_sources] = [true, false]
+        .map(|omits_receipts| Sources::new(sets.clone(), freshness.clone(), config, omits_receipts));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
-    let repair_freshness = freshness.clone();
-    let follower = Follower { log, sources, freshness, runtime: handle.clone(), tip, blocks: block_sender };
+    let (repair_freshness, repair_directory) = (freshness.clone(), config.data_directory.clone());
+    let follower = Follower {
+        data_directory: config.data_directory.clone(),
+        log,
+        sources,
+        freshness,
+        runtime: handle.clone(),
+        tip,
+        blocks: block_sender,
+    };
     let publisher = Publisher { node, server, served_check, blocks, execution };
+    let history = store.get_history_reader();
     supervisor.spawn_thread("follower", move || {
-        follower.follow_chain(read_blocks(chain_id, records, tip.height + 1))
+        follower.follow_chain(read_blocks(chain_id, records, history, tip.height + 1))
     })?;
     supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
-    supervisor
-        .spawn_thread("repair", move || repair_history(&store, &repair_freshness, repair_sources, &handle))?;
+    supervisor.spawn_thread("repair", move || {
+        repair_history(&repair_directory, &store, &repair_freshness, repair_sources, &handle)
+    })?;
     tracing::info!(rpc = %config.rpc_listen, "started");
 
     let error = fatal_errors.recv()?;

@@ -9,15 +9,16 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use mesa_api::InheritedAddresses;
-use mesa_storage::{DataDirectory, LogRecord, Snapshot, SnapshotHeader};
+use mesa_storage::{DataDirectory, HistoryReader, LogRecord, Snapshot, SnapshotHeader};
 use mesa_types::genesis::RULES_VERSION_MARKER;
 use mesa_types::state::StateTables;
 use mesa_types::{ChainId, Genesis, Hash, Slot, ValidatorSet};
-use mesa_validator::node_parts::{NodeSettings, read_genesis};
+use mesa_validator::node_parts::{NodeSettings, build_store_config, read_genesis};
 use serde::Serialize;
 
 use crate::ArchiveConfig;
 use crate::block_log::{inspect_log, read_blocks};
+use crate::conflict::Conflict;
 use crate::execution::Execution;
 
 /// A successor chain and the block that it continues.
@@ -35,11 +36,15 @@ pub struct Successor {
     pub result_hash: Hash,
     /// For each validator of the new genesis, the peer address that a change gave it, or an empty string.
     pub peer_addresses: Vec<String>,
+    /// For each validator of the new genesis, its id on the archive's chain.
+    pub previous_validator_ids: Vec<u16>,
+    /// Whether a change has made the old genesis's `peers.json` wrong for the new one.
+    pub has_changed_peers: bool,
 }
 
 /// Writes `genesis.json` and `genesis.snapshot` to the new `output_directory`. The archive must be stopped. Archives
-/// with the same last block write the same files for the same `name`. A damaged log is refused unless
-/// `accepted_height` is that of its last consecutive block.
+/// with the same last block write the same files for the same `name`. A damaged log, or a chain in conflict with another, is refused
+/// unless `accepted_height` is that of its last consecutive block.
 pub fn write_successor_genesis(
     config: &ArchiveConfig,
     name: &str,
@@ -65,7 +70,10 @@ pub fn write_successor_genesis(
     if set.number > 0 {
         tables.global.min_fee = set.min_fee;
     }
-    let members = Vec::from_iter(set.members.into_iter().filter(|member| member.info.stake > 0));
+    let (previous_validator_ids, members): (Vec<u16>, Vec<_>) =
+        (0..).zip(set.members).filter(|(_, member)| member.info.stake > 0).unzip();
+    let has_changed_peers = !previous_validator_ids.iter().copied().eq(0..previous.validators.len() as u16)
+        || members.iter().any(|member| !member.address.is_empty());
     let addresses = InheritedAddresses::from_name(&previous.name)
         .format_with(&previous_chain_id, tables.wallets.len() as u32);
     let genesis = Genesis {
@@ -96,6 +104,8 @@ pub fn write_successor_genesis(
         slot,
         result_hash,
         peer_addresses,
+        previous_validator_ids,
+        has_changed_peers,
     })
 }
 
@@ -110,8 +120,9 @@ fn replay_archive(
     let (execution, mut snapshot, stored) = Execution::start(settings, &directory)?;
     let mut rules_version = (stored.as_ref().and_then(|stored| stored.sidecar.ancestors.last()))
         .map_or(settings.genesis.get_initial_rules_version(), |last| last.header.rules_version);
-    let (records, damage) = inspect_log(&directory, snapshot.header.height)?;
-    for confirmed in read_blocks(chain_id, records, snapshot.header.height + 1) {
+    let (records, log, damage) = inspect_log(&directory, snapshot.header.height)?;
+    let history = HistoryReader::open(&directory, log, &build_store_config(settings))?;
+    for confirmed in read_blocks(chain_id, records, history, snapshot.header.height + 1) {
         let confirmed = confirmed?;
         let header = confirmed.block.get_header();
         execution.start_block(&confirmed)?;
@@ -127,6 +138,19 @@ fn replay_archive(
     let damage =
         damage.map(|reason| format!("the archive has not caught up since a start found this: {reason}"));
     let damage = damage.or(has_later_blocks.then(|| format!("block {} is missing", height + 1)));
+    if accepted_height.is_none() {
+        for (conflict, description) in [
+            (Conflict::Abandoned, "a restart has abandoned the archive's last blocks"),
+            (Conflict::Disputed, "a restart may have abandoned the archive's last blocks"),
+        ] {
+            if let Some(reason) = conflict.read_reason(settings.data_directory)? {
+                bail!(
+                    "{description} ({reason}); use an archive of the other chain, or give up that chain's blocks, \
+                     also at lower heights, with --accept-height {height}"
+                );
+            }
+        }
+    }
     match (accepted_height, damage) {
         (Some(accepted), _) => {
             ensure!(accepted == height, "--accept-height is {accepted}, expected {height}")

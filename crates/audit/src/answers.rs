@@ -1,15 +1,15 @@
 //! Compares a validator's API answers with the replay, with the check that validators run on themselves.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use mesa_served_check::{Checker, Connection};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Runtime};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
@@ -41,7 +41,7 @@ pub async fn audit_validator(
         let sets = fetch_proven_sets(genesis_json, address).await.map_err(AuditError::Client)?;
         sets.iter().for_each(|set| replay.add_set(set));
     }
-    let connection = SocketConnection { address: address.into(), runtime: Handle::current(), socket: None };
+    let connection = SocketConnection::new(address);
     let mut checker = Checker::new(replay.attach_feed(), genesis_json, Box::new(connection))?;
     // The thread stops when this function drops the flag.
     let has_caught_up = Arc::new(AtomicBool::new(false));
@@ -83,8 +83,17 @@ pub fn require_compared_answers(replay: &mut Replay) -> Result<(), AuditError> {
 /// A WebSocket whose messages no decoder of the client library touches.
 struct SocketConnection {
     address: String,
-    runtime: Handle,
     socket: Option<WebSocketStream<MaybeTlsStream<TcpStream>>>,
+    /// The check's thread outlives a cancelled audit, and a timer of the caller's runtime panics once that shuts down.
+    /// That thread also builds this one, because an asynchronous caller must not drop a runtime.
+    runtime: LazyLock<Runtime>,
+}
+
+impl SocketConnection {
+    fn new(address: &str) -> Self {
+        let build_runtime = || Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+        Self { address: address.into(), socket: None, runtime: LazyLock::new(build_runtime) }
+    }
 }
 
 impl Connection for SocketConnection {
@@ -113,5 +122,26 @@ impl Connection for SocketConnection {
                 Err(io::ErrorKind::ConnectionAborted.into())
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_connection_of_the_check_outlives_the_runtime_of_the_audit() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let server = std::thread::spawn(move || {
+            let mut socket = tokio_tungstenite::tungstenite::accept(listener.accept().unwrap().0).unwrap();
+            let message = socket.read().unwrap();
+            socket.send(message).unwrap();
+            socket
+        });
+        let mut connection = Runtime::new().unwrap().block_on(async { SocketConnection::new(&address) });
+        connection.send_text("request".into()).unwrap();
+        assert_eq!(connection.receive_text(SWEEP_TIMEOUT).unwrap(), Some("request".into()));
+        server.join().unwrap();
     }
 }

@@ -70,10 +70,7 @@ pub(crate) fn convert_page(
             break;
         }
     }
-    Ok(Page {
-        items,
-        next_cursor: next_cursor.map(|location| format_cursor((location.height, location.index))),
-    })
+    Ok(Page::new(items, next_cursor.map(|location| format_cursor((location.height, location.index)))))
 }
 
 /// Ends a page that would be the last, although `error` says that earlier records are unavailable. As at a gap in the
@@ -176,7 +173,15 @@ impl HistoryRead for GetHistory {
         let events = records.iter().flat_map(|record| record.get_receipt().iter_events());
         check_postings(self.account, events, closing_balance)
             .map_err(|cause| backend.report_contradiction(cause))?;
-        convert_page(backend, Ok(page))
+        let mut page = convert_page(backend, Ok(page))?;
+        // An error after the last page would break the programs of release 0.3.0 that read to the end.
+        if let Some(chain_id) =
+            mesa_api::parse_predecessor(&backend.genesis).filter(|_| self.min_height.is_none())
+        {
+            let genesis_balance = GetGenesisBalance { account: self.account }.read_chain(backend, context)?;
+            page.previous_chain_id = genesis_balance.map(|_| chain_id);
+        }
+        Ok(page)
     }
 }
 

@@ -152,6 +152,6 @@ impl StateRead for FindWallets {
         let mut ids = start..start.saturating_add(SCANNED_WALLETS_PER_PAGE).min(wallet_count);
         let has_key = |id: &WalletId| view.get_wallet(*id).is_some_and(|wallet| wallet.key == self.key);
         let items = ids.by_ref().map(WalletId).filter(has_key).take(MAX_PAGE_ITEMS).collect();
-        Ok(Page { items, next_cursor: (ids.start < wallet_count).then(|| format_cursor((0, ids.start))) })
+        Ok(Page::new(items, (ids.start < wallet_count).then(|| format_cursor((0, ids.start)))))
     }
 }

@@ -240,6 +240,6 @@ impl StateRead for GetHolds {
             .map_err(|error| backend.convert_storage_error(error))?;
         let next_cursor =
             (holds.len() > MAX_PAGE_ITEMS).then(|| format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
-        Ok(Page { items: holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor })
+        Ok(Page::new(holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor))
     }
 }

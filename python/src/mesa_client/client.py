@@ -29,6 +29,7 @@ U = TypeVar("U")
 _SLOT_CACHE_SECONDS = 1
 _SET_POLL_SECONDS = 30
 """A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
+_HISTORY_UNAVAILABLE_CODE = 2005
 _PAGE_ITEMS = 1000
 _connected_endpoints: weakref.WeakSet[Endpoints] = weakref.WeakSet()
 
@@ -196,6 +197,12 @@ class Client:
             for item in response.value.items:
                 yield item
             if (cursor := response.value.next_cursor) is None:
+                if chain_id := response.value.previous_chain_id:
+                    message = f"only an archive of chain {chain_id} has the records before the restore"
+                    data = models.ErrorData(name="history_unavailable", is_permanent=True)
+                    raise RpcError(
+                        models.ErrorObject(code=_HISTORY_UNAVAILABLE_CODE, message=message, data=data)
+                    )
                 return
             # After a failover, the next page must not come from an older state.
             options = {**options, "min_context_slot": response.context.slot}

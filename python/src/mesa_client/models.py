@@ -44,6 +44,7 @@ class Response(_Model, Generic[T]):
 class Page(_Model, Generic[T]):
     items: list[T]
     next_cursor: str | None
+    previous_chain_id: str | None = None
 
 
 class ErrorData(_Model):

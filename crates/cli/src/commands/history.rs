@@ -62,13 +62,18 @@ pub fn run_command(
         resolve_counterparties(&client, &mut postings).await?;
         let rows: Vec<_> = postings.iter().map(|posting| posting.to_row(asset.decimals)).collect();
         output.print_result(
-            &json!({ "asset": catalog.format_symbol(asset), "rows": rows, "next_cursor": page.next_cursor }),
+            &json!({ "asset": catalog.format_symbol(asset), "rows": rows, "next_cursor": page.next_cursor,
+                "previous_chain_id": page.previous_chain_id }),
             || {
                 let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
-                let continuation =
-                    page.next_cursor.map(|cursor| format!("\nContinue with --cursor {cursor}"));
-                format_table(header, rows.into_iter().map(|row| format_cells(&catalog, row)))
-                    + &continuation.unwrap_or_default()
+                let continuation = match (page.next_cursor, page.previous_chain_id) {
+                    (Some(cursor), _) => format!("\nContinue with --cursor {cursor}"),
+                    (None, Some(chain_id)) => format!(
+                        "\nThe transactions before the restore are not listed; ask an archive of chain {chain_id}"
+                    ),
+                    (None, None) => String::new(),
+                };
+                format_table(header, rows.into_iter().map(|row| format_cells(&catalog, row))) + &continuation
             },
         )
     })

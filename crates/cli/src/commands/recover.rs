@@ -54,7 +54,7 @@ enum Step {
         /// The name of the new chain. Use a different one for each attempt on which validators were started.
         #[arg(long)]
         name: String,
-        /// Uses a damaged log up to this height, which the refusal names, and gives up every later block.
+        /// Uses a damaged log or an abandoned chain up to this height, which the refusal names, and gives up every other block.
         #[arg(long, value_name = "HEIGHT")]
         accept_height: Option<u64>,
         /// The new directory for genesis.json and genesis.snapshot.
@@ -82,10 +82,16 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 &output_directory,
             )?;
             output.print_result(&successor, || {
-                let peers = match successor.peer_addresses.iter().all(String::is_empty) {
-                    true => String::new(),
-                    false => format!("\npeers.json must list these addresses, and the earlier one for each empty entry: {:?}", successor.peer_addresses),
-                };
+                let mut peers = String::new();
+                if successor.has_changed_peers {
+                    peers += "\npeers.json must list these addresses, in this order:";
+                    for (id, address) in successor.previous_validator_ids.iter().zip(&successor.peer_addresses) {
+                        peers += &match address.is_empty() {
+                            true => format!("\n  entry {id} of the old peers.json, counted from 0"),
+                            false => format!("\n  {address:?}"),
+                        };
+                    }
+                }
                 format!(
                     "chain {} starts with the state after height {} (slot {}) of chain {}\nlater blocks of that chain are lost{peers}",
                     successor.chain_id, successor.height, successor.slot, successor.previous_chain_id

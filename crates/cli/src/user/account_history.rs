@@ -87,7 +87,7 @@ impl AccountHistory<'_> {
         cursor: Option<String>,
     ) -> Result<Page<TransactionRecord>, ClientError> {
         if heights.is_empty() {
-            return Ok(Page { items: Vec::new(), next_cursor: None });
+            return Ok(Page::new(Vec::new(), None));
         }
         let request = self.build_request(heights, oldest_first, limit, cursor);
         Ok(self.client.read(&request, self.get_options()).await?.value)

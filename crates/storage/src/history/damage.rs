@@ -12,9 +12,9 @@ use super::height_set::intersect_ranges;
 use super::query::describe_gap;
 use super::row::Row;
 use super::volume::Volume;
-use crate::StorageHealth;
 use crate::error::{Result, StorageError};
 use crate::files::Metadata;
+use crate::{StorageHealth, StoredBlock};
 
 const CHECKED_ROWS_PER_READ: u64 = 8192;
 pub(super) const ALL_HEIGHTS: Range<u64> = 0..u64::MAX;
@@ -153,6 +153,17 @@ impl Volume {
 }
 
 impl History {
+    /// Returns `None` if the block at `height` is missing or damaged.
+    pub fn find_block_without_receipts(&self, height: u64) -> Result<Option<StoredBlock>> {
+        let result = self.read_with_row(height, |volume, row| {
+            volume.files.read_block_without_receipts(row, volume.files.read_metadata(row)?)
+        });
+        match result {
+            Err(StorageError::HistoryUnavailable { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     fn get_scrub_record_path(&self) -> PathBuf {
         self.context.directory.get_history_path().join("scrub")
     }

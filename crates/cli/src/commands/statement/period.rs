@@ -148,5 +148,5 @@ async fn read_stored_page(
             Err(_) => return Ok(history.client.read(&request, options).await?.value),
         }
     }
-    Ok(Page { items: Vec::new(), next_cursor: None })
+    Ok(Page::new(Vec::new(), None))
 }

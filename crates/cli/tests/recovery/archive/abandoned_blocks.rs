@@ -1,5 +1,8 @@
 //! An archive that stores blocks which a restart has abandoned (rule R4).
 
+use mesa_client::api::methods::GetBlock;
+
+use super::history_loss::{find_restore_error, read_first_stored_height};
 use super::*;
 
 #[test]
@@ -21,4 +24,165 @@ fn an_archive_halts_instead_of_serving_abandoned_blocks_as_current() {
     let result = archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::FINALIZED);
     assert!(result.is_err(), "{result:?}");
     archive.wait_until_status(&network, |status| status.node.readiness == Readiness::Halted);
+}
+
+/// A network of one validator, whose data directory is copied and replaced to fork the chain as a restart would.
+struct ForkedNetwork {
+    network: PaymentCluster,
+    /// It has followed the abandoned chain, and is stopped.
+    old_archive: Archive,
+    /// A height at which the two chains differ.
+    forked_height: u64,
+    /// The height of `old_archive`.
+    abandoned_height: u64,
+}
+
+impl ForkedNetwork {
+    /// Leaves the validator stopped on the current chain, which is shorter than the abandoned one. `archive` has
+    /// followed that chain if it is given, and is stopped.
+    fn create(tuning: Tuning, mut archive: Option<&mut Archive>) -> Self {
+        let cluster = LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(1) });
+        let (mut network, mut old_archive) =
+            (PaymentCluster::resume(cluster.unwrap(), Vec::new()), Archive::new());
+        let [data_path, shared_path, current_path] =
+            [network.get_data_path(0), old_archive.get_path("shared"), old_archive.get_path("current")];
+        network.confirm_payments(0);
+        network.cluster.kill_all().unwrap();
+        copy_directory(&data_path, &shared_path);
+
+        resume_validator(&mut network);
+        network.wait_for_blocks(0, 50);
+        network.confirm_payments(0);
+        let forked_height = network.get_last_payment_height();
+        let mut current_height = forked_height;
+        if let Some(archive) = &mut archive {
+            archive.start_process(&network.cluster, &[]);
+            archive.assert_has_payments(&network);
+        }
+        network.cluster.kill_all().unwrap();
+        if let Some(archive) = archive {
+            wait_until_sources_fail(archive, &network);
+            current_height = archive.wait_until_status(&network, |_| true).confirmed_height;
+            archive.kill_process();
+        }
+        std::fs::rename(&data_path, &current_path).unwrap();
+
+        std::fs::rename(&shared_path, &data_path).unwrap();
+        resume_validator(&mut network);
+        old_archive.start_process(&network.cluster, &[]);
+        old_archive.wait_until_status(&network, |status| status.finalized_height > current_height + 100);
+        network.cluster.kill_all().unwrap();
+        let abandoned_height = old_archive.wait_until_status(&network, |_| true).confirmed_height;
+        old_archive.kill_process();
+        std::fs::remove_dir_all(&data_path).unwrap();
+        std::fs::rename(&current_path, &data_path).unwrap();
+        Self { network, old_archive, forked_height, abandoned_height }
+    }
+}
+
+fn resume_validator(network: &mut PaymentCluster) {
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+}
+
+/// Waits until `archive` reports anew that no source has its blocks, and asserts that it has not halted.
+fn wait_until_sources_fail(archive: &mut Archive, network: &PaymentCluster) {
+    let log_path = archive.get_path("log");
+    let count_failures = || std::fs::read_to_string(&log_path).unwrap().matches("no source supplies").count();
+    let previous_count = count_failures();
+    let status = archive.wait_until_status(network, |status| {
+        status.node.halt_reason.is_some() || count_failures() > previous_count
+    });
+    assert_eq!(status.node.halt_reason, None);
+}
+
+fn wait_until_halted(archive: &mut Archive, network: &PaymentCluster) -> Status {
+    archive.wait_until_status(network, |status| status.node.readiness == Readiness::Halted)
+}
+
+#[test]
+fn neither_a_repair_nor_a_refill_takes_abandoned_blocks_at_pruned_heights() {
+    let (mut archive, mut other_archive) = (Archive::new(), Archive::new());
+    let archive_addresses = vec![archive.get_address(), other_archive.get_address()];
+    let tuning = Tuning { history_retention_blocks: Some(100), archive_addresses, ..build_tuning() };
+    let ForkedNetwork { mut network, mut old_archive, forked_height, abandoned_height } =
+        ForkedNetwork::create(tuning, None);
+    resume_validator(&mut network);
+    for archive in [&mut old_archive, &mut archive, &mut other_archive] {
+        archive.start_process(&network.cluster, &[]);
+    }
+    wait_until_halted(&mut old_archive, &network);
+    let data_path = network.get_data_path(0);
+    let is_pruned = |_: &_| read_first_stored_height(&data_path) > abandoned_height + 100;
+    network.cluster.wait_until_status(0, is_pruned).unwrap();
+    let read_id = |archive: &Archive| {
+        let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+        archive
+            .read_value(&network, &GetBlock { height: Some(forked_height) }, options)
+            .ok()
+            .map(|block| block.id)
+    };
+    let (abandoned_id, current_id) = (read_id(&old_archive).unwrap(), read_id(&archive).unwrap());
+    assert_ne!(abandoned_id, current_id);
+
+    let sources = [old_archive.get_address(), other_archive.get_address()];
+    for lost_path in ["data/history", "data"] {
+        archive.kill_process();
+        std::fs::remove_dir_all(archive.get_path(lost_path)).unwrap();
+        archive.start_process(&network.cluster, &sources[..1]);
+        wait_until_sources_fail(&mut archive, &network);
+        assert_ne!(read_id(&archive), Some(abandoned_id), "after the loss of {lost_path}");
+        archive.kill_process();
+        archive.start_process(&network.cluster, &sources);
+        archive.assert_has_payments(&network);
+        assert_eq!(read_id(&archive), Some(current_id));
+    }
+}
+
+#[test]
+fn a_restore_refuses_an_archive_that_has_halted_on_an_abandoned_chain() {
+    let ForkedNetwork { mut network, mut old_archive, .. } = ForkedNetwork::create(build_tuning(), None);
+    resume_validator(&mut network);
+    old_archive.start_process(&network.cluster, &[]);
+    let expected = wait_until_halted(&mut old_archive, &network).node.halt_reason;
+    network.cluster.kill_all().unwrap();
+    old_archive.kill_process();
+    let message = find_restore_error(&old_archive, "restored").expect("the restore used the abandoned chain");
+    assert!(message.contains("a restart has abandoned") && message.contains("--accept-height"), "{message}");
+    old_archive.start_process(&network.cluster, &[]);
+    assert_eq!(old_archive.wait_until_status(&network, |_| true).node.halt_reason, expected);
+
+    // Nor does a new archive copy that chain while no validator can contradict it.
+    let mut new_archive = Archive::new();
+    new_archive.start_process(&network.cluster, &[old_archive.get_address()]);
+    wait_until_sources_fail(&mut new_archive, &network);
+    assert_eq!(new_archive.wait_until_status(&network, |_| true).confirmed_height, 0);
+}
+
+#[test]
+fn a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage() {
+    let mut archive = Archive::new();
+    let ForkedNetwork { mut network, mut old_archive, .. } =
+        ForkedNetwork::create(build_tuning(), Some(&mut archive));
+    old_archive.start_process(&network.cluster, &[]);
+    let sources = [old_archive.get_address()];
+    archive.start_process(&network.cluster, &sources);
+    // Without a validator, neither archive can tell which chain is the abandoned one.
+    let dispute_path = archive.get_path("data/disputed-chain");
+    let status = archive
+        .wait_until_status(&network, |status| status.node.halt_reason.is_some() || dispute_path.exists());
+    assert_eq!(status.node.halt_reason, None);
+    archive.kill_process();
+    let message = find_restore_error(&archive, "refused").expect("the restore ignored the other chain");
+    assert!(message.contains("may have abandoned"), "{message}");
+
+    archive.start_process(&network.cluster, &sources);
+    resume_validator(&mut network);
+    wait_until_halted(&mut old_archive, &network);
+    archive.assert_has_payments(&network);
+    archive.wait_until_status(&network, |_| !dispute_path.exists());
+    network.cluster.kill_all().unwrap();
+    wait_until_sources_fail(&mut archive, &network);
+    archive.kill_process();
+    assert_eq!(find_restore_error(&archive, "restored"), None);
 }

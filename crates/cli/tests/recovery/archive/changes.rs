@@ -83,6 +83,13 @@ fn clients_audits_archives_and_a_restore_follow_two_changes() {
     let first_hash = apply_change(&mut network, 1, "--remove 3 --stake 0=1100 --min-fee 3");
     network.cluster.kill_validator(3).unwrap();
     network.confirm_payments(0);
+    archive.assert_has_payments(&network);
+    archive.kill_process();
+    let config_path = archive.get_path("config.toml");
+    let restore_command = format!("recover from-archive --config {} --name second", config_path.display());
+    let text = run_command(&network, &format!("{restore_command} after-removal")).unwrap();
+    assert!(text.contains("entry 2 of the old peers.json") && !text.contains("entry 3 "), "{text}");
+    archive.start_process(&network.cluster, &[]);
     let second_hash = apply_change(&mut network, 2, "--add small.toml");
 
     archive.assert_has_payments(&network);
@@ -121,12 +128,7 @@ fn clients_audits_archives_and_a_restore_follow_two_changes() {
 
     archive.kill_process();
     network.cluster.kill_all().unwrap();
-    let config_path = archive.get_path("config.toml");
-    run_command(
-        &network,
-        &format!("recover from-archive --config {} --name second restored", config_path.display()),
-    )
-    .unwrap();
+    run_command(&network, &format!("{restore_command} restored")).unwrap();
     copy_directory(&directory.get_path().join("restored"), directory.get_path());
     let initialize_command =
         |index| format!("validator --initialize --config {}", directory.get_config_path(index).display());

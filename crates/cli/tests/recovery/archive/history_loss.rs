@@ -52,7 +52,7 @@ fn start_pruning_cluster(archive: &Archive, block_count: u64) -> PaymentCluster 
 }
 
 /// Returns the first height of the oldest volume in the data directory at `path`.
-fn read_first_stored_height(path: &Path) -> u64 {
+pub fn read_first_stored_height(path: &Path) -> u64 {
     let names = std::fs::read_dir(path.join("history")).unwrap().map(|entry| entry.unwrap().file_name());
     names.filter_map(|name| name.to_str()?.parse().ok()).min().unwrap_or(0)
 }
@@ -319,4 +319,48 @@ fn a_restore_refuses_a_new_archive_that_has_reached_only_a_lagging_source() {
     new_archive.kill_process();
     let message = find_restore_error(&new_archive, "refused").expect("the log lacks finalized payments");
     assert!(message.contains("--accept-height"), "{message}");
+}
+
+#[test]
+fn a_replay_from_the_genesis_reads_a_repaired_block_from_the_history() {
+    let cluster =
+        LocalCluster::create(PROGRAM, TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) });
+    let (mut network, mut archive) = (PaymentCluster::resume(cluster.unwrap(), Vec::new()), Archive::new());
+    archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    let (height, snapshot_path) = (network.get_last_payment_height(), archive.get_path("data/snapshots"));
+    archive.wait_until_status(&network, |_| {
+        let oldest = list_files(&snapshot_path, "snapshot").into_iter().next();
+        oldest
+            .and_then(|path| mesa_storage::SnapshotHeader::read(&path).ok())
+            .is_some_and(|header| header.height > height + 100)
+    });
+    archive.kill_process();
+    let transaction = network.get_last_transaction();
+    corrupt_file(&list_files(&archive.get_path("data/log"), "segment")[0], |bytes| {
+        bytes.windows(32).position(|window| window == &transaction[transaction.len() - 32..]).unwrap()
+    });
+    archive.start_process(&network.cluster, &[]);
+    archive.wait_until_status(&network, |_| true);
+    let method = GetRawBlocks { first_height: height, limit: Some(1), omit_receipts: false };
+    let is_readable = || archive.read_value(&network, &method, ReadOptions::CONFIRMED).is_ok();
+    let start_time = Instant::now();
+    while !is_readable() {
+        assert!(start_time.elapsed() < WAIT_TIMEOUT);
+        std::thread::sleep(Duration::from_millis(25));
+    }
+    archive.assert_has_payments(&network);
+    let last_height = archive.wait_until_status(&network, |_| true).confirmed_height;
+    assert!(archive.read_log().contains("history repaired"));
+    archive.kill_process();
+    network.cluster.kill_all().unwrap();
+
+    std::fs::remove_dir_all(snapshot_path).unwrap();
+    if let Some(message) = find_restore_error(&archive, "restored") {
+        let offered_height: u64 =
+            message.trim_end().rsplit_once("--accept-height ").unwrap().1.parse().unwrap();
+        assert!(offered_height >= last_height, "{message}");
+    }
+    archive.start_process(&network.cluster, &[]);
+    archive.wait_until_status(&network, |status| status.confirmed_height >= last_height);
 }

@@ -20,10 +20,10 @@ function createAbsenceText(catalog) {
 async function createPagedList(title, readPage, createPageTable) {
   const list = createElement("div", {}, createElement("h3", {}, title));
   const button = createElement("button", { type: "button" }, "Show more");
-  let [unshownItems, cursor, pageCount] = [[], undefined, 0];
+  let [unshownItems, cursor, previousChainId, pageCount] = [[], undefined, undefined, 0];
   const hasMore = () => unshownItems.length > 0 || cursor !== null;
   const appendPage = async () => {
-    while (!unshownItems.length && hasMore()) ({ items: unshownItems, nextCursor: cursor } = await readPage(cursor));
+    while (!unshownItems.length && hasMore()) ({ items: unshownItems, nextCursor: cursor, previousChainId } = await readPage(cursor));
     if (!unshownItems.length) return;
     const [table, body] = [await createPageTable(unshownItems.splice(0, PAGE_SIZE)), list.querySelector("tbody")];
     if (body) body.append(...table.tBodies[0].rows);
@@ -35,6 +35,7 @@ async function createPagedList(title, readPage, createPageTable) {
     try {
       while (pageCount < count && hasMore()) await appendPage();
       if (hasMore()) return list.append(Object.assign(button, { disabled: false }));
+      if (previousChainId) list.append(createElement("p", {}, `Only an archive of chain ${previousChainId} has the records before the restore.`));
     } catch (error) {
       list.append(createErrorText(error));
     }

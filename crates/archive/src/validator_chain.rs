@@ -1,0 +1,146 @@
+//! Asks the validators which chain they run.
+//!
+//! Their answers are not signed, and a validator that missed a restart (rule R4) has the abandoned chain. An answer is
+//! therefore proven only if over 1/3 of the stake gives it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use mesa_api::methods::{GetBlock, GetStatus};
+use mesa_api::{ReadOptions, Response};
+use mesa_client::{ClientError, Connection};
+use mesa_types::{BlockId, ChainId, Slot, ValidatorId};
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+
+use crate::freshness::Freshness;
+use crate::sources::Endpoint;
+
+/// Once over 1/3 of the stake has answered, the other validators get this long.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The first distance at which a block above the pruned ones is requested. It doubles with each request.
+const FIRST_PROBE_DISTANCE: u64 = 64;
+
+/// A block that validators have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Anchor {
+    pub height: u64,
+    pub block_id: BlockId,
+    /// Whether they have over 1/3 of the stake.
+    pub is_proven: bool,
+}
+
+/// The highest height that over 1/3 of the stake has reached or, unless `is_proven`, that any validator has.
+pub(crate) struct ValidatorTip {
+    pub height: u64,
+    pub is_proven: bool,
+    /// A random validator that has reached it.
+    pub holder_id: usize,
+}
+
+/// By validator id.
+type Answers<T> = [Option<T>];
+
+pub(crate) struct ValidatorChain {
+    /// By validator id.
+    pub endpoints: Vec<Option<Endpoint>>,
+    freshness: Arc<Freshness>,
+}
+
+impl ValidatorChain {
+    pub fn new(chain_id: ChainId, addresses: &[String], freshness: Arc<Freshness>) -> Self {
+        let build_endpoint = |(id, address): (u16, &String)| {
+            (!address.is_empty()).then(|| Endpoint::new(address, Some((chain_id, ValidatorId(id)))))
+        };
+        Self { endpoints: (0..).zip(addresses).map(build_endpoint).collect(), freshness }
+    }
+
+    /// Sends a request to every validator, and returns as soon as the answers satisfy `is_sufficient`.
+    async fn query_validators<T, F: Future<Output = Result<T, ClientError>>>(
+        &mut self,
+        send_request: impl Fn(Connection) -> F + Copy,
+        is_sufficient: impl Fn(&Answers<T>) -> bool,
+    ) -> Vec<Option<T>> {
+        let mut answers = Vec::from_iter(self.endpoints.iter().map(|_| None));
+        let mut requests = FuturesUnordered::from_iter(self.endpoints.iter_mut().enumerate().filter_map(
+            |(id, endpoint)| {
+                let request = endpoint.as_mut()?.run_request(send_request);
+                Some(async move { (id, request.await.ok()) })
+            },
+        ));
+        let mut deadline = None;
+        while !is_sufficient(&answers) {
+            let next = match deadline {
+                Some(deadline) => tokio::time::timeout_at(deadline, requests.next()).await.ok().flatten(),
+                None => requests.next().await,
+            };
+            let Some((id, answer)) = next else { break };
+            answers[id] = answer;
+            if self.freshness.includes_honest_validator(answers.iter().map(Option::is_some)) {
+                deadline.get_or_insert(Instant::now() + STRAGGLER_TIMEOUT);
+            }
+        }
+        answers
+    }
+
+    /// Returns `None` if no validator answers. Slow validators are awaited only for a tip below `min_height`.
+    pub async fn fetch_tip(&mut self, min_height: u64) -> Option<ValidatorTip> {
+        let freshness = self.freshness.clone();
+        let is_reached = |heights: &Answers<u64>, height| {
+            freshness.includes_honest_validator(heights.iter().map(|other| *other >= Some(height)))
+        };
+        let fetch_height = |connection: Connection| async move {
+            Ok(connection.call(&GetStatus {}).await?.value.confirmed_height)
+        };
+        let heights = self.query_validators(fetch_height, |heights| is_reached(heights, min_height)).await;
+        let reported = heights.iter().flatten().copied();
+        let proven_height = reported.clone().filter(|height| is_reached(&heights, *height)).max();
+        let height = proven_height.or(reported.max())?;
+        let holder_id =
+            (0..heights.len()).filter(|id| heights[*id] >= Some(height)).choose(&mut rand::rng())?;
+        Some(ValidatorTip { height, is_proven: proven_height.is_some(), holder_id })
+    }
+
+    /// Returns the block at `height` that is proven, or else the one that most validators have.
+    pub async fn fetch_anchor(&mut self, height: u64) -> Option<Anchor> {
+        let freshness = self.freshness.clone();
+        let select_anchor = |ids: &Answers<Option<BlockId>>| {
+            let list_holders = |block_id| ids.iter().map(move |other| *other == Some(Some(block_id)));
+            let build_anchor = |&block_id: &BlockId| Anchor {
+                height,
+                block_id,
+                is_proven: freshness.includes_honest_validator(list_holders(block_id)),
+            };
+            let count_holders = |block_id| list_holders(block_id).filter(|is_holder| *is_holder).count();
+            let mut distinct_ids = Vec::from_iter(ids.iter().flatten().flatten());
+            distinct_ids.dedup();
+            let anchors = distinct_ids.into_iter().map(build_anchor);
+            anchors.max_by_key(|anchor| (anchor.is_proven, count_holders(anchor.block_id)))
+        };
+        let fetch_id = move |connection: Connection| async move {
+            let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+            match connection.read(&GetBlock { height: Some(height) }, options).await {
+                Ok(Response { value, .. }) => Ok(Some(value.id)),
+                Err(error) if error.get_code().is_some() => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let is_sufficient = |ids: &Answers<_>| select_anchor(ids).is_some_and(|anchor| anchor.is_proven);
+        select_anchor(&self.query_validators(fetch_id, is_sufficient).await)
+    }
+
+    /// Returns the block at `height`, or a higher one up to `tip` if the validators have pruned it.
+    pub async fn find_anchor(&mut self, mut height: u64, tip: &ValidatorTip) -> Option<Anchor> {
+        let mut distance = FIRST_PROBE_DISTANCE;
+        loop {
+            height = height.min(tip.height);
+            let anchor = self.fetch_anchor(height).await;
+            if height == tip.height || anchor.is_some_and(|anchor| anchor.is_proven || !tip.is_proven) {
+                return anchor;
+            }
+            (height, distance) = (height.saturating_add(distance), distance.saturating_mul(2));
+        }
+    }
+}
