@@ -66,7 +66,11 @@ fn damage_log(network: &PaymentCluster, index: usize, fraction: f64) {
 fn stop_with_lagging_validator(network: &mut PaymentCluster, block_count: u64) {
     network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(1);
-    network.wait_for_blocks(1, block_count);
+    // The timeout then limits a stall, and not the rate of blocks on a loaded machine.
+    let height = get_status(network, 1).confirmed_height + block_count;
+    for min_height in (0..height).step_by(200).chain([height]) {
+        network.cluster.wait_until_status(1, |status| status.finalized_height >= min_height).unwrap();
+    }
     network.cluster.kill_all().unwrap();
 }
 
