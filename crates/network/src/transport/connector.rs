@@ -108,17 +108,21 @@ struct Handshaker {
 impl Handshaker {
     async fn dial_peer(self: Arc<Self>, peer: ValidatorId) {
         let addresses = self.shared.peers.read().get_active(peer).map(|entry| entry.addresses.clone());
-        let (dial_time, mut is_key_in_use) = (Instant::now(), false);
+        let (dial_time, mut is_key_in_use, mut is_reachable) = (Instant::now(), false, false);
         for address in addresses.iter().flatten() {
             match open_socket(address, self.connect_timeout).await {
                 Ok(socket) => match self.establish_connection(socket, address, Some(peer)).await {
                     Ok(true) => return,
-                    result => is_key_in_use |= matches!(result, Err(HandshakeError::KeyInUse)),
+                    result => {
+                        is_key_in_use |= matches!(result, Err(HandshakeError::KeyInUse));
+                        is_reachable = true;
+                    }
                 },
                 Err(error) => tracing::debug!(%peer, address, %error, "dial failed"),
             }
         }
         self.shared.set_key_in_use(peer, is_key_in_use, dial_time <= self.predecessor_deadline);
+        self.shared.set_reachable(peer, is_reachable);
         self.shared.get_mailbox(peer).post_command(Command::EndDial(peer));
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use mesa_types::ValidatorId;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use super::mailbox::{Command, Mailbox};
@@ -78,6 +78,8 @@ pub struct SharedState {
     pub process_ids: Mutex<FxHashMap<ValidatorId, u64>>,
     /// The peers that refused the last dial because another process has this validator's key.
     refusing_peers: Mutex<FxHashMap<ValidatorId, bool>>,
+    /// The peers whose last dial has opened no socket.
+    unreachable_peers: Mutex<FxHashSet<ValidatorId>>,
     pub query_handler: OnceLock<QueryHandler>,
     pub counters: Counters,
 }
@@ -91,6 +93,7 @@ impl SharedState {
             connected_flags: (0..=u16::MAX).map(|_| AtomicBool::new(false)).collect(),
             process_ids: Mutex::default(),
             refusing_peers: Mutex::default(),
+            unreachable_peers: Mutex::default(),
             query_handler: OnceLock::new(),
             counters: Counters::default(),
         }
@@ -101,6 +104,12 @@ impl SharedState {
     pub fn set_key_in_use(&self, peer: ValidatorId, is_key_in_use: bool, is_early: bool) {
         let mut peers = self.refusing_peers.lock();
         let _ = if is_key_in_use { peers.insert(peer, is_early) } else { peers.remove(&peer) };
+    }
+
+    /// Records whether a dial of `peer` has opened a socket, whatever the result of its handshake.
+    pub fn set_reachable(&self, peer: ValidatorId, is_reachable: bool) {
+        let mut peers = self.unreachable_peers.lock();
+        let _ = if is_reachable { peers.remove(&peer) } else { peers.insert(peer) };
     }
 
     /// Returns the index of the I/O thread that owns `peer`.
@@ -158,6 +167,11 @@ impl NetworkHandle {
             .filter(|(peer, is_early)| !**is_early && !self.is_connected(**peer))
             .map(|(peer, _)| *peer)
             .collect()
+    }
+
+    /// Whether `peer` is connected, refuses this key or is unreachable. Otherwise a handshake may still show either.
+    pub fn has_dial_result(&self, peer: ValidatorId) -> bool {
+        self.is_connected(peer) || self.is_key_in_use(peer) || self.0.unreachable_peers.lock().contains(&peer)
     }
 
     /// Whether `peer` has refused the last dial because of any process with this key, even a dead predecessor.
