@@ -81,6 +81,9 @@ pub(super) struct WalletQueue {
     pub blocked_allowance: u64,
     /// Whether the outbox's schedule lists the wallet.
     pub is_scheduled: bool,
+    /// The runnable transactions below this nonce have waited for `backlog_window_count` windows.
+    backlog_end_nonce: u64,
+    backlog_window_count: u64,
 }
 
 impl WalletQueue {
@@ -98,6 +101,8 @@ impl WalletQueue {
             append_slot: confirmed_slot,
             blocked_allowance: 0,
             is_scheduled: false,
+            backlog_end_nonce: 0,
+            backlog_window_count: 0,
         }
     }
 
@@ -201,6 +206,18 @@ impl WalletQueue {
         for nonce in nonces.into_iter().filter(|nonce| Some(*nonce) != kept_nonce) {
             self.drop_nonce(nonce, totals);
         }
+    }
+
+    /// Counts one window, and returns for how many the oldest unsent transaction has at least waited. It has waited
+    /// for at most that many plus the highest earlier result.
+    pub fn count_backlog_window(&mut self) -> u64 {
+        if self.unsent_nonce.max(self.confirmed_nonce) >= self.backlog_end_nonce.min(self.get_missing_nonce())
+        {
+            (self.backlog_end_nonce, self.backlog_window_count) = (self.get_missing_nonce(), 0);
+        } else {
+            self.backlog_window_count += 1;
+        }
+        self.backlog_window_count
     }
 
     /// Removes the transactions that cannot apply after `confirmed_slot`.

@@ -277,3 +277,24 @@ fn origin_bypasses_its_relays_for_one_batch_per_slot() {
     let max_length = lengths.into_iter().max().unwrap();
     assert!((1 << 20..4 << 20).contains(&max_length), "the origin sent {lengths:?} bytes per slot");
 }
+
+#[test]
+fn withholding_origin_delays_only_its_own_clients_until_they_fail_over() {
+    let mut network = Network::new(10, LANE_VERSION);
+    network.is_lost = |from, to| from == 0 && to != 2;
+    for nonce in 0..80 {
+        (0..10)
+            .for_each(|origin| assert_eq!(network.submit_nonces(origin, origin as u32, nonce..nonce + 1), 1));
+        let keys = list_keys(&network.run_slot());
+        assert!(
+            (1..10).all(|wallet| keys.contains(&(wallet, nonce))),
+            "nonce {nonce}: the block has {keys:?}"
+        );
+    }
+    network.run_slots(4);
+    let stalled_nonce = network.get_nonce(0);
+    assert!(stalled_nonce < 80);
+    network.submit_nonces(1, 0, stalled_nonce..80);
+    network.run_slots(12);
+    assert_eq!(network.get_nonce(0), 80);
+}

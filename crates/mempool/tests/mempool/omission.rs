@@ -85,3 +85,24 @@ fn a_validator_that_catches_up_reports_no_block_that_precedes_the_batches() {
     }
     assert_eq!(network.omission_reports, []);
 }
+
+/// Returns the reports after two windows whose leaders pack one entry per block from `packed_count` of 4 busy lanes.
+fn count_reports_of_partial_blocks(packed_count: u32) -> usize {
+    let mut network = Network::new(4, LANE_VERSION);
+    (0..4).for_each(|origin| _ = network.submit_nonces(origin, origin as u32, 0..16));
+    for nonce in 0..8 {
+        let entries = (0..packed_count).map(|wallet| build_transaction(wallet, nonce));
+        network.faulty_payload = Some(frame_transactions(entries));
+        network.run_slot();
+    }
+    network.exchange_frames();
+    network.omission_reports.len()
+}
+
+#[test]
+#[should_panic(expected = "a censor that packs half of the lanes got")]
+fn known_issue_a_censor_that_packs_half_of_the_lanes_is_not_reported() {
+    assert_eq!(count_reports_of_partial_blocks(1), 4);
+    let report_count = count_reports_of_partial_blocks(2);
+    assert!(report_count > 0, "a censor that packs half of the lanes got {report_count} reports, expected 4");
+}
