@@ -25,4 +25,4 @@ The started validators' disks were then those of the first restart, so some disk
 **Cost.** The ledger resumes only while the witness runs; otherwise operators repeat the procedure with it as lost. The new file `restart-plan.json`, and one new request on the Sync channel.
 A faulty witness can admit twice, which matters only after all of the errors above. A rebuilt validator that starts after the ledger has resumed signs no block for two windows.
 
-**Tests.** `used_exports_fork_nothing_although_both_records_of_their_use_are_lost`, `a_witness_admits_one_rebuilt_state_per_validator_and_export`, `a_rebuilt_validator_signs_and_replies_only_once_it_is_admitted`, `an_empty_disk_refuses_the_exports_of_an_earlier_restart`, `a_rebuilt_validator_recovers_only_if_it_has_signed_above_its_fence`, `a_late_rebuilt_validator_needs_no_other_quorum_and_signs_only_in_later_windows`.
+**Tests.** The expected failure that preceded the first one showed that `apply` took the exports again; the fork itself is the tester's. `used_exports_fork_nothing_although_both_records_of_their_use_are_lost`, `a_witness_admits_one_rebuilt_state_per_validator_and_export`, `a_rebuilt_validator_signs_and_replies_only_once_it_is_admitted`, `an_empty_disk_refuses_the_exports_of_an_earlier_restart`, `a_rebuilt_validator_recovers_only_if_it_has_signed_above_its_fence`, `a_late_rebuilt_validator_needs_no_other_quorum_and_signs_only_in_later_windows`.

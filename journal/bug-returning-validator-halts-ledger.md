@@ -18,6 +18,6 @@ Until then it answers R2 requests, or nobody could start. A disk that has applie
 
 **Cost.** A new halt reason, which earlier builds cannot read. Old copies of 1/3 of the disks cause it too.
 
-**Tests.** `a_validator_that_returns_with_abandoned_blocks_stops_only_itself` replaces a test that asserted the halt of the others. Also `a_validator_with_abandoned_blocks_that_starts_first_stops_only_itself`,
+**Tests.** `a_validator_that_returns_with_abandoned_blocks_stops_only_itself` replaces a test that asserted the halt of the others. It and `a_validator_with_abandoned_blocks_that_starts_first_stops_only_itself` time out on the earlier build. Also
 `a_validator_halts_if_the_signers_of_its_certificate_are_in_earlier_windows`, `after_a_restart_a_distant_certificate_in_a_reply_needs_over_one_third`, `a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves`,
 and the seeded `a_peer_with_an_abandoned_chain_changes_no_finalized_block`.
