@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// The minimum time over which the speed of replay is measured.
 pub const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// A snapshot at most this far ahead needs a sample of [`NEAR_SAMPLE_DURATION`].
+const MAX_NEAR_BLOCKS: u64 = 500;
+/// Outlasts a short stall of this validator or of its peers, during which any download seems faster than replay.
+const NEAR_SAMPLE_DURATION: Duration = Duration::from_secs(5);
 /// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
 const RESTART_SECONDS: f64 = 3.0;
 const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
@@ -20,6 +24,11 @@ pub struct ReplaySample {
 }
 
 impl ReplaySample {
+    /// Whether replay has been measured for long enough to compare it with the snapshot at `snapshot_height`.
+    pub fn is_conclusive(&self, snapshot_height: u64) -> bool {
+        snapshot_height.saturating_sub(self.height) > MAX_NEAR_BLOCKS || self.elapsed >= NEAR_SAMPLE_DURATION
+    }
+
     /// Whether downloading and loading a snapshot of `byte_count` bytes reaches `snapshot_height` before replay does.
     pub fn is_download_faster(&self, snapshot_height: u64, byte_count: u64) -> bool {
         self.is_beyond_replay(snapshot_height, RESTART_SECONDS + byte_count as f64 / INSTALL_BYTES_PER_SECOND)
@@ -54,6 +63,17 @@ mod tests {
             |height| ReplaySample { start_height: height - 300, height, elapsed: Duration::from_secs(1) };
         assert!(build_sample(300).is_download_faster(10_000, 900_000_000));
         assert!(!build_sample(8_000).is_download_faster(10_000, 900_000_000));
+    }
+
+    #[test]
+    fn short_stall_is_no_reason_to_install_a_near_snapshot() {
+        let is_installed = |height, seconds, snapshot_height| {
+            let sample = ReplaySample { start_height: 1_000, height, elapsed: Duration::from_secs(seconds) };
+            sample.is_conclusive(snapshot_height) && sample.is_download_faster(snapshot_height, 1)
+        };
+        assert!((1..5).all(|seconds| !is_installed(1_000, seconds, 1_200)));
+        assert!(!is_installed(1_190, 5, 1_200));
+        assert!(is_installed(1_000, 5, 1_200) && is_installed(1_000, 1, 1_501));
     }
 
     #[test]

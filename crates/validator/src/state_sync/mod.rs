@@ -222,10 +222,18 @@ impl StateSync {
             || ReplaySample { start_height, height: get_height(), elapsed: start_time.elapsed() };
         std::thread::sleep(REPLAY_SAMPLE_DURATION);
         let mut offers = collect_offers(fetcher, &self.list_peers());
-        let sample = sample_replay();
-        offers.retain(|offer, _| sample.is_download_faster(offer.height, offer.length));
-        if offers.is_empty() {
-            return Ok(());
+        loop {
+            let sample = sample_replay();
+            offers.retain(|offer, _| sample.is_download_faster(offer.height, offer.length));
+            if offers.is_empty() {
+                return Ok(());
+            }
+            if offers.keys().any(|offer| sample.is_conclusive(offer.height)) {
+                break;
+            }
+            std::thread::sleep(REPLAY_SAMPLE_DURATION);
+            // Peers may have replaced their snapshots meanwhile.
+            offers = collect_offers(fetcher, &self.list_peers());
         }
         let (directory, sets, protocol) = (&self.directory, &self.sets, &*self.protocol);
         let mut download = SnapshotDownload {
