@@ -8,7 +8,9 @@
 
 Choosing distant peers whenever the neighbors are silent was rejected: the overlay consumes their signatures, so to the core they are usually silent.
 
-**Still open.** A validator that starts, or restarts after a state sync, while all of its neighbors are down waits until one returns. Waiving the neighbor's reply after a timeout would let a second process with its key sign, because the core cannot tell a refusal from a dead neighbor. The transport can, but R2's requests would also need a route without neighbors. That was not built.
+**Still open.** A validator that starts, or restarts after a state sync, while all of its neighbors are down waits until one returns. Waiving the neighbor's reply after a timeout would let a second process with its key sign, because the core cannot tell a refusal from a dead neighbor. The transport can, but that does not suffice. To the starting process, these two cases are the same: its neighbors are down; or it is cut off from them while they run, connected to a first process.
+Distant validators have no connection to that process, so they neither refuse the second nor can sign a refusal. Its signature in new certificates would reveal it, but a slow or paused process is in none.
+So any rule that starts in the first case lets both sign in the second, unless every validator stays connected to over 1/3 of the stake, which the overlay exists to avoid. Waiting costs time, and signing twice is Byzantine.
 
 **Cost.** None without faults.
 

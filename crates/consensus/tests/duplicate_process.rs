@@ -7,7 +7,7 @@ use mesa_consensus::*;
 use mesa_types::{SignatureScheme, ValidatorId};
 
 /// Whether the process acks a block once the validators that are not its neighbors have replied, and `neighbors`.
-/// The other neighbors refuse its connection.
+/// It cannot reach the other neighbors, so they do not refuse it.
 fn acks_after_replies(neighbors: &[u16]) -> bool {
     let mut harness = Harness::new(SignatureScheme::Ed25519, 13, |config| {
         config.restart_peers = Some(Vec::from_iter((1..5).map(ValidatorId)));
@@ -20,8 +20,8 @@ fn acks_after_replies(neighbors: &[u16]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the second process signed although 3 of 4 neighbors refuse it")]
-fn known_issue_one_neighbor_lets_a_second_process_sign() {
+#[should_panic(expected = "the second process signed after the reply of 1 of 4 neighbors")]
+fn known_issue_one_neighbor_lets_a_partitioned_second_process_sign() {
     assert_eq!((acks_after_replies(&[]), acks_after_replies(&[1, 2, 3, 4])), (false, true));
-    assert!(!acks_after_replies(&[1]), "the second process signed although 3 of 4 neighbors refuse it");
+    assert!(!acks_after_replies(&[1]), "the second process signed after the reply of 1 of 4 neighbors");
 }

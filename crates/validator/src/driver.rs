@@ -9,7 +9,9 @@ use anyhow::anyhow;
 use crossbeam_channel::{Receiver, Sender};
 use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
-use mesa_replica::{Commit, Effect, Event, Evidence, LogBatch, LogEntry, Outbound, PublishedChain, Replica};
+use mesa_replica::{
+    Commit, Effect, Event, Evidence, LogBatch, LogEntry, Outbound, PublishedChain, Replica, Topology,
+};
 use mesa_storage::{ChainStore, LogReplay, ReadLevel};
 use mesa_types::{ChainId, ValidatorId};
 
@@ -140,6 +142,7 @@ impl Driver {
                 if !is_start_permitted(
                     &committee,
                     self.validator,
+                    Topology::from_validator_count(self.membership.identity.genesis.validators.len()),
                     &self.peer_sender.network,
                     self.start.elapsed(),
                 ) {

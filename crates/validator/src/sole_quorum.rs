@@ -1,10 +1,11 @@
-//! Keeps a second process with the key of a validator that is a quorum alone from signing. Any other validator needs
-//! replies for its start (rule R2), which a refused process does not get.
+//! Keeps a second process with one key from signing where the replies that its start needs (rule R2) do not: a validator
+//! that is a quorum alone needs none, and in an overlay one neighbor can relay those of a quorum.
 
 use std::time::Duration;
 
 use mesa_crypto::Committee;
 use mesa_network::NetworkHandle;
+use mesa_replica::Topology;
 use mesa_types::ValidatorId;
 
 /// A peer that has neither accepted nor refused the process after this time counts as down.
@@ -14,10 +15,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) fn is_start_permitted(
     committee: &Committee,
     validator: ValidatorId,
+    topology: Topology,
     network: &NetworkHandle,
     uptime: Duration,
 ) -> bool {
-    if committee.get_stake(validator) < committee.get_quorum_stake() {
+    let is_sole_quorum = committee.get_stake(validator) >= committee.get_quorum_stake();
+    if !is_sole_quorum && matches!(topology, Topology::Mesh) {
         return true;
     }
     let peers = network.list_neighbors();
@@ -27,6 +30,11 @@ pub(crate) fn is_start_permitted(
     let (total_stake, accepting_stake) =
         (sum_stake(&|_| true), sum_stake(&|peer| network.is_connected(peer)));
     let refusing_stake = sum_stake(&|peer| network.is_key_in_use(peer));
+    if !is_sole_quorum {
+        // Faulty validators may hold far more than 1/3 of the neighbors' stake.
+        let [total, accepting, refusing] = [total_stake, accepting_stake, refusing_stake].map(u128::from);
+        return 3 * accepting >= total || (uptime >= HANDSHAKE_TIMEOUT && 3 * refusing <= 2 * total);
+    }
     // One faulty peer must not keep the only process from starting.
     2 * accepting_stake >= total_stake || (uptime >= HANDSHAKE_TIMEOUT && refusing_stake <= accepting_stake)
 }

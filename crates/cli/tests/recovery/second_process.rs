@@ -1,9 +1,10 @@
-//! Two processes with the key of a validator that is a quorum alone.
+//! Two processes with one validator's key.
 
 use std::time::Duration;
 
 use mesa_client::api::Readiness;
 use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_validator::Config;
 
 use crate::support::*;
 
@@ -34,4 +35,45 @@ fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
     std::thread::sleep(Duration::from_secs(5));
     let status = network.cluster.wait_until_status(second, |_| true).unwrap();
     assert_ne!(status.node.readiness, Readiness::Ready, "the second process runs its own chain");
+}
+
+/// Makes the validator at `index` dial `address` for validator `peer`.
+fn redirect_peer(cluster: &LocalCluster, index: usize, peer: usize, address: String) {
+    let config = cluster.get_config(index).clone();
+    let mut addresses: Vec<String> =
+        serde_json::from_slice(&std::fs::read(&config.peers_file).unwrap()).unwrap();
+    addresses[peer] = address;
+    let peers_file = config.key_file.with_file_name("peers.json");
+    std::fs::write(&peers_file, serde_json::to_vec(&addresses).unwrap()).unwrap();
+    Config { peers_file, ..config }.save(&cluster.get_directory().get_config_path(index)).unwrap();
+}
+
+/// Of 65 validators, seven have nearly all stake. Validator 0 has the neighbors 1 to 4, and 4 also has 10 and 16.
+#[test]
+fn one_neighbor_does_not_let_a_second_process_sign_in_an_overlay() {
+    let mut stakes = vec![1; 65];
+    stakes[..5].fill(1_000_000);
+    (stakes[10], stakes[16]) = (10_000_000, 10_000_000);
+    let network = TestNetwork { stakes, tuning: build_tuning(), ..TestNetwork::new_local(65) };
+    let mut cluster = LocalCluster::create(PROGRAM, network).unwrap();
+    let second = cluster.add_validator().unwrap();
+    std::fs::copy(&cluster.get_config(0).key_file, &cluster.get_config(second).key_file).unwrap();
+    copy_directory(&cluster.get_config(0).data_directory, &cluster.get_config(second).data_directory);
+    // Validator 4 is connected only to the second process. Validator 5 is down.
+    redirect_peer(&cluster, 0, 4, cluster.get_config(5).peer_listen.to_string());
+    redirect_peer(&cluster, 4, 0, cluster.get_config(second).peer_listen.to_string());
+    [0, 1, 2, 3, 4, 10, 16].into_iter().for_each(|index| cluster.restart_validator(index).unwrap());
+    for index in 0..4 {
+        cluster.wait_until_status(index, |status| !status.node.tower.is_empty()).unwrap();
+    }
+
+    cluster.restart_validator(second).unwrap();
+    cluster.wait_until_status(second, |_| true).unwrap();
+    let height = cluster.wait_until_status(10, |_| true).unwrap().confirmed_height;
+    cluster.wait_until_status(10, |status| status.confirmed_height > height + 200).unwrap();
+    let status = cluster.wait_until_status(second, |_| true).unwrap();
+    assert!(status.node.tower.is_empty(), "the second process votes although 3 of 4 neighbors refuse it");
+
+    cluster.kill_validator(0).unwrap();
+    cluster.wait_until_status(second, |status| !status.node.tower.is_empty()).unwrap();
 }
