@@ -8,6 +8,7 @@
 
 - Sending the veto before waiting for the later blocks only races with the abort, and the bundle needs the executor that panicked.
 - Catching the panic needs unwinding in release builds, and would roll back a half-written state.
+- A veto from the panic hook would name the block that panicked, for which no result exists to compare, and would turn every panic into an accusation.
 - Without the overlap, each block waits for the slower executor, which costs throughput on every block.
 
 A bug in finalization still makes every validator exit, on purpose: the alternative is to publish a wrong finalized block ([planted-bugs.md](planted-bugs.md)).
