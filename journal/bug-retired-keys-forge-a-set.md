@@ -1,7 +1,12 @@
-# Retired keys give a joining validator a forged set (open)
+# Retired keys gave a joining validator a forged set
 
 - **Found by** a model that read the code.
-- **Symptom.** A core that starts from the genesis adopts a successor that the leaked keys of a quorum signed. It then ignores the genuine proof, without a halt.
-- **Cause.** The first valid proof of each number wins, and a validator has no `trusted_set`.
-- **No fix yet.** A halt on conflicting proofs would let those keys stop every validator. A trusted hash is a new setting.
-- **Test.** `known_issue_retired_keys_give_a_joining_validator_a_forged_set`.
+- **Symptom.** A validator or an archive that starts from the genesis stored a successor that the leaked keys of a quorum had signed, and then ignored the genuine proof.
+- **Cause.** The first valid proof of each number won, and only clients had a `trusted_set`.
+- **Fix.** Validators and archives have that setting. Until the stored sets include it, a start verifies each peer's proofs separately, and stores only a history that leads to it. A later conflicting proof at or below it discards nothing.
+  `mesa join` writes the latest set that its peers prove, and fails if two disagree. It takes the longest history, because an attacker could lower the anchor with a short one.
+- **Rejected.** A halt on conflicting proofs would let those keys, or the proof of an abandoned set, stop every validator.
+- **Cost.** `mesa join` needs a running peer or `--trusted-set`. An earlier build refuses a configuration with the key. A trusted set that the restart procedure abandons keeps its node waiting until the setting is changed.
+- **What remains.** Without the setting, as in a configuration from `mesa genesis`, an empty disk has only the genesis, from which both histories verify. By reading: retired keys can still sign blocks and sets below the trusted one.
+  A node that takes those from one of its peers stalls or halts, and an archive can serve them meanwhile.
+- **Tests.** `retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive`, on real processes. Without either wait, that node stored the forged set. `known_issue_retired_keys_give_a_forged_set_without_a_trusted_set` shows what remains.

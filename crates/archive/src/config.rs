@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use mesa_types::Genesis;
+use mesa_types::{Genesis, Hash};
 use mesa_validator::Tuning;
 use mesa_validator::node_parts::NodeSettings;
 use serde::Deserialize;
@@ -28,6 +28,8 @@ pub struct ArchiveConfig {
     /// The RPC addresses of further sources of blocks, such as other archives.
     #[serde(default)]
     pub source_addresses: Vec<String>,
+    /// The hash of a validator set. The archive starts only from sets that lead to it, whatever retired keys sign.
+    pub trusted_set: Option<Hash>,
     /// A validator's tuning. The keys about the mempool and peers have no effect.
     #[serde(default)]
     pub tuning: Tuning,

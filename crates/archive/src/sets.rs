@@ -1,12 +1,20 @@
 //! The validator sets that the archive has verified, and their file.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use futures_util::future::join_all;
+use mesa_client::Connection;
 use mesa_crypto::{Backend, Committee, SetHistory};
 use mesa_storage::{ChainStore, read_set_proofs, write_set_proofs};
 use mesa_types::Genesis;
-use mesa_validator::node_parts::discard_abandoned_sets;
+use mesa_validator::node_parts::{discard_abandoned_sets, wait_for_trusted_set};
 use parking_lot::Mutex;
+
+use crate::ArchiveConfig;
+
+/// Limits one source's history, which retired keys can extend without end.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct StoredSets {
     pub history: SetHistory,
@@ -26,6 +34,25 @@ impl StoredSets {
         }
         let stored_number = history.get_latest().get_set().number.into();
         Ok(Self { history, data_directory: data_directory.into(), stored_number })
+    }
+
+    /// Returns once the sets include `config.trusted_set`, if there is one. See [`wait_for_trusted_set`].
+    pub fn wait_for_trusted_set(&self, config: &ArchiveConfig) -> anyhow::Result<()> {
+        let Some(hash) = config.trusted_set else { return Ok(()) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let fetch_history = async |address: &String| {
+            let history = self.history.copy_prefix(0);
+            let request = async { Connection::connect(address).await?.fetch_set_proofs(&history).await };
+            tokio::time::timeout(HISTORY_TIMEOUT, request).await.ok()?.ok()?;
+            Some(history)
+        };
+        wait_for_trusted_set(&self.history, hash, &self.data_directory, || {
+            let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
+            let requests = addresses.filter(|address| !address.is_empty()).map(&fetch_history);
+            runtime.block_on(join_all(requests)).into_iter().flatten().collect()
+        })?;
+        *self.stored_number.lock() = self.history.get_latest().get_set().number;
+        Ok(())
     }
 
     /// See [`discard_abandoned_sets`].

@@ -33,6 +33,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let settings = config.get_settings(&genesis);
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
     let sets = Arc::new(StoredSets::open(&genesis, &config.data_directory)?);
+    sets.wait_for_trusted_set(config)?;
     check_validator_addresses(&config.validator_addresses, sets.history.get_latest().get_stakes())?;
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();

@@ -285,10 +285,10 @@ fn an_acked_change_without_a_certificate_lengthens_the_windows_before_its_start(
     }
 }
 
-/// A validator that starts from the genesis has no `trusted_set`, so it takes the first proof that retired keys sign.
+/// Without `trusted_set`, the core starts from the genesis set, and takes the first proof that retired keys sign.
 #[test]
 #[should_panic(expected = "the core kept the forged set")]
-fn known_issue_retired_keys_give_a_joining_validator_a_forged_set() {
+fn known_issue_retired_keys_give_a_forged_set_without_a_trusted_set() {
     let mut harness = Harness::new(mesa_types::SignatureScheme::Ed25519, 4, |_| ());
     harness.handle_input(Input::ReplayFinished);
     let genuine = build_set_proof(&harness, 1..4, Slot(100));

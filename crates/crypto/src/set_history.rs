@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mesa_types::{Confirmation, SetProof, Slot};
+use mesa_types::{Confirmation, Hash, SetProof, Slot};
 use parking_lot::RwLock;
 
 use crate::{Committee, QuorumError, SetProofError};
@@ -49,6 +49,13 @@ impl SetHistory {
             committees,
             proofs: sets.proofs.iter().take(count).cloned().collect(),
         })))
+    }
+
+    /// Returns the number of the set that has `hash`.
+    pub fn find_number(&self, hash: Hash) -> Option<u32> {
+        let committees = &self.0.read().committees;
+        let mut sets = committees.iter().map(|committee| committee.get_set());
+        sets.find(|set| set.compute_hash() == hash).map(|set| set.number)
     }
 
     /// Replaces the sets with those of `other`.

@@ -102,6 +102,7 @@ impl LocalCluster {
             key: mesa_crypto::SigningKey::generate(),
             address: get_address(2).to_string(),
             bootstrap_peers: self.validators.iter().map(|peer| peer.config.peer_listen.to_string()).collect(),
+            trusted_set: None,
             rpc_address: get_address(0),
             tuning: self.get_config(0).tuning.clone(),
         };

@@ -123,7 +123,13 @@ impl NetworkDescription {
         let genesis = directory.write_genesis(&self.chain, tables, validators)?;
         for (index, peer) in peer_listeners.into_iter().enumerate() {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
-            directory.write_config(index, Listeners { peer, rpc: rpc_address, monitoring }, &[], tuning)?;
+            directory.write_config(
+                index,
+                Listeners { peer, rpc: rpc_address, monitoring },
+                &[],
+                None,
+                tuning,
+            )?;
         }
         let record = CreationRecord {
             version: 1,

@@ -14,7 +14,7 @@ use anyhow::{Context, ensure};
 use mesa_crypto::KeyFile;
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_types::state::StateTables;
-use mesa_types::{Genesis, ValidatorInfo};
+use mesa_types::{Genesis, Hash, ValidatorInfo};
 use mesa_validator::{Config, Tuning};
 
 use crate::ChainParameters;
@@ -82,6 +82,12 @@ impl NetworkDirectory {
         serde_json::from_slice(&fs::read(&path).with_context(context)?).with_context(context)
     }
 
+    pub(crate) fn read_peer_addresses(&self) -> anyhow::Result<Vec<String>> {
+        let path = self.0.join(PEERS_FILE);
+        let context = || format!("cannot read {}", path.display());
+        serde_json::from_slice(&fs::read(&path).with_context(context)?).with_context(context)
+    }
+
     /// Lists the indexes of the validators that have a configuration here, in ascending order.
     pub fn list_validators(&self) -> anyhow::Result<Vec<usize>> {
         let entries = fs::read_dir(&self.0).with_context(|| format!("cannot list {}", self.0.display()))?;
@@ -120,6 +126,7 @@ impl NetworkDirectory {
         index: usize,
         listeners: Listeners,
         bootstrap_peers: &[String],
+        trusted_set: Option<Hash>,
         tuning: &Tuning,
     ) -> anyhow::Result<Config> {
         let path = self.get_config_path(index);
@@ -131,6 +138,7 @@ impl NetworkDirectory {
             genesis_snapshot_file: shared_directory.join(SNAPSHOT_FILE),
             peers_file: shared_directory.join(PEERS_FILE),
             bootstrap_peers: bootstrap_peers.to_vec(),
+            trusted_set,
             key_file: "key.json".into(),
             data_directory: DATA_DIRECTORY.into(),
             peer_listen: listeners.peer,

@@ -102,7 +102,7 @@ impl TestNetwork {
                 actual == expected,
                 "the seed gives validator {index} the key {actual}, expected {expected}"
             );
-            let config = directory.write_config(index, self.get_listeners(index), &[], &tuning)?;
+            let config = directory.write_config(index, self.get_listeners(index), &[], None, &tuning)?;
             KeyFile { key, wallet: None }.write(&config.key_file)?;
             let data_directory = DataDirectory::open(&config.data_directory, chain_id)?;
             BlockLog::initialize(&data_directory)?;

@@ -9,9 +9,9 @@ use mesa_consensus::Protocol;
 use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
 use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
-use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
+use mesa_types::{ChainId, Genesis, Hash, SignatureScheme, Slot, ValidatorId};
 
-use crate::membership::{Discovery, Retired};
+use crate::membership::{Discovery, Retired, wait_for_trusted_set};
 use crate::node_parts::NodeSettings;
 use crate::{Config, RestartRequired};
 
@@ -20,6 +20,7 @@ pub(crate) struct Identity {
     pub genesis: Genesis,
     pub chain_id: ChainId,
     pub sets: SetHistory,
+    pub trusted_set: Option<Hash>,
     pub validator: ValidatorId,
     pub keys: ValidatorKeys,
     pub peer_addresses: Vec<String>,
@@ -75,6 +76,9 @@ impl Identity {
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
+        if let Some(hash) = config.trusted_set {
+            wait_for_trusted_set(sets, hash, directory.get_path(), || discovery.sample_histories(sets))?;
+        }
         let goal = format!("a validator set with key {key} of {}", config.key_file.display());
         let has_stake = |committee: &Committee| {
             committee.find_validator(&key).is_some_and(|id| committee.get_stake(id) > 0)
@@ -143,6 +147,7 @@ impl Identity {
             chain_id: genesis.compute_chain_id(),
             genesis,
             sets,
+            trusted_set: config.trusted_set,
             validator: ValidatorId(0),
             keys,
             peer_addresses,
@@ -201,7 +206,6 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use mesa_crypto::SigningKey;
-    use mesa_types::Hash;
     use mesa_types::genesis::GENESIS_VERSION;
 
     use super::*;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
 use mesa_testnet::{JoiningValidator, NetworkDirectory};
+use mesa_types::Hash;
 use serde_json::json;
 
 use crate::output::OutputFormat;
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// The peer addresses of current validators. They are required once no genesis validator remains.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', num_args = 1..)]
     bootstrap_peers: Vec<String>,
+    /// The hash of the current validator set, from `mesa admin validators` [default: what the peers prove now].
+    #[arg(long, value_name = "HASH")]
+    trusted_set: Option<Hash>,
     /// The address on which RPC and monitoring listen.
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     rpc_bind: IpAddr,
@@ -42,13 +46,16 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     let key_file = arguments.key.as_deref().map(KeyFile::read).transpose()?;
-    let validator = JoiningValidator {
+    let mut validator = JoiningValidator {
         key: key_file.map_or_else(SigningKey::generate, |file| file.key),
         address: arguments.address,
         bootstrap_peers: arguments.bootstrap_peers,
+        trusted_set: None,
         rpc_address: SocketAddr::new(arguments.rpc_bind, arguments.base_port),
         tuning: mesa_testnet::parse_tuning(&arguments.tuning)?,
     };
+    let trusted_set = arguments.trusted_set.map_or_else(|| validator.fetch_set_hash(&directory), Ok)?;
+    validator.trusted_set = Some(trusted_set);
     let (index, _) = validator.write(&directory)?;
     let keys = ValidatorKeys::new(validator.key);
     let mut member = toml::Table::try_from(
@@ -59,9 +66,10 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         (directory.get_config_path(index), directory.get_validator_path(index).join("member.toml"));
     std::fs::write(&member_path, member.to_string())
         .with_context(|| format!("cannot write {}", member_path.display()))?;
-    output.print_result(&json!({"config": config_path, "member": member_path, "key": member["key"]}), || {
+    let result = json!({"config": config_path, "member": member_path, "key": member["key"], "trustedSet": trusted_set});
+    output.print_result(&result, || {
         format!(
-            "Wrote {}. Send {} to the operator who proposes the change.",
+            "Wrote {}, with trusted_set {trusted_set}. Send {} to the operator who proposes the change.",
             config_path.display(),
             member_path.display()
         )

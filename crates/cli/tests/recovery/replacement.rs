@@ -1,6 +1,7 @@
 //! Replaces validators through the operators' commands.
 
 mod liveness;
+mod trusted_set;
 
 use std::process::Command;
 use std::time::Duration;

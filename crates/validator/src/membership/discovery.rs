@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
@@ -19,6 +19,8 @@ const TARGET_REPLY_BYTES: usize = 256 << 10;
 /// Each round asks this many of the bootstrap peers, and as many of the latest known set.
 const QUERIED_PEER_COUNT: usize = 4;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits one peer's history, which retired keys can extend without end.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A waiting validator logs its reason once in this many rounds.
 const LOG_INTERVAL_ROUNDS: usize = 240;
@@ -174,12 +176,36 @@ impl Discovery {
         proofs.any(|proof| proof.set != known.set && previous.verify_successor(&proof).is_ok())
     }
 
-    /// Returns each queried address with the member that has it, if any, and its reply.
-    fn query_peers(
+    /// Returns the sets that each answering one of `addresses` proves from the genesis set of `sets`.
+    pub(super) fn fetch_histories(
         &self,
         sets: &SetHistory,
-        first_number: u32,
-    ) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
+        addresses: &[String],
+    ) -> Vec<(String, SetHistory)> {
+        let deadline = Instant::now() + HISTORY_TIMEOUT;
+        let fetch_history = async |address: &String| {
+            let history = sets.copy_prefix(0);
+            loop {
+                let first_number = history.get_latest().get_set().number + 1;
+                for proof in query_proofs(address, first_number).await.ok()?.proofs {
+                    history.append_proof(proof).ok()?;
+                }
+                if history.get_latest().get_set().number < first_number || Instant::now() >= deadline {
+                    return Some((address.clone(), history));
+                }
+            }
+        };
+        self.runtime.block_on(join_all(addresses.iter().map(fetch_history))).into_iter().flatten().collect()
+    }
+
+    /// Returns the sets that each peer of one round proves.
+    pub fn sample_histories(&self, sets: &SetHistory) -> Vec<SetHistory> {
+        let addresses = Vec::from_iter(self.choose_targets(sets).into_keys());
+        self.fetch_histories(sets, &addresses).into_iter().map(|(_, history)| history).collect()
+    }
+
+    /// Returns the addresses of one round, each with the member that has it, if any.
+    fn choose_targets(&self, sets: &SetHistory) -> BTreeMap<String, Option<ValidatorId>> {
         let (latest, random) = (sets.get_latest(), &mut rand::rng());
         let bootstrap_peers =
             self.bootstrap_peers.iter().cloned().choose_multiple(random, QUERIED_PEER_COUNT);
@@ -193,11 +219,26 @@ impl Discovery {
         for (_, addresses) in members.iter().choose_multiple(random, QUERIED_PEER_COUNT) {
             targets.extend(addresses.iter().map(|address| (address.clone(), find_owner(&members, address))));
         }
-        self.runtime.block_on(join_all(targets.into_iter().map(async |(address, member)| {
-            let reply = mesa_network::query_peer(&address, first_number.into(), QUERY_TIMEOUT).await;
-            (address, member, reply.and_then(|bytes| borsh::from_slice(&bytes)))
-        })))
+        targets
     }
+
+    /// Returns each queried address with the member that has it, if any, and its reply.
+    fn query_peers(
+        &self,
+        sets: &SetHistory,
+        first_number: u32,
+    ) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
+        self.runtime.block_on(join_all(self.choose_targets(sets).into_iter().map(
+            async |(address, member)| {
+                let reply = query_proofs(&address, first_number).await;
+                (address, member, reply)
+            },
+        )))
+    }
+}
+
+async fn query_proofs(address: &str, first_number: u32) -> std::io::Result<Reply> {
+    borsh::from_slice(&mesa_network::query_peer(address, first_number.into(), QUERY_TIMEOUT).await?)
 }
 
 /// Returns the member that has `address`. Each lists its newest first, and that wins over another's previous one.

@@ -3,6 +3,7 @@
 mod abandoned_sets;
 mod discovery;
 mod peers;
+mod trusted_set;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ pub(crate) use self::abandoned_sets::is_abandoned;
 use self::abandoned_sets::{discard_sets, get_finalized_set_number};
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
+pub use self::trusted_set::{fetch_latest_set_hash, wait_for_trusted_set};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
@@ -168,7 +170,10 @@ impl Membership {
                 continue;
             }
             // With a wrong set, no later certificate verifies, so the finalized chain may never reach the proof.
-            let unfinalized_number = get_finalized_set_number(store) + 1;
+            // Retired keys can contradict the trusted set and its predecessors, which is no reason to discard them.
+            let trusted_number =
+                self.identity.trusted_set.and_then(|hash| self.identity.sets.find_number(hash));
+            let unfinalized_number = get_finalized_set_number(store).max(trusted_number.unwrap_or(0)) + 1;
             if discovery.has_conflicting_proof(&self.identity.sets, unfinalized_number) {
                 let _guard = self.former_peers.lock();
                 discard_sets(&self.identity.sets, unfinalized_number, &self.data_directory)?;

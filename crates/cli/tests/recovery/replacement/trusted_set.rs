@@ -1,0 +1,96 @@
+//! A second network with the same genesis and keys stands for a retired quorum whose keys have leaked.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::{Child, Output};
+
+use mesa_storage::read_set_proofs;
+use mesa_testnet::{PortReservation, spawn_child};
+use mesa_types::ValidatorSet;
+use mesa_validator::Config;
+
+use super::*;
+
+/// Starts a network of one validator, and returns it with its set 1, which has `min_fee`.
+fn start_network(min_fee: u64) -> (LocalCluster, ValidatorSet) {
+    let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
+    let network =
+        TestNetwork { seed: "leak".into(), parameters, tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    schedule_change(&cluster, "change", &format!("--min-fee {min_fee}"), &[0]);
+    wait_for_set(&mut cluster, 1);
+    let set = read_set_proofs(&cluster.get_config(0).data_directory).unwrap()[0].set.clone();
+    (cluster, set)
+}
+
+fn run_join(cluster: &LocalCluster, options: &[&str]) -> Output {
+    let mut command = Command::new(PROGRAM);
+    command.args(["join", "--address", "127.0.0.1:1", "--stake", "1", "--data-dir"]);
+    command.arg(cluster.get_directory().get_path()).args(options).output().unwrap()
+}
+
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Runs `subcommand` with `config_path`, first while only `forged` answers, and then while `genuine` does too. Returns
+/// the first set that it stores.
+fn get_stored_set(
+    subcommand: &str,
+    config_path: &Path,
+    genuine: &mut LocalCluster,
+    forged: &mut LocalCluster,
+) -> ValidatorSet {
+    let (log_path, data_path) = (config_path.with_file_name("log"), config_path.with_file_name("data"));
+    let read_set = || Some(read_set_proofs(&data_path).ok()?.first()?.set.clone());
+    genuine.kill_all().unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args([subcommand, "--config"]).arg(config_path).stderr(File::create(&log_path).unwrap());
+    let _node = Node(spawn_child(command).unwrap());
+    let is_waiting = || std::fs::read_to_string(&log_path).unwrap().contains("proves trusted_set");
+    forged.wait_until_status(0, |_| is_waiting() || read_set().is_some()).unwrap();
+    genuine.start_stopped().unwrap();
+    forged.wait_until_status(0, |_| read_set().is_some()).unwrap();
+    read_set().unwrap()
+}
+
+#[test]
+fn retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive() {
+    let ((mut genuine, set), (mut forged, forged_set)) = (start_network(2), start_network(3));
+    let directory = genuine.get_directory().clone();
+    assert_eq!(directory.read_genesis().unwrap(), forged.get_directory().read_genesis().unwrap());
+    assert_ne!(set, forged_set);
+    let addresses = [&forged, &genuine].map(|cluster| cluster.get_config(0).peer_listen.to_string());
+
+    let output = run_join(&genuine, &["--bootstrap-peers", &addresses.join(",")]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("prove different validator sets"), "{output:?}");
+    assert!(run_join(&genuine, &[]).status.success());
+    let config_path = directory.get_config_path(1);
+    let config = Config { bootstrap_peers: addresses.to_vec(), ..Config::load(&config_path).unwrap() };
+    config.save(&config_path).unwrap();
+    assert_eq!(get_stored_set("validator", &config_path, &mut genuine, &mut forged), set);
+
+    let (config_path, port) =
+        (directory.get_path().join("archive.toml"), PortReservation::reserve_ports(1).unwrap());
+    let config = format!(
+        "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
+         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {:?}\ntrusted_set = '{}'\n\
+         tuning.core_count = 1",
+        port.base_port,
+        genuine.list_rpc_addresses(),
+        forged.list_rpc_addresses(),
+        set.compute_hash(),
+    );
+    std::fs::write(&config_path, config).unwrap();
+    assert_eq!(get_stored_set("archive", &config_path, &mut genuine, &mut forged), set);
+
+    genuine.kill_all().unwrap();
+    let output = run_join(&genuine, &[]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--trusted-set"), "{output:?}");
+    assert!(run_join(&genuine, &["--trusted-set", &set.compute_hash().to_string()]).status.success());
+    assert_eq!(Config::load(&directory.get_config_path(2)).unwrap().trusted_set, Some(set.compute_hash()));
+}
