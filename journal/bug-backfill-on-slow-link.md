@@ -6,8 +6,11 @@
 
 **Fix.** A transfer is overdue only after three times the duration of the fastest of the last four. The timeout is lowered only while it stays above that.
 
-**What remains.** Each doubling of the timeout still follows three failed rounds, so at 700 kB/s the first batch arrives after about a minute. The script then gets its payment in time in two of three runs, and the removed validators keep serving in the third.
+**A slow start.** Each doubling of the timeout still followed three failed rounds, whose abandoned chunks filled the link, so the first batch took a minute or more.
+The first transfers of a step now continue with a raised timeout, once without a condition and then for as long as chunks arrive. On a loaded host, the first batch was stored after 6 s in two runs, and not within 100 s in three runs without this.
 
-**Cost.** After a slow period, a faulty peer delays one batch for longer before another is asked.
+**What remains.** The backfill shares the link with consensus. At 700 kB/s on that host, with or without this fix, the validator fell behind every 15 to 50 s and installed a snapshot, which widened the gap. The script's payment then did not arrive in time, and the removed validators kept serving it.
 
-**Test.** `a_backfill_on_a_saturated_link_requests_few_batches_twice` in `crates/validator/src/state_sync/tests.rs`.
+**Cost.** After a slow period, a faulty peer delays one batch for longer before another is asked. A silent peer fails after twice the timeout if no other has answered.
+
+**Tests.** `a_backfill_on_a_saturated_link_requests_few_batches_twice` and `a_first_transfer_outlasts_its_timeout_only_while_chunks_arrive`, whose transfer times out without the fix.

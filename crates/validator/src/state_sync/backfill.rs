@@ -154,9 +154,9 @@ impl Backfill {
             (Instant::now(), self.progress.byte_count, fetcher.get_timeout());
         self.progress.start_time.get_or_insert(start_time);
         let min_overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
-        let (mut transfers, mut has_timed_out) = (Transfers::new(fetcher), false);
+        let (mut transfers, mut has_timed_out) = (Transfers::with_link_probe(fetcher), false);
         while let Some(first) =
-            tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * timeout)
+            tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * transfers.get_timeout())
         {
             if peers.iter().all(|peer| first.get().failed_peers.contains(peer)) {
                 let (first_height, mut task) = first.remove_entry();
@@ -219,7 +219,7 @@ impl Backfill {
         }
         self.block_durations
             .extend(transfers.active.iter().map(|(peer, transfer)| (*peer, transfer.start_time.elapsed())));
-        let byte_count = self.progress.byte_count - start_byte_count;
+        let (byte_count, timeout) = (self.progress.byte_count - start_byte_count, fetcher.get_timeout());
         match (byte_count, has_timed_out) {
             (0, true) => fetcher.raise_timeouts(),
             (0, false) => {}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use mesa_types::ValidatorId;
 
-use super::{Fetcher, PIPELINED_CHUNKS_PER_PEER};
+use super::{Fetcher, MAX_TIMEOUT_FACTOR, PIPELINED_CHUNKS_PER_PEER};
 use crate::state_sync::protocol::{CHUNK_BYTES, Chunk, Object};
 
 const MAX_OBJECT_BYTES: u64 = 256 << 20;
@@ -62,12 +62,37 @@ pub(in crate::state_sync) struct Completion {
 pub(in crate::state_sync) struct Transfers<'a> {
     fetcher: &'a mut Fetcher,
     pub active: BTreeMap<ValidatorId, Transfer>,
+    /// Whether a timeout raises the timeouts instead of ending its transfer. That stops once a transfer has ended.
+    is_probing_link: bool,
+    /// Whether a chunk has arrived since the last such raise, or there was none.
+    has_link_progressed: bool,
 }
 
 impl<'a> Transfers<'a> {
     pub fn new(fetcher: &'a mut Fetcher) -> Self {
         fetcher.discard_replies();
-        Self { fetcher, active: BTreeMap::new() }
+        Self { fetcher, active: BTreeMap::new(), is_probing_link: false, has_link_progressed: true }
+    }
+
+    /// Like [`Self::new`], but the first transfers continue for as long as chunks arrive. If none of them ends in time,
+    /// the link is slow, and starting them again would only add to its queue.
+    pub fn with_link_probe(fetcher: &'a mut Fetcher) -> Self {
+        Self { is_probing_link: true, ..Self::new(fetcher) }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.fetcher.get_timeout()
+    }
+
+    /// Raises the timeouts beyond `elapsed` if the link is being probed and has progressed. Returns whether it did.
+    fn extend_timeouts(&mut self, elapsed: Duration) -> bool {
+        let previous_timeout = self.get_timeout();
+        if self.is_probing_link && std::mem::take(&mut self.has_link_progressed) {
+            while self.get_timeout() <= elapsed && self.fetcher.timeout_factor < MAX_TIMEOUT_FACTOR {
+                self.fetcher.raise_timeouts();
+            }
+        }
+        self.get_timeout() > previous_timeout
     }
 
     /// Starts to download `object` from `peer`, which must have no active transfer.
@@ -105,6 +130,9 @@ impl<'a> Transfers<'a> {
                 // Replies that no transfer awaits must not postpone a timeout.
                 match Instant::now() {
                     now if now >= timeout_time => {
+                        if self.extend_timeouts(now - self.active[&slowest_peer].start_time) {
+                            continue;
+                        }
                         return self
                             .end_transfer(slowest_peer, Err(anyhow!("validator {slowest_peer} timed out")));
                     }
@@ -113,6 +141,7 @@ impl<'a> Transfers<'a> {
                 }
             };
             let transfer = self.active.get_mut(&peer)?;
+            self.has_link_progressed = true;
             let result = transfer.add_chunk(offset, reply.chunk);
             if result.is_err() || Some(transfer.received_byte_count) == transfer.length {
                 return self.end_transfer(peer, result);
@@ -128,7 +157,44 @@ impl<'a> Transfers<'a> {
     }
 
     fn end_transfer(&mut self, peer: ValidatorId, result: anyhow::Result<()>) -> Option<Completion> {
+        self.is_probing_link = false;
         let Transfer { object, start_time, bytes, .. } = self.active.remove(&peer)?;
         Some(Completion { peer, object, duration: start_time.elapsed(), bytes: result.map(|()| bytes) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::state_sync::SyncHandle;
+    use crate::state_sync::protocol::{Reply, SyncMessage};
+
+    #[test]
+    fn a_first_transfer_outlasts_its_timeout_only_while_chunks_arrive() {
+        for is_peer_silent in [false, true] {
+            let ((handle, queues), peer) = (SyncHandle::new(), ValidatorId(1));
+            let mut fetcher = Fetcher::new(Arc::new(|_, _| {}), queues.replies, Duration::from_millis(500));
+            let mut transfers = Transfers::with_link_probe(&mut fetcher);
+            transfers.start_transfer(peer, Object::Offers);
+            for _ in 0..2 {
+                std::thread::sleep(
+                    transfers.fetcher.compute_allowed_duration(CHUNK_BYTES, MIN_BYTES_PER_SECOND),
+                );
+                assert!(
+                    transfers.wait_for_completion(Some(Instant::now())).is_none(),
+                    "the transfer timed out"
+                );
+                if is_peer_silent {
+                    break;
+                }
+                let id = *transfers.active[&peer].offsets.keys().next().unwrap();
+                let chunk =
+                    Some(Chunk { object_length: 2 * CHUNK_BYTES, bytes: vec![0; CHUNK_BYTES as usize] });
+                handle.handle_frame(peer, &SyncMessage::Reply(Reply { id, chunk }).encode());
+            }
+            assert_eq!(transfers.wait_for_completion(None).unwrap().bytes.is_err(), is_peer_silent);
+        }
     }
 }
