@@ -251,6 +251,14 @@ impl DataDirectory {
                 valid_count += 1;
             }
         }
+        // An interrupted removal leaves a sidecar.
+        let lowest_height = self.list_snapshot_heights()?.pop().unwrap_or(0);
+        for name in files::list_names(&self.get_snapshots_path())? {
+            let height = name.strip_suffix(".sidecar").and_then(|stem| stem.parse::<u64>().ok());
+            if height.is_some_and(|height| height < lowest_height) {
+                files::remove_file(&self.get_snapshots_path().join(name))?;
+            }
+        }
         // The highest quarantined snapshot stays for inspection.
         let quarantined = self.list_heights_with_prefix(QUARANTINE_PREFIX)?.into_iter().skip(1);
         for height in quarantined.filter(|height| *height <= header.height) {
@@ -316,9 +324,10 @@ impl DataDirectory {
     }
 }
 
+/// The sidecar goes last, because a snapshot without one looks damaged after a crash.
 fn remove_snapshot(path: &Path) -> Result<()> {
-    files::remove_file(&path.with_extension("sidecar"))?;
-    remove_file_gradually(path)
+    remove_file_gradually(path)?;
+    files::remove_file(&path.with_extension("sidecar"))
 }
 
 #[cfg(test)]

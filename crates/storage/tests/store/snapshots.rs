@@ -202,3 +202,24 @@ fn a_later_format_is_refused_and_a_changed_version_is_damage() {
     std::fs::write(&snapshot_path, &bytes).unwrap();
     assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 3, .. })));
 }
+
+/// A directory in place of a sidecar interrupts the removal at that file, as a kill can.
+#[test]
+fn an_interrupted_removal_leaves_no_snapshot_that_looks_damaged() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(130, 1));
+    let config = StoreConfig { snapshot_interval_blocks: 30, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config.clone());
+    [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    let sidecar_path = node.directory.get_snapshot_path(30).with_extension("sidecar");
+    std::fs::remove_file(&sidecar_path).unwrap();
+    std::fs::create_dir(&sidecar_path).unwrap();
+    node.advance_to(&model, 90 + ROOT_DEPTH);
+    assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 60]));
+    drop(node);
+
+    std::fs::remove_dir(&sidecar_path).unwrap();
+    std::fs::write(&sidecar_path, "").unwrap();
+    Node::start(path.path(), &model, config).advance_to_snapshot(&model, 120);
+    assert!(!sidecar_path.exists());
+}
