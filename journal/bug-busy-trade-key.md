@@ -22,4 +22,4 @@ A revocation without a nonce: every status and proof assumes that a transaction 
 
 **What remains.** Other main-key transactions, such as a withdrawal, are still superseded until the key stops or is revoked. So are drafts. A key that consumes over 16,384 nonces per confirmation outruns the retries, until its fee funds end.
 
-**Tests.** `crates/mempool/tests/mempool/key_changes.rs`, all of which failed before; `crates/cli/tests/wallet_commands/trade_keys.rs`; `python/tests/test_trade_keys.py`.
+**Tests.** `crates/mempool/tests/mempool/key_changes.rs`, all of which failed before; `crates/cli/tests/wallet_commands/trade_keys.rs`, which fails without the retries; `python/tests/test_trade_keys.py`, which fails with the earlier client.
