@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 
 use crate::block::{AuditedBlock, Position};
 use crate::budget::{Budget, Period};
-use crate::checks::{blocks, genesis_balances, history, proofs, state, subscriptions, transactions};
+use crate::checks::{blocks, genesis_balances, history, lookups, proofs, state, subscriptions, transactions};
 use crate::expected::Topic;
 use crate::feed::{Feed, Source};
 use crate::session::{Connection, Session, View};
@@ -32,6 +32,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A receipt is checked again when the finalized height exceeds its block's by these counts: once the store's base
 /// state has it, and once only the history does.
 const RECHECK_DISTANCES: [u64; 2] = [4, 48];
+/// A search scans the wallets, so only one of this many rounds has one. It is odd, so that the commitments alternate.
+const WALLET_SEARCH_ROUNDS: u64 = 7;
 const MAX_DELAYED_CHECKS: usize = 1024;
 
 /// A check that waits for the finalized height.
@@ -266,8 +268,11 @@ impl Checker {
         blocks::check_slot(session, view)?;
         allow_inconclusive(transactions::check_lookups(session, view, block, index))?;
         allow_inconclusive(history::check_history(session, view, block, index))?;
+        allow_inconclusive(history::check_fills(session, view, block, index))?;
+        allow_inconclusive(lookups::check_hold(session, view, block, index))?;
         subscriptions::check_topics(session, view, block, index)?;
         if is_complete {
+            allow_inconclusive(lookups::check_new_key(session, view, block, index))?;
             allow_inconclusive(proofs::check_receipt_proof(session, view, block, index))?;
             allow_inconclusive(blocks::check_summary(session, view, Some(block.head.height)))?;
         }
@@ -295,6 +300,11 @@ impl Checker {
         }
         let written = Targets::draw_written(&session.window, finalized_height);
         state::check_targets(session, view, &written)?;
+        if let Some(&wallet) =
+            written.wallets.first().filter(|_| self.round_count.is_multiple_of(WALLET_SEARCH_ROUNDS))
+        {
+            allow_inconclusive(lookups::check_wallet_search(session, view, wallet))?;
+        }
         allow_inconclusive(blocks::check_summary(session, view, None))?;
         allow_inconclusive(subscriptions::check_start(session, view, &Topic::Book(market)))?;
         allow_inconclusive(subscriptions::check_start(session, view, &Topic::Orders(wallet)))?;

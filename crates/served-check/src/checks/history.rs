@@ -1,10 +1,10 @@
-//! The pages of `getHistory` and `findTransactions`.
+//! The pages of `getHistory`, `findTransactions` and `getFills`.
 
 use std::ops::RangeInclusive;
 
 use mesa_api::Method;
-use mesa_api::methods::{FindTransactions, GetHistory};
-use mesa_auditor::Receipt;
+use mesa_api::methods::{FindTransactions, GetFills, GetHistory};
+use mesa_auditor::{Event, Receipt};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -18,6 +18,8 @@ use crate::verdict::{
 };
 use crate::window::Window;
 
+/// Earlier blocks need have no index of fills and closed holds.
+pub(crate) const FIRST_INDEXED_RULES_VERSION: u8 = 3;
 const MAX_PAGES: usize = 3;
 const DEFAULT_LIMIT: u64 = 100;
 /// The expected records come from at most this many blocks on each side of the checked one, and this many receipts.
@@ -85,6 +87,36 @@ pub(crate) fn check_history(
     });
     let params = json!({"reference": text, "limit": draw_limit(&known)});
     check_pages::<FindTransactions>(session, view, params, &known, |record| record["reference"] == text)
+}
+
+/// Lists the fills of a maker and of the taker of the receipt at `index`. `view` includes its block.
+pub(crate) fn check_fills(
+    session: &mut Session,
+    view: View,
+    block: &AuditedBlock,
+    index: u32,
+) -> CheckResult {
+    let get_maker =
+        |event: Event| if let Event::Fill { order, .. } = event { Some(order.wallet) } else { None };
+    let find_sender =
+        |block: &AuditedBlock, index| Some(block.get_transaction(index)?.transaction.sender.wallet);
+    let maker = require_known(select_events(block, index).into_iter().find_map(get_maker))?;
+    for wallet in [maker, require_known(find_sender(block, index))?] {
+        let known = KnownMatches::collect(&session.window, block, |block, index, receipt| {
+            let mut makers = receipt.iter_events().filter_map(get_maker);
+            makers.any(|maker| maker == wallet || find_sender(block, index) == Some(wallet))
+        });
+        let first_version = session.get_block(*known.heights.start())?.header.version;
+        require_known((first_version >= FIRST_INDEXED_RULES_VERSION).then_some(()))?;
+        let has_fill = |record: &Value| {
+            let mut events = record["receipt"]["events"].as_array().into_iter().flatten();
+            let is_taker = record["wallet"] == wallet;
+            events.any(|event| event["type"] == "fill" && (is_taker || event["maker"]["wallet"] == wallet))
+        };
+        let params = json!({"wallet": wallet, "limit": draw_limit(&known)});
+        allow_inconclusive(check_pages::<GetFills>(session, view, params, &known, has_fill))?;
+    }
+    Ok(())
 }
 
 /// Returns a page size that needs a cursor for a short list, and reaches the end of most.

@@ -10,6 +10,8 @@ use mesa_auditor::records::{Hold, Market, Order, Seat};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
+use super::history::FIRST_INDEXED_RULES_VERSION;
+use super::lookups::check_placed_hold;
 use crate::expected::{
     encode_account, encode_asset, encode_book, encode_hold, encode_market, encode_order, encode_seat,
 };
@@ -228,6 +230,15 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
             holds.truncate(read_list(&answer.value, "items")?.len());
         }
         compare_json("items", &answer.value["items"], &holds.iter().map(encode_hold).collect())?;
+        if let Some(hold) = holds.choose(&mut rand::rng())
+            && session
+                .window
+                .get_block(answer.height)
+                .is_some_and(|block| block.header.version >= FIRST_INDEXED_RULES_VERSION)
+        {
+            let view = View { min_slot: Some(answer.slot), ..view };
+            allow_inconclusive(check_placed_hold(session, view, hold.from, hold.hold_id))?;
+        }
         if cursor.is_null() {
             break;
         }

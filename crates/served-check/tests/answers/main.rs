@@ -25,7 +25,8 @@ const ROUND_COUNT: u64 = 8;
 const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAssets getMarkets getBook getOrders getHolds \
     getTransaction getTransactionByNonce lookUpTransaction getHistory findTransactions getBlock \
     findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance \
-    getBalancesAtHeight slot block transactions book_snapshot book_delta trades orders_snapshot orders";
+    getBalancesAtHeight getFills getHold findWallets \
+    slot block transactions book_snapshot book_delta trades orders_snapshot orders";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";
 /// Fields that state no fact about the ledger, or that only route a message.
@@ -174,6 +175,11 @@ impl Mutations {
         };
         let mut fields = Vec::new();
         list_fields(message.pointer(pointer).unwrap_or(&Value::Null), name, pointer, &mut fields);
+        // One function compares the records of all methods, and these two rarely return one with every optional field.
+        let is_record_field = |name: &str| {
+            name.starts_with("getFills.value.items[].") || name.starts_with("getHold.value.ending.")
+        };
+        fields.retain(|(name, _)| !is_record_field(name) || name.ends_with(".entryIndex"));
         self.seen.extend(fields.iter().map(|(name, _)| name.clone()));
         let unreported = fields.into_iter().filter(|(name, _)| !self.reported.contains(name));
         let Some((name, pointer)) = unreported.choose(&mut rand::rng()) else { return text };
@@ -221,20 +227,32 @@ fn a_change_to_any_field_of_any_answer_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "the check passed a server whose findWallets omits every wallet")]
-fn known_issue_an_omission_in_find_wallets_is_not_reported() {
-    let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
-    let mut checker = chain.create_checker(Box::new(|request, text| {
-        let mut message: Value = serde_json::from_slice(&text).unwrap();
-        match message.pointer_mut("/result/value/items") {
-            Some(items) if request["method"] == "findWallets" => *items = Value::Array(Vec::new()),
-            _ => return text,
-        }
-        message.to_string().into()
-    }));
-    while run_sweep(&mut checker, start_time).is_ok() {
-        assert!(start_time.elapsed() < TIMEOUT);
-        let answer_count = chain.feed.get_counters().answer_count.load(Ordering::Relaxed);
-        assert!(answer_count < 4_000, "the check passed a server whose findWallets omits every wallet");
+fn an_omission_in_a_search_is_reported() {
+    let omissions = [
+        ("findWallets", "/result/value/items", Value::Array(Vec::new())),
+        ("getFills", "/result/value/items", Value::Array(Vec::new())),
+        ("getHold", "/result/value/hold", Value::Null),
+        ("getHold", "/result/value/ending", Value::Null),
+    ];
+    for (method, pointer, replacement) in omissions {
+        let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
+        let mut checker = chain.create_checker(Box::new(move |request, text| {
+            let mut message: Value = serde_json::from_slice(&text).unwrap();
+            match message.pointer_mut(pointer) {
+                Some(field) if request["method"] == method => *field = replacement.clone(),
+                _ => return text,
+            }
+            message.to_string().into()
+        }));
+        let mismatch = loop {
+            assert!(
+                start_time.elapsed() < TIMEOUT,
+                "the check passed a server whose {method} omits {pointer}"
+            );
+            if let Err(mismatch) = run_sweep(&mut checker, start_time) {
+                break mismatch;
+            }
+        };
+        assert_eq!(mismatch.subject, method, "{mismatch}");
     }
 }
