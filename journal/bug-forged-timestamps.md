@@ -1,7 +1,22 @@
-# Forged timestamps move block times (open)
+# Forged timestamps moved block times
 
 - **Found by** a model that fixed the effect of wrong clocks.
-- **Symptom.** In seeded chains, leaders with under 1/3 of the stake that add an hour to their timestamps make block times fall, which breaks promise 8.
+- **Symptom.** In seeded chains, leaders with under 1/3 of the stake that add an hour to their timestamps made block times fall, which breaks promise 8.
 - **Cause.** The median counts blocks, and a minority of the stake can lead most of a window's blocks.
-- **Not fixed.** It needs a new rules version, in which validators refuse a timestamp or the median weighs stake. The promise had been weakened to exclude this, and is restored.
-- **Test.** `known_issue_forged_timestamps_of_a_minority_reverse_block_times`.
+
+**Fix.** A validator withholds its ACK (rule A4, `leader_clock/ack_rule.rs`), so validity and stored times are unchanged. It judges a block by its own ancestors, and refuses only a timestamp that
+puts the block time over 2 s ahead of its corrected clock, or after which even raised timestamps could not prevent a fall. The core ignores the verdict for a certified block and after 8 TIMEOUTs without a confirmation.
+
+| Attempt | Result |
+| --- | --- |
+| Refusing a median below the parent's time | Rejected by reasoning: ordinary skew does that, and a leader of 0.3.0 never raises its timestamps. The rule now simulates the next half window |
+| Refusing whenever a majority agrees with the local clock | With a minority stopped and clocks that stepped, a seeded chain had no block for 49 windows. The stopped leaders' samples outlast a step, so two groups can each have a majority. A validator now refuses nothing while 1/3 of the stake or the parent's time contradicts its clock |
+| Taking every even timestamp for a clock | Times still fell under forgers that change their offset. A tolerated lead makes correct leaders raise their timestamps, which look like clocks that are ahead. A raised timestamp now repeats its leader's steady sample |
+
+**Cost.** No format or rules version changes. Each ACK computes one block time. A leader whose clock is wrong and uncorrected loses windows, and may be demoted.
+
+**What remains.** The rule lapses wherever it could cost liveness: before validators have compared their clocks, during repeated timeouts, and while fewer than 1/3 of the stake have upgraded. Forgers that lead most of a median's blocks
+just then still move the time. The smallest case is `known_issue_a_wrong_clock_dates_an_empty_block_after_a_restart_of_all_if_the_window_is_1`. A validator cannot tell a forged timestamp from the end of an outage
+without trusting its own clock, so closing this would let wrong clocks stop the ledger.
+
+**Test.** `leader_clock::tests`, where the constant forger and the restarted clock were expected failures before; `consensus/tests/timestamps.rs`; and on real processes `forged_timestamps_neither_move_nor_reverse_block_times`.

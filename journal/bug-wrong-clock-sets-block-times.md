@@ -21,8 +21,6 @@ so the remaining skew cannot make the time fall.
 
 **Cost.** No format or rules version changes, and stored blocks keep their times. A validator of 0.3.0 neither corrects nor marks its timestamps, so the fix holds once all have upgraded.
 
-**What remains.** Leaders that lie, rather than err, can still move times while they lead most of a window. On a chain that began with one validator, each header is a block time,
-so a wrong clock can date a few empty blocks when its validator starts before it hears the others (`known_issue_a_restarted_wrong_clock_dates_an_empty_block_if_the_window_is_1`).
-There, a clock 2 s ahead also made the time fall by 2 s during the first 130 blocks in 2 of 3,000 seeded chains. Both need a rule by which validators refuse a timestamp, which would make liveness depend on clocks.
+**What remained.** Leaders that lie, and on a chain that began with one validator a wrong clock that starts before it hears the others. Validators now [withhold their ACKs](bug-forged-timestamps.md) from both.
 
 **Test.** `leader_clock::tests`, with seeded stakes, clocks, windows and demotions.

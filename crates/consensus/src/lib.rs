@@ -30,6 +30,7 @@ mod state_machine;
 mod statement;
 mod sum_verifier;
 mod timers;
+mod timestamp_check;
 mod tree;
 mod verification;
 pub mod window;
@@ -62,4 +63,5 @@ pub use statement::{
 };
 pub use sum_verifier::SumVerifier;
 pub use timers::Timer;
+pub use timestamp_check::TimestampCheck;
 pub use window::Window;

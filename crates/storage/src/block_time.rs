@@ -48,7 +48,7 @@ impl BlockTimeRule {
     }
 
     /// Lists each fall of the time within the `timestamps` of consecutive blocks, as the times after and before it.
-    pub(crate) fn list_descents(&self, timestamps: &[u64]) -> Vec<(u64, u64)> {
+    pub fn list_descents(&self, timestamps: &[u64]) -> Vec<(u64, u64)> {
         let medians = Vec::from_iter(self.iter_medians(timestamps));
         let find_descent = |medians: &[u64]| {
             let (oldest, others) = medians.split_first()?;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::Tuning;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
-use crate::leader_clock::LeaderClock;
+use crate::leader_clock::{LeaderClock, SharedClock};
 use crate::mempool_frames::FrameQueue;
 use crate::metrics::{Metrics, Stage};
 use crate::routing::PeerSender;
@@ -55,6 +55,8 @@ struct SharedState {
     awaits_submission: AtomicBool,
     awaits_frame: AtomicBool,
     counters: Mutex<LaneCounters>,
+    #[cfg(feature = "fault-injection")]
+    forged_offset_ms: std::sync::atomic::AtomicI64,
 }
 
 /// The other threads' side of the mempool.
@@ -76,6 +78,12 @@ impl MempoolHandle {
 
     pub fn get_counters(&self) -> LaneCounters {
         *self.shared.counters.lock()
+    }
+
+    /// Adds `offset_ms` to the timestamp of each of our next blocks.
+    #[cfg(feature = "fault-injection")]
+    pub fn forge_timestamps(&self, offset_ms: i64) {
+        self.shared.forged_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
     /// A closed queue means that the thread has reported a fatal error.
@@ -160,20 +168,20 @@ pub(crate) fn create_mempool(
     Mempool::new(config, outbox, wallets)
 }
 
-fn read_system_time_ms() -> u64 {
+pub(crate) fn read_system_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// Builds the clock on the timestamps of the confirmed blocks.
-pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> LeaderClock {
+pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> SharedClock {
     let rule = BlockTimeRule::new(&identity.genesis);
     let mut clock = LeaderClock::new(rule, identity.validator, read_system_time_ms());
     let heights = rule.list_input_heights(store.get_position(ReadLevel::Confirmed).height);
     // If the history lacks them, the clock waits for the timestamps of new blocks.
     for (height, timestamp_ms) in heights.clone().zip(store.read_timestamps(heights).unwrap_or_default()) {
-        clock.record_timestamp(height, timestamp_ms);
+        clock.record_confirmed(height, timestamp_ms);
     }
-    clock
+    SharedClock { clock: Arc::new(Mutex::new(clock)), sets: identity.sets.clone() }
 }
 
 pub(crate) struct MempoolService {
@@ -185,7 +193,7 @@ pub(crate) struct MempoolService {
     pub verifier: ArrivalVerifier,
     pub metrics: Arc<Metrics>,
     pub mempool: Mempool,
-    pub clock: LeaderClock,
+    pub clock: Arc<Mutex<LeaderClock>>,
     pub sets: SetHistory,
 }
 
@@ -271,7 +279,12 @@ impl MempoolService {
             Event::BlockStored(leader, block) => {
                 let (header, committee) =
                     (block.get_header(), self.sets.get_committee(block.get_header().slot));
-                self.clock.record_proposal(read_system_time_ms(), committee.get_stakes(), leader, header);
+                self.clock.lock().record_proposal(
+                    read_system_time_ms(),
+                    committee.get_stakes(),
+                    leader,
+                    header,
+                );
                 self.mempool.insert_block(block);
             }
             Event::ViewChanged(view) => self.mempool.change_view(view),
@@ -281,11 +294,7 @@ impl MempoolService {
                 self.run_actions();
                 self.build_block(template);
             }
-            Event::Confirmed(executed) => {
-                let header = executed.block.get_header();
-                self.clock.record_timestamp(header.height, header.timestamp_ms);
-                return Some(executed);
-            }
+            Event::Confirmed(executed) => return Some(executed),
         }
         None
     }
@@ -299,7 +308,7 @@ impl MempoolService {
                     }
                 }
                 Action::Deliver { leader, proposal } => self.peer_sender.deliver_proposal(leader, proposal),
-                Action::ReportOmission(_) if self.clock.excuses_omissions() => {}
+                Action::ReportOmission(_) if self.clock.lock().excuses_omissions() => {}
                 Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
@@ -312,21 +321,23 @@ impl MempoolService {
 
     fn build_block(&mut self, mut template: BlockTemplate) {
         let start = Instant::now();
+        let mut clock = self.clock.lock();
         for header in template.pending_ancestors.iter().map(Block::get_header) {
-            self.clock.record_timestamp(header.height, header.timestamp_ms);
+            clock.record_timestamp(header.height, header.timestamp_ms);
         }
         let committee = self.sets.get_committee(template.slot);
-        let timing = self.clock.plan_block(
-            read_system_time_ms(),
-            committee.get_stakes(),
-            template.slot,
-            template.height,
-        );
+        let timing =
+            clock.plan_block(read_system_time_ms(), committee.get_stakes(), template.slot, template.height);
+        drop(clock);
+        let timestamp_ms = timing.timestamp_ms;
+        #[cfg(feature = "fault-injection")]
+        let timestamp_ms =
+            timestamp_ms.saturating_add_signed(self.handle.shared.forged_offset_ms.load(Ordering::Relaxed));
         if timing.is_suspended {
             template.max_payload_bytes = 0;
         }
         let packed =
-            self.mempool.pack_block(&template, timing.timestamp_ms, |parts| self.verifier.verify_now(parts));
+            self.mempool.pack_block(&template, timestamp_ms, |parts| self.verifier.verify_now(parts));
         self.inbox.post_local(Input::PayloadReady(self.peer_sender.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
     }

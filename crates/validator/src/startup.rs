@@ -102,6 +102,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let applied_plan = Arc::new(AppliedPlan::read(directory.get_path(), validator)?);
     let is_state_original = restore.safety_state.as_ref().is_some_and(SafetyState::is_original);
     let mut core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
+    let shared_clock = create_clock(&identity, &store);
+    core.set_timestamp_check(Arc::new(shared_clock.clone()));
     if applied_plan.get_certified_slot().is_some() {
         core.record_applied_plan(applied_plan.get_request().is_some());
     }
@@ -176,7 +178,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         peer_sender: peer_sender.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
-        clock: create_clock(&identity, &store),
+        clock: shared_clock.clock,
         sets: identity.sets.clone(),
         mempool: create_mempool(
             &identity,

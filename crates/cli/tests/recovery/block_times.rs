@@ -1,4 +1,4 @@
-//! A payment that waits for the end of an outage is not dated at its start.
+//! A payment that waits for the end of an outage is not dated at its start, and a forger does not set block times.
 
 use std::time::{Duration, SystemTime};
 
@@ -49,4 +49,48 @@ fn payments_after_an_outage_are_dated_after_it() {
         assert!(time >= min_time, "restarts = {restarts}: dated {time:?}, expected at least {min_time:?}");
         cluster.wait_until_ready().unwrap();
     }
+}
+
+/// With one validator down, the forger leads about half of the windows.
+#[cfg(feature = "fault-injection")]
+#[test]
+fn forged_timestamps_neither_move_nor_reverse_block_times() {
+    use mesa_client::Connection;
+    use mesa_client::api::ReadOptions;
+    use mesa_client::api::methods::GetBlock;
+
+    const HOUR_MS: i64 = 3_600_000;
+    const OBSERVER: usize = 3;
+    let mut network = PaymentCluster::start(build_tuning());
+    network.wait_for_blocks(OBSERVER, 200);
+    network.confirm_payments(OBSERVER);
+    let first_height = network.get_last_payment_height();
+    network.cluster.kill_together(2..3).unwrap();
+    for offset_ms in [HOUR_MS, -HOUR_MS] {
+        crate::guard::inject_fault(&network, &format!("forged-timestamps:{offset_ms}"), 0..1);
+        network.wait_for_blocks(OBSERVER, 600);
+    }
+    network.confirm_payments(OBSERVER);
+    let times = network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(OBSERVER)).await.unwrap();
+        let (mut times, options) =
+            (Vec::new(), ReadOptions::CONFIRMED.with_min_slot(mesa_types::Slot::GENESIS));
+        for height in first_height..network.get_last_payment_height() {
+            times.push(
+                connection
+                    .read(&GetBlock { height: Some(height) }, options)
+                    .await
+                    .unwrap()
+                    .value
+                    .timestamp_ms,
+            );
+        }
+        times
+    });
+    let max_time = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
+    assert!(
+        times.iter().all(|time_ms| Duration::from_millis(*time_ms) < max_time),
+        "a block has the forged time"
+    );
+    assert_eq!(times.windows(2).find(|pair| pair[1] < pair[0]), None, "the time falls");
 }

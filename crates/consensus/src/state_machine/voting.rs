@@ -1,6 +1,7 @@
-//! When to sign an ACK (A1 to A3) or a VOTE (V1, V2).
+//! When to sign an ACK (A1 to A4) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use mesa_types::{BlockId, Slot, Vote};
 
@@ -10,8 +11,12 @@ use crate::message::Message;
 use crate::rules::{BlockFacts, SafetyRule, check_ack, check_votable, require};
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, Signed};
+use crate::timestamp_check::TimestampCheck;
 use crate::tree::Node;
 use crate::window::{get_first_slot, get_window, is_last_slot};
+
+/// After this many TIMEOUTs without a confirmation, every timestamp is acked, so that no clock can stop the chain (A4).
+const MAX_TIMESTAMP_TIMEOUTS: u32 = 8;
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -26,6 +31,7 @@ pub(super) struct Voting {
     pub voted_root_height: Option<u64>,
     /// The votes that went only to collectors, until their blocks are confirmed with our result.
     pub collected_votes: Vec<Signed<Vote>>,
+    pub timestamp_check: Option<Arc<dyn TimestampCheck>>,
 }
 
 impl Voting {
@@ -38,11 +44,17 @@ impl Voting {
             first_votable_slot: Slot(state.highest_certificate.get_slot().0 + 1),
             voted_root_height,
             collected_votes: Vec::new(),
+            timestamp_check: None,
         }
     }
 }
 
 impl Core {
+    /// Enables A4. Call it before the first input.
+    pub fn set_timestamp_check(&mut self, check: Arc<dyn TimestampCheck>) {
+        self.voting.timestamp_check = Some(check);
+    }
+
     pub(super) fn sign_acks(&mut self) {
         while self.can_sign() {
             // An ACK below the window of the highest certificate cannot help any later block.
@@ -77,6 +89,22 @@ impl Core {
             && self.is_lockout_respected(node)
             && self.is_set_known(get_window(node.slot))
             && !self.awaits_confirmation(node)
+            && self.is_timestamp_permitted(node, parent)
+    }
+
+    /// A4.
+    fn is_timestamp_permitted(&self, node: &Node, parent: &Node) -> bool {
+        let (Some(check), Some(proposal)) = (&self.voting.timestamp_check, &node.proposal) else {
+            return true;
+        };
+        if self.certificates.is_certified(node) || self.timer.get_backoff_steps() >= MAX_TIMESTAMP_TIMEOUTS {
+            return true;
+        }
+        let ancestors =
+            self.tree.iter_ancestors(parent).take_while(|node| node.height > self.execution.reported_height);
+        let timestamps =
+            ancestors.map_while(|node| Some(node.proposal.as_ref()?.block.get_header().timestamp_ms));
+        check.permits_block(proposal.block.get_header(), &Vec::from_iter(timestamps))
     }
 
     /// C4: shortly before the signing limit, ACKs alone must not end windows either.

@@ -4,7 +4,10 @@
 //! [`BlockTimeRule`] counts blocks, of which a minority of the stake may lead most. So a leader whose system clock
 //! differs from the stake's majority corrects its timestamps. An even timestamp is a system time. An odd one is derived
 //! from other headers and is no sample, because corrections would otherwise sustain each other.
+//!
+//! A leader that does not correct them is stopped by `ack_rule` (`journal/bug-forged-timestamps.md`).
 
+mod ack_rule;
 mod offsets;
 #[cfg(test)]
 mod tests;
@@ -15,6 +18,7 @@ use mesa_consensus::window::is_last_slot;
 use mesa_storage::BlockTimeRule;
 use mesa_types::{BlockHeader, Slot, ValidatorId};
 
+pub(crate) use self::ack_rule::SharedClock;
 use self::offsets::{ClockOffsets, ClockStatus};
 
 /// An outage is a pause in the proposals that exceeds two slots by at least this time.
@@ -60,6 +64,8 @@ pub(crate) struct LeaderClock {
     offsets: ClockOffsets,
     /// The header timestamps of the latest blocks, by height.
     timestamps: BTreeMap<u64, u64>,
+    /// Above it, `timestamps` may mix forks.
+    confirmed_height: u64,
     last_activity_ms: u64,
     built_block_count: u64,
     suspension: Option<Suspension>,
@@ -73,6 +79,7 @@ impl LeaderClock {
             validator,
             offsets: ClockOffsets::new(validator),
             timestamps: BTreeMap::new(),
+            confirmed_height: 0,
             last_activity_ms: now_ms,
             built_block_count: 0,
             suspension: Some(Suspension { end_time_ms: now_ms, block_count: 0, resumption_ms: None }),
@@ -80,8 +87,17 @@ impl LeaderClock {
         }
     }
 
+    /// Records the header timestamp of the next confirmed block.
+    pub fn record_confirmed(&mut self, height: u64, timestamp_ms: u64) {
+        self.record_timestamp(height, timestamp_ms);
+        self.confirmed_height = height;
+    }
+
     /// Records the header timestamp at `height` of the chain that we build on.
     pub fn record_timestamp(&mut self, height: u64, timestamp_ms: u64) {
+        if height <= self.confirmed_height {
+            return;
+        }
         self.timestamps.insert(height, timestamp_ms);
         if self.timestamps.len() > MAX_RECORDED_TIMESTAMPS {
             self.timestamps.pop_first();
@@ -101,9 +117,10 @@ impl LeaderClock {
         let is_paced = now_ms.abs_diff(self.last_activity_ms) >= self.rule.slot_duration_ms / 2;
         self.detect_outage(now_ms);
         self.record_timestamp(height, timestamp_ms);
-        let system_time_ms = timestamp_ms.is_multiple_of(2).then_some(timestamp_ms);
         if is_paced {
-            self.offsets.record_sample(now_ms, leader, system_time_ms);
+            let parent_time_ms = self.compute_block_time(height - 1);
+            let is_raised = parent_time_ms.is_some_and(|time_ms| time_ms.abs_diff(timestamp_ms) <= 1);
+            self.offsets.record_sample(now_ms, leader, timestamp_ms, is_raised);
         }
         let Some(mut suspension) = self.suspension else { return };
         let status = self.offsets.compute_status(stakes);
@@ -123,7 +140,7 @@ impl LeaderClock {
         if may_be_old {
             // The block may precede an outage that has yet to end.
             suspension.end_time_ms = now_ms;
-        } else if is_paced && system_time_ms.is_some() || leader == self.validator {
+        } else if is_paced && timestamp_ms.is_multiple_of(2) || leader == self.validator {
             suspension.block_count += 1;
         }
         // No suspension starts for as long as one that reached its limit has lasted.
@@ -137,7 +154,14 @@ impl LeaderClock {
         let status = self.offsets.compute_status(stakes);
         let parent_time_ms = self.compute_block_time(height - 1).filter(|_| height > self.rule.window);
         let clock_ms = correct_time(now_ms, status);
+        // The median adds a slot per block to a raised timestamp, so raising every one would outrun fast blocks. A time
+        // that still advances cannot fall for a whole window.
+        let may_fall = self.rule.window == 1
+            || self
+                .compute_block_time(height.saturating_sub(2))
+                .is_none_or(|time_ms| Some(time_ms) >= parent_time_ms);
         let raised_ms = parent_time_ms
+            .filter(|_| may_fall)
             .filter(|time_ms| (clock_ms..clock_ms.saturating_add(MAX_RAISE_MS)).contains(time_ms))
             .unwrap_or(clock_ms);
         // A clock in doubt repeats the parent's time, and shows itself only in the last slot. That is at most a quarter

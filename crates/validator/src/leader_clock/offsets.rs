@@ -2,6 +2,8 @@
 
 use mesa_types::ValidatorId;
 
+use super::MAX_RAISE_MS;
+
 /// A smaller offset is not corrected, because it includes the network's latency.
 const MAX_UNCORRECTED_OFFSET_MS: i128 = 1_000;
 /// Two clocks may differ by this much while neither needs a correction.
@@ -15,8 +17,10 @@ const MAX_JITTER_MS: u64 = 250;
 struct LeaderOffset {
     /// A lower bound, because the proposal may have been delayed. `None` unless the last header had its system time.
     latest_ms: Option<i128>,
-    /// The last steady offset, or 0.
-    steady_ms: i128,
+    /// The last steady offset.
+    steady_ms: Option<i128>,
+    /// The offset of the last header's timestamp, even if that is no system time.
+    header_ms: Option<i128>,
     /// The arrival time and the offset of the sample that the next ones are compared with.
     reference: Option<(u64, i128)>,
 }
@@ -57,20 +61,36 @@ impl ClockOffsets {
         self.offsets.clear();
     }
 
-    /// `system_time_ms` is that of `leader`, if its header has it.
-    pub fn record_sample(&mut self, now_ms: u64, leader: ValidatorId, system_time_ms: Option<u64>) {
+    /// `is_raised` says that the timestamp is the parent's block time, which only bounds the clock of `leader`.
+    pub fn record_sample(&mut self, now_ms: u64, leader: ValidatorId, timestamp_ms: u64, is_raised: bool) {
         self.offsets.resize(self.offsets.len().max(leader.to_index() + 1), LeaderOffset::default());
         let offset = &mut self.offsets[leader.to_index()];
-        offset.latest_ms = system_time_ms.map(|time_ms| i128::from(time_ms) - i128::from(now_ms));
+        let header_ms = i128::from(timestamp_ms) - i128::from(now_ms);
+        // Otherwise forgers that lead the time by a tolerated amount would make every clock seem to be ahead.
+        let unraised_ms = offset
+            .steady_ms
+            .filter(|steady_ms| is_raised && (0..MAX_RAISE_MS.into()).contains(&(header_ms - steady_ms)));
+        offset.header_ms = Some(header_ms);
+        offset.latest_ms = timestamp_ms.is_multiple_of(2).then(|| unraised_ms.unwrap_or(header_ms));
         let Some(latest_ms) = offset.latest_ms else { return };
         let (reference_time_ms, reference_ms) = *offset.reference.get_or_insert((now_ms, latest_ms));
         let interval_ms = now_ms.saturating_sub(reference_time_ms);
         if interval_ms >= STEADY_INTERVAL_MS {
             if latest_ms.abs_diff(reference_ms) <= MAX_JITTER_MS.min(interval_ms / 4).into() {
-                offset.steady_ms = latest_ms;
+                offset.steady_ms = Some(latest_ms);
             }
             offset.reference = Some((now_ms, latest_ms));
         }
+    }
+
+    /// Whether leaders with at least 1/3 of the `stakes` last had timestamps far from our clock plus `correction_ms`. A
+    /// majority may agree with it nevertheless, because the samples of stopped leaders outlast a step of our clock.
+    pub fn is_contradicted(&self, stakes: &[u64], correction_ms: i128) -> bool {
+        let is_far = |header_ms: i128| header_ms.abs_diff(correction_ms) > MAX_RAISE_MS.into();
+        let far_stakes =
+            self.offsets.iter().zip(stakes).filter(|(offset, _)| offset.header_ms.is_some_and(is_far));
+        3 * far_stakes.map(|(_, stake)| u128::from(*stake)).sum::<u128>()
+            >= stakes.iter().copied().map(u128::from).sum()
     }
 
     /// `stakes` is indexed by validator.
@@ -78,7 +98,7 @@ impl ClockOffsets {
         let samples = Vec::from_iter(stakes.iter().enumerate().filter_map(|(index, stake)| {
             let (latest_ms, steady_ms) = match self.offsets.get(index) {
                 _ if index == self.validator.to_index() => (0, 0),
-                offset => (offset?.latest_ms?, offset?.steady_ms),
+                offset => (offset?.latest_ms?, offset?.steady_ms.unwrap_or(0)),
             };
             let is_steady = latest_ms.abs_diff(steady_ms) <= MAX_UNCORRECTED_OFFSET_MS.unsigned_abs();
             // A delay may cancel an offset.

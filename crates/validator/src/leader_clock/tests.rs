@@ -1,4 +1,4 @@
-//! Seeded chains whose leaders have random stakes, clocks, demotions and outages.
+//! Seeded chains whose leaders have random stakes, clocks, demotions and outages. A block needs the ACKs of a quorum.
 
 use mesa_types::{BlockId, Hash};
 use rand::rngs::StdRng;
@@ -9,6 +9,7 @@ use super::*;
 
 const START_MS: u64 = 1_800_000_000_000;
 const SLOT_DURATION_MS: u64 = 10;
+const TIMEOUT_MS: u64 = 50;
 const HOUR_MS: i64 = 3_600_000;
 const SEED_COUNT: u64 = 200;
 /// The error that uncorrected clocks and raised timestamps allow.
@@ -17,8 +18,8 @@ const MAX_ERROR_MS: u64 = MAX_RAISE_MS + CLOCK_TOLERANCE_MS;
 struct TestValidator {
     clock: LeaderClock,
     offset_ms: i64,
-    /// What it adds to each planned timestamp.
-    forged_offset_ms: u64,
+    /// What it adds to each planned timestamp. A forger acks every block.
+    forged_offset_ms: i64,
     is_paused: bool,
     /// The number of blocks that it has received.
     received_count: usize,
@@ -40,6 +41,14 @@ struct TestChain {
     validators: Vec<TestValidator>,
     blocks: Vec<TestBlock>,
     now_ms: u64,
+    /// The shortest time between two blocks.
+    block_interval_ms: u64,
+    window_count: u64,
+    /// The leaders of the windows that ended with a block without a quorum.
+    refused_leaders: Vec<usize>,
+    /// Their number since the last block, and its maximum.
+    timeout_count: u64,
+    max_timeout_count: u64,
 }
 
 impl TestChain {
@@ -58,7 +67,20 @@ impl TestChain {
             is_paused: false,
             received_count: 0,
         }));
-        Self { seed, random, rule, stakes, validators, blocks: Vec::new(), now_ms: START_MS }
+        Self {
+            seed,
+            random,
+            rule,
+            stakes,
+            validators,
+            blocks: Vec::new(),
+            now_ms: START_MS,
+            block_interval_ms: SLOT_DURATION_MS,
+            window_count: 0,
+            refused_leaders: Vec::new(),
+            timeout_count: 0,
+            max_timeout_count: 0,
+        }
     }
 
     /// Chooses validators with under 1/3 of the stake.
@@ -88,7 +110,7 @@ impl TestChain {
         let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
         validator.clock = LeaderClock::new(self.rule, ValidatorId(index as u16), now_ms);
         for TestBlock { header, .. } in &self.blocks[..validator.received_count] {
-            validator.clock.record_timestamp(header.height, header.timestamp_ms);
+            validator.clock.record_confirmed(header.height, header.timestamp_ms);
         }
     }
 
@@ -97,19 +119,43 @@ impl TestChain {
             let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
             for block in &self.blocks[validator.received_count..] {
                 validator.clock.record_proposal(now_ms, &self.stakes, block.leader, &block.header);
+                validator.clock.record_confirmed(block.header.height, block.header.timestamp_ms);
             }
             validator.received_count = self.blocks.len();
         }
     }
 
+    /// Unlike the core, it refuses blocks after any number of timeouts.
+    fn has_quorum(&self, header: &BlockHeader) -> bool {
+        let ackers = self.validators.iter().zip(&self.stakes).filter(|(validator, _)| {
+            let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
+            !validator.is_paused
+                && (validator.forged_offset_ms != 0
+                    || validator.clock.permits_block(now_ms, &self.stakes, header, &[]))
+        });
+        3 * ackers.map(|(_, stake)| stake).sum::<u64>() > 2 * self.stakes.iter().sum::<u64>()
+    }
+
+    fn abandon_window(&mut self, index: usize, header: &BlockHeader) {
+        for validator in self.validators.iter_mut().filter(|validator| !validator.is_paused) {
+            let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
+            validator.clock.record_proposal(now_ms, &self.stakes, ValidatorId(index as u16), header);
+        }
+        self.refused_leaders.push(index);
+        self.timeout_count += 1;
+        self.max_timeout_count = self.max_timeout_count.max(self.timeout_count);
+        self.now_ms += TIMEOUT_MS;
+    }
+
     fn run_window(&mut self, index: usize) {
-        for _ in 0..Slot::PER_WINDOW {
+        self.window_count += 1;
+        for slot in (self.window_count * Slot::PER_WINDOW..).take(Slot::PER_WINDOW as usize).map(Slot) {
             self.deliver_blocks();
             let (validator, height) = (&mut self.validators[index], self.blocks.len() as u64 + 1);
-            let (now_ms, slot) = (self.now_ms.saturating_add_signed(validator.offset_ms), Slot(height + 3));
+            let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
             let BlockTiming { timestamp_ms, is_suspended } =
                 validator.clock.plan_block(now_ms, &self.stakes, slot, height);
-            let timestamp_ms = timestamp_ms + validator.forged_offset_ms;
+            let timestamp_ms = timestamp_ms.saturating_add_signed(validator.forged_offset_ms);
             let header = BlockHeader {
                 rules_version: 3,
                 slot,
@@ -119,12 +165,16 @@ impl TestChain {
                 timestamp_ms,
                 payload_hash: Hash::ZERO,
             };
+            if !self.has_quorum(&header) {
+                return self.abandon_window(index, &header);
+            }
+            self.timeout_count = 0;
             let ancestors = &self.blocks[self.rule.list_input_heights(height).start as usize - 1..];
             let timestamps = ancestors.iter().map(|block| block.header.timestamp_ms).chain([timestamp_ms]);
             let time_ms = self.rule.compute_time(&Vec::from_iter(timestamps));
             let leader = ValidatorId(index as u16);
             self.blocks.push(TestBlock { leader, header, build_time_ms: self.now_ms, time_ms, is_suspended });
-            self.now_ms += self.rule.slot_duration_ms + self.random.random_range(0..3);
+            self.now_ms += self.block_interval_ms + self.random.random_range(0..3);
         }
         self.deliver_blocks();
     }
@@ -214,7 +264,7 @@ fn an_outage_misdates_no_payment() {
             chain.run_blocks(2 * chain.rule.window + 400, &[]);
         }
         chain.assert_payments_are_dated(first_index);
-        // With a window of 1, the header that shows a restarted leader's clock is the time of its empty block.
+        // With a window of 1, the header that shows a restarted leader's clock may be the time of its empty block.
         if chain.rule.window > 1 {
             chain.assert_times_ascend(first_index);
         }
@@ -237,7 +287,7 @@ fn an_outage_suspends_packing_for_half_a_window() {
 fn the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing() {
     for seed in 0..20 {
         let mut chain = TestChain::new(seed, &[257]);
-        chain.rule.slot_duration_ms = 136;
+        (chain.rule.slot_duration_ms, chain.block_interval_ms) = (136, 136);
         (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
         let first_index = chain.run_start();
         for _ in 0..10 {
@@ -246,6 +296,28 @@ fn the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing() {
             chain.run_blocks(40, &[]);
         }
         assert!(chain.blocks[first_index..].iter().all(|block| !block.is_suspended), "seed {seed}");
+    }
+}
+
+/// Unequal link delays make blocks follow each other faster than slots.
+#[test]
+fn fast_blocks_do_not_move_block_times_ahead_without_bound() {
+    for seed in 0..20 {
+        let mut chain = TestChain::new(seed, &[1, 33, 129]);
+        (chain.rule.slot_duration_ms, chain.block_interval_ms) = (50, 44);
+        for index in 0..chain.stakes.len() {
+            chain.validators[index].offset_ms /= 20;
+            chain.restart_validator(index);
+        }
+        let first_index = chain.run_start();
+        chain.run_blocks(2_000, &[]);
+        let lead_ms =
+            chain.blocks.iter().map(|block| block.time_ms.saturating_sub(block.build_time_ms)).max();
+        // The oldest header of a median overestimates a block's time by at most this much.
+        let max_lead_ms = chain.rule.window * (50 - 44) + 10;
+        assert!(lead_ms <= Some(max_lead_ms), "seed {seed}: block times lead by {lead_ms:?} ms");
+        chain.assert_times_ascend(first_index);
+        assert_eq!(chain.refused_leaders, [0; 0], "seed {seed}");
     }
 }
 
@@ -294,16 +366,31 @@ fn clocks_that_all_disagree_and_repeated_outages_do_not_stop_payments() {
     }
 }
 
-/// On a chain that began with one validator, a header's timestamp is its block's time. A restarted leader that knows no
-/// other clock must show its own, because every validator may have restarted.
+#[test]
+fn a_restarted_wrong_clock_dates_no_block_if_the_window_is_1() {
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1]);
+        let Some(&index) = chain.choose_minority().first() else { continue };
+        let first_index = chain.run_start();
+        chain.validators[index].offset_ms = if seed % 2 == 0 { HOUR_MS } else { -HOUR_MS };
+        chain.restart_validator(index);
+        chain.run_window(index);
+        chain.run_blocks(400, &[]);
+        chain.assert_payments_are_dated(first_index);
+        chain.assert_times_ascend(first_index);
+    }
+}
+
+/// On a chain that began with one validator, a header's timestamp is its block's time. After a restart of all
+/// validators, the first leader must show its clock, and the others have nothing by which to verify theirs.
 #[test]
 #[should_panic(expected = "the time falls")]
-fn known_issue_a_restarted_wrong_clock_dates_an_empty_block_if_the_window_is_1() {
+fn known_issue_a_wrong_clock_dates_an_empty_block_after_a_restart_of_all_if_the_window_is_1() {
     let mut chain = TestChain::new(0, &[1]);
     let index = chain.choose_minority()[0];
     let first_index = chain.run_start();
     chain.validators[index].offset_ms = HOUR_MS;
-    chain.restart_validator(index);
+    (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
     chain.run_window(index);
     chain.run_blocks(400, &[]);
     chain.assert_payments_are_dated(first_index);
@@ -312,16 +399,93 @@ fn known_issue_a_restarted_wrong_clock_dates_an_empty_block_if_the_window_is_1()
 
 /// The median counts blocks, and a minority of the stake can lead most of a window's blocks.
 #[test]
-#[should_panic(expected = "the time falls")]
-fn known_issue_forged_timestamps_of_a_minority_reverse_block_times() {
+fn forged_timestamps_of_a_minority_neither_move_nor_reverse_block_times() {
     for seed in 0..SEED_COUNT {
         let mut chain = TestChain::new(seed, &[33]);
         let first_index = chain.run_start();
         for index in chain.choose_minority() {
-            chain.validators[index].forged_offset_ms = HOUR_MS as u64;
+            chain.validators[index].forged_offset_ms = HOUR_MS;
         }
         let demoted = chain.choose_minority();
         chain.run_blocks(800, &demoted);
         chain.assert_times_ascend(first_index);
+        chain.assert_payments_are_dated(first_index);
     }
+}
+
+#[test]
+fn forgers_that_change_their_offsets_reverse_no_time_and_cost_no_correct_leader_its_window() {
+    let offsets = [HOUR_MS, -HOUR_MS, i64::MAX, i64::MIN, 3_500, 2_500, 1_900, 500, 1, -1, -30, -500, -2_500];
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1, 33, 41, 129]);
+        let (first_index, forgers) = (chain.run_start(), chain.choose_minority());
+        chain.refused_leaders.clear();
+        for _ in 0..12 {
+            let offset_ms = *offsets.choose(&mut chain.random).unwrap();
+            forgers.iter().for_each(|index| chain.validators[*index].forged_offset_ms = offset_ms);
+            let (demoted, block_count) = (chain.choose_minority(), chain.random.random_range(4..300));
+            chain.run_blocks(block_count, &demoted);
+        }
+        chain.assert_times_ascend(first_index);
+        chain.assert_payments_are_dated(first_index);
+        assert!(chain.refused_leaders.iter().all(|index| forgers.contains(index)), "seed {seed}");
+    }
+}
+
+#[test]
+fn clocks_that_step_beside_stopped_validators_cost_less_than_two_rotations() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut chain = TestChain::new(seed, &[1, 33, 129]);
+        chain.run_start();
+        for index in chain.choose_minority() {
+            chain.validators[index].is_paused = true;
+        }
+        let mut indexes = Vec::from_iter(0..chain.stakes.len());
+        indexes.retain(|index| !chain.validators[*index].is_paused);
+        for _ in 0..8 {
+            let offset_ms =
+                *[HOUR_MS, -HOUR_MS, 5_000, -5_000, 2_000, -2_000, 0].choose(&mut chain.random).unwrap();
+            for index in &indexes {
+                if chain.random.random() {
+                    chain.validators[*index].offset_ms = offset_ms;
+                }
+            }
+            indexes.iter().cycle().take(60).for_each(|index| chain.run_window(*index));
+        }
+        let count = chain.max_timeout_count;
+        assert!(count < 2 * indexes.len() as u64, "seed {seed}: {count} consecutive windows have no block");
+    }
+}
+
+#[test]
+fn a_block_is_judged_by_its_own_ancestors() {
+    let mut chain = TestChain::new(0, &[1]);
+    chain.run_start();
+    let (tip, now_ms) = (chain.blocks.last().unwrap().header, chain.now_ms);
+    let clock = &mut chain.validators[0].clock;
+    // Blocks of other forks arrive last.
+    (0..2).for_each(|distance| clock.record_timestamp(tip.height + distance, 0));
+    let permits_block = |timestamp_ms, ancestor_timestamps: &[u64]| {
+        let height = tip.height + 1 + ancestor_timestamps.len() as u64;
+        clock.permits_block(
+            now_ms,
+            &chain.stakes,
+            &BlockHeader { height, timestamp_ms, ..tip },
+            ancestor_timestamps,
+        )
+    };
+    assert!(permits_block(tip.timestamp_ms, &[]) && !permits_block(tip.timestamp_ms - 1, &[]));
+    assert!(permits_block(now_ms + 900, &[now_ms + 900, 0]) && !permits_block(now_ms + 899, &[now_ms + 900]));
+}
+
+#[test]
+#[should_panic(expected = "a gap under 2 s misdates a payment")]
+fn known_issue_a_short_gap_misdates_a_payment() {
+    let mut chain = TestChain::new(0, &[33]);
+    let first_index = chain.run_start();
+    chain.now_ms += 1_900;
+    chain.run_blocks(chain.rule.window, &[]);
+    let blocks = chain.blocks[first_index..].iter().filter(|block| !block.is_suspended);
+    let error_ms = blocks.map(|block| block.time_ms.abs_diff(block.build_time_ms)).max().unwrap();
+    assert!(error_ms <= CLOCK_TOLERANCE_MS, "a gap under 2 s misdates a payment by {error_ms} ms");
 }

@@ -1,0 +1,14 @@
+//! The local opinion on a block's timestamp (A4). The core has no system clock.
+
+use mesa_types::BlockHeader;
+
+/// Judges timestamps for [`Core::set_timestamp_check`](crate::Core::set_timestamp_check). No verdict can harm safety or
+/// stop the chain, because the core ignores it for a certified block and after repeated TIMEOUTs.
+pub trait TimestampCheck: Send + Sync {
+    /// Receives each block of [`Output::Confirmed`](crate::Output::Confirmed).
+    fn record_confirmed(&self, header: &BlockHeader);
+
+    /// Whether the block may be acked now. `ancestor_timestamps` descend from its parent's, and include those of all
+    /// unconfirmed ancestors.
+    fn permits_block(&self, header: &BlockHeader, ancestor_timestamps: &[u64]) -> bool;
+}

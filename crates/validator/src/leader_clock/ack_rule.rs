@@ -1,0 +1,86 @@
+//! Withholds the ACK of a block whose timestamp would move block times into the future, or make them fall (rule A4).
+
+use std::sync::Arc;
+
+use mesa_consensus::TimestampCheck;
+use mesa_crypto::SetHistory;
+use mesa_types::BlockHeader;
+use parking_lot::Mutex;
+
+use super::offsets::ClockStatus;
+use super::{CLOCK_TOLERANCE_MS, LeaderClock, MAX_RAISE_MS, correct_time};
+use crate::mempool_service::read_system_time_ms;
+
+/// How far a block time may exceed our corrected clock. A slower clock still raises its timestamps to that time.
+const MAX_LEAD_MS: u64 = MAX_RAISE_MS - CLOCK_TOLERANCE_MS;
+
+/// The clock of the mempool thread, which the consensus thread consults.
+#[derive(Clone)]
+pub(crate) struct SharedClock {
+    pub clock: Arc<Mutex<LeaderClock>>,
+    pub sets: SetHistory,
+}
+
+impl TimestampCheck for SharedClock {
+    fn record_confirmed(&self, header: &BlockHeader) {
+        self.clock.lock().record_confirmed(header.height, header.timestamp_ms);
+    }
+
+    fn permits_block(&self, header: &BlockHeader, ancestor_timestamps: &[u64]) -> bool {
+        let committee = self.sets.get_committee(header.slot);
+        let clock = self.clock.lock();
+        clock.permits_block(read_system_time_ms(), committee.get_stakes(), header, ancestor_timestamps)
+    }
+}
+
+impl LeaderClock {
+    /// Permits every block unless a majority of the stake has verified our clock. A timestamp between the parent's block
+    /// time and that clock is always permitted, and any other is as long as the median absorbs it.
+    pub(super) fn permits_block(
+        &self,
+        now_ms: u64,
+        stakes: &[u64],
+        header: &BlockHeader,
+        ancestor_timestamps: &[u64],
+    ) -> bool {
+        let BlockHeader { height, timestamp_ms, .. } = *header;
+        let has_stepped_back = now_ms.saturating_add(CLOCK_TOLERANCE_MS) < self.last_activity_ms;
+        if height <= self.rule.window || has_stepped_back {
+            return true;
+        }
+        let Some(mut timestamps) = self.list_input_timestamps(height - 1, ancestor_timestamps) else {
+            return true;
+        };
+        let parent_time_ms = self.rule.compute_time(&timestamps);
+        let status = self.offsets.compute_status(stakes);
+        let clock_ms = correct_time(now_ms, status);
+        // A leader rounds the parent's time up to mark its timestamp.
+        let max_time_ms = clock_ms.saturating_add(MAX_LEAD_MS).max(parent_time_ms.saturating_add(1));
+        if (parent_time_ms..=max_time_ms).contains(&timestamp_ms)
+            || matches!(status, ClockStatus::Disputed | ClockStatus::Unverified)
+            || self.offsets.is_contradicted(stakes, i128::from(clock_ms) - i128::from(now_ms))
+            // A quorum has acked that time, so either our clock is behind, or the time must fall.
+            || parent_time_ms >= clock_ms.saturating_add(MAX_RAISE_MS)
+        {
+            return true;
+        }
+        timestamps.push(timestamp_ms);
+        if timestamp_ms > max_time_ms {
+            return self.rule.compute_time(&timestamps) <= max_time_ms;
+        }
+        // While the time stands still, correct leaders raise their timestamps to it, and take over the median.
+        timestamps.extend(std::iter::repeat_n(parent_time_ms, self.rule.window as usize / 2 + 1));
+        self.rule.list_descents(&timestamps).is_empty()
+    }
+
+    /// Lists the timestamps that give the time of the block at `height`, or returns `None` if one is unknown.
+    /// `unconfirmed_timestamps` descend from that block's.
+    fn list_input_timestamps(&self, height: u64, unconfirmed_timestamps: &[u64]) -> Option<Vec<u64>> {
+        let find_timestamp = |other_height| match unconfirmed_timestamps.get((height - other_height) as usize)
+        {
+            None if other_height <= self.confirmed_height => self.timestamps.get(&other_height).copied(),
+            timestamp_ms => timestamp_ms.copied(),
+        };
+        self.rule.list_input_heights(height).map(find_timestamp).collect()
+    }
+}
