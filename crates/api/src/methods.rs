@@ -67,6 +67,16 @@ define_methods! {
         pub first_number: u32,
     } -> Vec<Base64>;
 
+    /// Returns the validator's latest block at `commitment`, signed together with `nonce`. It waits like a read without
+    /// `minContextSlot`.
+    "getSignedHeight": GetSignedHeight {
+        /// Random bytes, which show that the answer is later than the request.
+        pub nonce: mesa_types::Hash,
+        /// The commitment of the block.
+        #[serde(default)]
+        pub commitment: Commitment,
+    } -> crate::SignedHeight;
+
     /// Admits transactions and returns one result for each without waiting for a block.
     "submit": Submit {
         /// Signed transactions.

@@ -1,21 +1,22 @@
 //! Decides whether the archive's chain is current, by comparing it with the heights that validators report.
 //!
-//! Reports are not signed, and one validator can report any height. The chain counts as current as of a time once it
+//! Reports are signed together with a nonce, but one validator can report any height. The chain counts as current as of a time once it
 //! has reached the heights that over 1/3 of the stake reported after that time, because one of those reports is honest.
 //! A report counts only if the validator has the archive's block at its height, because a restart (rule R4) can abandon blocks.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use mesa_api::methods::{GetBlock, GetSlot};
-use mesa_api::{Commitment, ReadOptions, Response};
+use mesa_api::methods::{GetBlock, GetSignedHeight, GetSlot};
+use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, Response, SignedHeight, compute_height_digest};
 use mesa_client::ClientError;
-use mesa_crypto::SetHistory;
+use mesa_crypto::{Committee, SetHistory};
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{ChainId, Slot, ValidatorId};
+use mesa_types::{BlockId, ChainId, Hash, SigningDomain, Slot, ValidatorId};
 use mesa_validator::node_parts::LocalChain;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -26,6 +27,9 @@ use crate::sources::Endpoint;
 
 /// The interval between requests for each validator's confirmed height, and before a failed request is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Every build that runs this rules version has `getSignedHeight`.
+const SIGNED_REPORT_RULES_VERSION: u8 = 4;
 
 /// By validator, when the archive sent the latest request whose reported height it has reached.
 type ReportTimes = Vec<Option<Instant>>;
@@ -54,6 +58,41 @@ fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> b
     let selected: u128 =
         stakes.iter().zip(flags).filter(|(_, flag)| *flag).map(|(stake, _)| u128::from(*stake)).sum();
     3 * selected > stakes.iter().copied().map(u128::from).sum()
+}
+
+/// Whether no intermediary on another host can alter the traffic to `address`.
+fn is_authenticated(address: &str) -> bool {
+    let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
+    let authority = location.split('/').next().unwrap_or_default();
+    matches!(scheme, "https" | "wss")
+        || authority.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+        || authority.strip_prefix("localhost:").is_some_and(|port| port.parse::<u16>().is_ok())
+}
+
+/// Requests the height and the block id of a validator of release 0.3.0, which signs no report. An intermediary can
+/// pose as one.
+async fn fetch_unsigned_report(
+    endpoint: &mut Endpoint,
+    address: &str,
+    store: &ChainStore,
+    commitment: Commitment,
+) -> anyhow::Result<(u64, BlockId)> {
+    let tip = store.read_summary(store.get_position(ReadLevel::Confirmed).height)?;
+    ensure!(
+        tip.is_none_or(|tip| tip.header.rules_version < SIGNED_REPORT_RULES_VERSION),
+        "{address} has no method getSignedHeight, expected it from rules version {SIGNED_REPORT_RULES_VERSION} on"
+    );
+    ensure!(
+        is_authenticated(address),
+        "{address} has no method getSignedHeight; upgrade that validator, or reach it through TLS or a loopback address"
+    );
+    // Without a minimum slot, a validator that is stale answers only after a quorum round.
+    let height = endpoint.read(&GetSlot {}, commitment.into()).await?.context.height;
+    if height == 0 {
+        return Ok((0, BlockId::default()));
+    }
+    let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+    Ok((height, endpoint.read(&GetBlock { height: Some(height) }, options).await?.value.id))
 }
 
 /// Checks that `addresses`, in the order of `stakes`, can show that the archive is current. A longer list is of a
@@ -122,11 +161,13 @@ impl Freshness {
 
     /// Whether the validators whose `flags` are set, by id, have over 1/3 of the stake.
     pub fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
+        includes_honest_stake(self.get_committee().get_stakes(), flags)
+    }
+
+    fn get_committee(&self) -> Arc<Committee> {
         // The latest set counts once it has started. Its predecessor has started in any case.
         let previous_slot = self.sets.get_latest().get_set().start_slot.0.saturating_sub(1);
-        let committee =
-            self.sets.get_committee(Slot(previous_slot.max(self.confirmed_slot.load(Ordering::SeqCst))));
-        includes_honest_stake(committee.get_stakes(), flags)
+        self.sets.get_committee(Slot(previous_slot.max(self.confirmed_slot.load(Ordering::SeqCst))))
     }
 
     /// Whether the confirmed chain was current within the stall timeout.
@@ -174,7 +215,8 @@ impl Freshness {
             for level in [ReadLevel::Confirmed, ReadLevel::Finalized] {
                 runtime.spawn(self.clone().poll_validator(
                     index,
-                    Endpoint::new(address, Some((chain_id, ValidatorId(index as u16)))),
+                    chain_id,
+                    address.clone(),
                     store.clone(),
                     level,
                 ));
@@ -182,24 +224,38 @@ impl Freshness {
         }
     }
 
-    /// Whether `endpoint` has the archive's block at `height`.
-    async fn has_stored_block(endpoint: &mut Endpoint, store: &Arc<ChainStore>, height: u64) -> bool {
-        let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
-        let Ok(Response { value: block, .. }) =
-            endpoint.read(&GetBlock { height: Some(height) }, options).await
-        else {
-            return false;
-        };
-        store.find_block_id(height) == Some(block.id)
+    /// Requests the height and the id of the latest block of `validator` at `commitment`.
+    async fn fetch_signed_report(
+        &self,
+        endpoint: &mut Endpoint,
+        validator: ValidatorId,
+        commitment: Commitment,
+    ) -> anyhow::Result<(u64, BlockId)> {
+        let nonce = Hash(rand::random());
+        let method = GetSignedHeight { nonce, commitment };
+        let Response { context, value: SignedHeight { block_id, signature } } =
+            endpoint.run_request(|connection| async move { connection.call(&method).await }).await?;
+        // An intermediary may have lowered the commitment of the request.
+        let (context, committee) = (Context { commitment, ..context }, self.get_committee());
+        let digest = compute_height_digest(&committee.get_chain_id(), nonce, context, block_id);
+        ensure!(
+            committee.verify_signature(validator, SigningDomain::Height, &digest, &signature),
+            "its report lacks the signature of validator {validator} of set {}",
+            committee.get_set().number
+        );
+        Ok((context.height, block_id))
     }
 
     async fn poll_validator(
         self: Arc<Self>,
         index: usize,
-        mut endpoint: Endpoint,
+        chain_id: ChainId,
+        address: String,
         store: Arc<ChainStore>,
         level: ReadLevel,
     ) {
+        let validator = ValidatorId(index as u16);
+        let mut endpoint = Endpoint::new(&address, Some((chain_id, validator)));
         let (commitment, reports) = match level {
             ReadLevel::Confirmed => (Commitment::Confirmed, &self.confirmed_reports),
             ReadLevel::Finalized => (Commitment::Finalized, &self.finalized_reports),
@@ -213,10 +269,13 @@ impl Freshness {
             let request_time = Instant::now();
             // A finalized read covers every block that was finalized before it, unless a restart has abandoned that.
             let min_height = if level == ReadLevel::Finalized { store.get_position(level).height } else { 0 };
-            // Without a minimum slot, a validator that is stale answers only after a quorum round.
-            let result = endpoint.read(&GetSlot {}, commitment.into()).await;
-            let result = result.map(|response| response.context.height);
-            if let (ReadLevel::Confirmed, Ok(height)) = (level, &result) {
+            let mut result = self.fetch_signed_report(&mut endpoint, validator, commitment).await;
+            let code =
+                result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>()?.get_code());
+            if code == Some(ErrorCode::MethodNotFound) {
+                result = fetch_unsigned_report(&mut endpoint, &address, &store, commitment).await;
+            }
+            if let (ReadLevel::Confirmed, Ok((height, _))) = (level, &result) {
                 self.first_reported_heights.lock()[index].get_or_insert(*height);
             }
             // A failed request is ordinary, but a wrong entry of `validator_addresses` needs the operator.
@@ -227,13 +286,14 @@ impl Freshness {
             {
                 tracing::warn!("ignoring entry {index} of validator_addresses: {failure}");
             }
-            let has_reached = if let Some(height) = result.ok().filter(|height| *height >= min_height) {
-                let wait = publications.wait_for(|()| store.get_position(level).height >= height);
-                let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
-                has_height && (height == 0 || Self::has_stored_block(&mut endpoint, &store, height).await)
-            } else {
-                false
-            };
+            let has_reached =
+                if let Some((height, block_id)) = result.ok().filter(|(height, _)| *height >= min_height) {
+                    let wait = publications.wait_for(|()| store.get_position(level).height >= height);
+                    let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
+                    has_height && (height == 0 || store.find_block_id(height) == Some(block_id))
+                } else {
+                    false
+                };
             if !has_reached {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if barriers.borrow().elapsed() < self.stall_timeout {
@@ -256,7 +316,6 @@ impl Freshness {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use mesa_crypto::Committee;
     use mesa_testnet::{NetworkDirectory, TestNetwork};
 
     use super::*;
@@ -298,6 +357,20 @@ mod tests {
         assert_eq!(freshness.check_readable(), Ok(()));
         freshness.record_halt("cause".into());
         assert_eq!(freshness.check_readable(), Err(Unavailable::Halted { reason: "cause".into() }));
+    }
+
+    #[test]
+    fn only_tls_and_loopback_addresses_are_authenticated() {
+        for address in
+            ["wss://a.example", "https://10.0.0.1:1/a", "127.0.0.1:1", "ws://[::1]:1/", "localhost:1"]
+        {
+            assert!(is_authenticated(address), "{address}");
+        }
+        for address in
+            ["a.example:1", "ws://10.0.0.1:1", "http://127.0.0.1.example:1", "localhost:1@a.example"]
+        {
+            assert!(!is_authenticated(address), "{address}");
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
 use crate::submission::SubmissionCall;
-use crate::{lookups, proofs, submission};
+use crate::{lookups, proofs, signed_height, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
 const MAX_INLINE_PARAMS_BYTES: usize = 512;
@@ -229,6 +229,15 @@ impl Route<'_> {
                         Ok(proofs::list_set_proofs(backend, method)),
                         backend.get_staleness(),
                     ))
+                };
+                backend.run_read(client, answer).await
+            }
+            GetSignedHeight::NAME => {
+                let (method, responder): (GetSignedHeight, _) = (call.parse_params()?, responder.clone());
+                backend.wait_until_readable(false, method.commitment.into()).await?;
+                let answer = move |backend: &Backend| {
+                    let staleness = backend.get_staleness();
+                    Ok(responder.encode_response(signed_height::sign_height(backend, &method), staleness))
                 };
                 backend.run_read(client, answer).await
             }

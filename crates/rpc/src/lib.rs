@@ -30,6 +30,7 @@ mod responder;
 mod send_queue;
 mod server;
 mod session;
+mod signed_height;
 mod state;
 mod statistics;
 mod statuses;

@@ -40,6 +40,11 @@ pub trait Node: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Signs the `digest` of a [`mesa_api::SignedHeight`], or returns `None` if the node has no key.
+    fn sign_height(&self, _digest: &[u8; 32]) -> Option<mesa_types::Signature> {
+        None
+    }
+
     /// Returns the validator's state and counters.
     fn get_status(&self) -> NodeStatus;
 }

@@ -39,6 +39,7 @@ pub enum SigningDomain {
     Shard = 6,
     Reply = 7,
     Change = 8,
+    Height = 9,
 }
 
 /// Builds the bytes that a key signs. `digest` is keyed with the chain id.

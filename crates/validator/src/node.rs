@@ -127,6 +127,11 @@ impl Node for ValidatorNode {
         self.membership.identity.sets.list_proofs(first_number)
     }
 
+    fn sign_height(&self, digest: &[u8; 32]) -> Option<mesa_types::Signature> {
+        let key = self.membership.identity.keys.get_signing_key();
+        Some(key.sign_digest(mesa_types::SigningDomain::Height, digest))
+    }
+
     fn get_status(&self) -> NodeStatus {
         crate::status::collect_status(self)
     }

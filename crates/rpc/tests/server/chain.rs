@@ -355,6 +355,10 @@ impl TestChain {
 }
 
 impl Node for TestChain {
+    fn sign_height(&self, digest: &[u8; 32]) -> Option<mesa_types::Signature> {
+        Some(derive_key(0).sign_digest(mesa_types::SigningDomain::Height, digest))
+    }
+
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
         let (refusal, hook) = {
             let controls = self.controls.lock();

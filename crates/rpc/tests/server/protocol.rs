@@ -87,6 +87,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getBalancesAtHeight", json!({ "wallets": [1, 99], "height": 1 })),
         ("getGenesisBalance", json!({ "account": 7 })),
         ("getSetProofs", json!({ "firstNumber": 1 })),
+        ("getSignedHeight", json!({ "nonce": key.id, "commitment": "finalized" })),
         ("getValidators", json!({})),
         ("lookUpTransaction", json!({ "key": key })),
         ("getWallet", json!({ "wallet": 1 })),

@@ -1,20 +1,40 @@
-//! An archive behind an intermediary that alters the validators' unsigned height reports.
+//! An archive behind an intermediary that alters the validators' height reports.
 
 #[allow(dead_code, reason = "these tests use a part")]
 #[path = "../../wallet_commands/proxy.rs"]
 mod proxy;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Mutex;
 
-use proxy::{Faults, Proxy};
+use mesa_client::api::methods::{GetBlock, GetSignedHeight};
+use mesa_client::api::{Commitment, RpcError};
+use proxy::{Alteration, Faults, Proxy};
+use serde_json::{Value, json};
 
 use super::*;
 
-static REPORTED_HEIGHT: AtomicU64 = AtomicU64::new(0);
+/// The result whose block the intermediary claims.
+static OLD_REPORT: Mutex<Value> = Mutex::new(Value::Null);
+
+fn replay_report(response: &mut Value) {
+    *response = json!({"jsonrpc": "2.0", "id": response["id"], "result": *OLD_REPORT.lock().unwrap()});
+}
+
+fn lower_height(response: &mut Value) {
+    if let Some(result) = response.get_mut("result") {
+        let report = OLD_REPORT.lock().unwrap();
+        result["context"] = report["context"].clone();
+        result["value"]["blockId"] = report["value"]["blockId"].clone();
+    }
+}
+
+fn deny_method(response: &mut Value) {
+    let error = RpcError::new(ErrorCode::MethodNotFound, "the method does not exist");
+    *response = json!({"jsonrpc": "2.0", "id": response["id"], "error": error});
+}
 
 #[test]
-#[should_panic(expected = "the archive's finalized read lacks finalized payments")]
-fn known_issue_an_intermediary_makes_an_archive_serve_an_outdated_finalized_read() {
+fn an_intermediary_cannot_make_an_archive_serve_an_outdated_finalized_read() {
     let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
     let upstreams = network.cluster.list_rpc_addresses();
     let proxies = Vec::from_iter(upstreams.iter().map(|upstream| Proxy::start(upstream, None)));
@@ -23,34 +43,53 @@ fn known_issue_an_intermediary_makes_an_archive_serve_an_outdated_finalized_read
     archive.start_with_validators(&network.cluster, &addresses, &[]);
     archive.assert_has_payments(&network);
 
-    let faults = Faults {
-        dropped_method: Some("getRawBlocks"),
-        response_alteration: Some(("getSlot", |response| {
-            if let Some(height) = response.pointer_mut("/result/context/height") {
-                *height = REPORTED_HEIGHT.load(Ordering::SeqCst).into();
-            }
-        })),
-        ..Faults::default()
-    };
-    proxies.iter().for_each(|proxy| proxy.set_faults(faults));
-    // The archive sends one such request at a time, so no earlier one can return the next payments.
+    let set_faults = |faults| proxies.iter().for_each(|proxy| proxy.set_faults(faults));
     let count_requests =
-        || proxies.iter().map(|proxy| proxy.list_parameters("getRawBlocks").len()).sum::<usize>();
-    let request_count = count_requests();
-    archive.wait_until_status(&network, |_| count_requests() > request_count);
-    network.confirm_payments(0);
-    network.assert_has_payments(0);
+        |method| proxies.iter().map(|proxy| proxy.list_parameters(method).len()).sum::<usize>();
+    let alterations: [Alteration; 2] = [lower_height, deny_method];
+    for alteration in alterations {
+        // The archive sends one such request at a time, so no earlier one can return the next payments.
+        set_faults(Faults { dropped_method: Some("getRawBlocks"), ..Faults::default() });
+        let request_count = count_requests("getRawBlocks");
+        archive.wait_until_status(&network, |_| count_requests("getRawBlocks") > request_count);
+        let height = archive.wait_until_status(&network, |_| true).finalized_height;
+        let block = archive
+            .read_value(
+                &network,
+                &GetBlock { height: Some(height) },
+                ReadOptions::FINALIZED.with_min_slot(Slot::GENESIS),
+            )
+            .unwrap();
+        let context = json!({"slot": block.slot, "height": height, "commitment": "finalized"});
+        *OLD_REPORT.lock().unwrap() = json!({"context": context, "value": {"blockId": block.id}});
+        set_faults(Faults {
+            dropped_method: Some("getRawBlocks"),
+            response_alteration: Some(("getSignedHeight", alteration)),
+            ..Faults::default()
+        });
+        network.confirm_payments(0);
+        network.assert_has_payments(0);
 
-    let start_time = Instant::now();
-    let balance = loop {
-        REPORTED_HEIGHT
-            .store(archive.wait_until_status(&network, |_| true).finalized_height, Ordering::SeqCst);
-        match archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::FINALIZED) {
-            Ok(account) => break account.balance,
-            Err(error) => assert!(start_time.elapsed() < WAIT_TIMEOUT, "{error}"),
-        }
-        std::thread::sleep(Duration::from_millis(25));
-    };
-    let expected = INITIAL_BALANCE + network.payments.len() as u64;
-    assert_eq!(balance, expected, "the archive's finalized read lacks finalized payments");
+        let result = archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::FINALIZED);
+        assert!(
+            result.is_err(),
+            "the archive answered a finalized read without finalized payments: {result:?}"
+        );
+        assert_eq!(count_requests("getSlot"), 0, "the archive requested an unsigned report");
+        set_faults(Faults::default());
+        archive.assert_has_payments(&network);
+    }
+
+    // A report that validator 0 signed for another nonce must not add its stake to that of validator 1.
+    *OLD_REPORT.lock().unwrap() = network.runtime.block_on(async {
+        let method = GetSignedHeight { nonce: Default::default(), commitment: Commitment::Confirmed };
+        json!(Connection::connect(&upstreams[0]).await.unwrap().call(&method).await.unwrap())
+    });
+    for (index, alteration) in [(0, replay_report as Alteration), (2, deny_method), (3, deny_method)] {
+        proxies[index].set_faults(Faults {
+            response_alteration: Some(("getSignedHeight", alteration)),
+            ..Faults::default()
+        });
+    }
+    archive.wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp);
 }
