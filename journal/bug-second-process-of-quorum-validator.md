@@ -6,9 +6,10 @@
 
 **Cause.** Peers refuse a second process, so it gets no R2 reply. A validator that is a quorum alone needs none, and its peers lack the 1/3 of the stake whose refusals end a running process.
 
-**Fix.** Such a validator ends its replay only once half of its peers' stake has accepted it, or after 2 s if no more stake refuses than accepts it.
+**Fix.** Such a validator ends its replay only once half of its peers' stake has accepted it, or if no more stake refuses than accepts it once every dial has a result.
+My first version waited 2 s for those, and the test forked once on a loaded machine whose handshakes took longer.
 Requiring a reply would keep it from running while its peers are down, and obeying any refusal would let one faulty peer stop the ledger.
 
-**Cost.** It starts up to 2 s later. A second process that reaches no peer within that time still signs, as does that of the only validator.
+**Cost.** With frozen peers it starts up to 20 s later. A second process that reaches no peer still signs, as does that of the only validator.
 
-**Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`.
+**Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`, whose last assertion fails on the earlier build.

@@ -8,8 +8,8 @@ use mesa_network::NetworkHandle;
 use mesa_replica::Topology;
 use mesa_types::ValidatorId;
 
-/// A peer that has neither accepted nor refused the process after this time counts as down.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer that opens sockets, but has neither accepted nor refused the process after this time, counts as down.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Whether `validator` may start to sign, as far as its peers' handshakes after `uptime` show.
 pub(crate) fn is_start_permitted(
@@ -30,11 +30,12 @@ pub(crate) fn is_start_permitted(
     let (total_stake, accepting_stake) =
         (sum_stake(&|_| true), sum_stake(&|peer| network.is_connected(peer)));
     let refusing_stake = sum_stake(&|peer| network.is_key_in_use(peer));
+    let is_decided = uptime >= HANDSHAKE_TIMEOUT || sum_stake(&|peer| !network.has_dial_result(peer)) == 0;
     if !is_sole_quorum {
         // Faulty validators may hold far more than 1/3 of the neighbors' stake.
         let [total, accepting, refusing] = [total_stake, accepting_stake, refusing_stake].map(u128::from);
-        return 3 * accepting >= total || (uptime >= HANDSHAKE_TIMEOUT && 3 * refusing <= 2 * total);
+        return 3 * accepting >= total || (is_decided && 3 * refusing <= 2 * total);
     }
     // One faulty peer must not keep the only process from starting.
-    2 * accepting_stake >= total_stake || (uptime >= HANDSHAKE_TIMEOUT && refusing_stake <= accepting_stake)
+    2 * accepting_stake >= total_stake || (is_decided && refusing_stake <= accepting_stake)
 }
