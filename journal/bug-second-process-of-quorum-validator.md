@@ -13,3 +13,4 @@ Requiring a reply would keep it from running while its peers are down, and obeyi
 **Cost.** With frozen peers it starts up to 20 s later. A second process that reaches no peer still signs, as does that of the only validator.
 
 **Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`, whose last assertion fails on the earlier build.
+`known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer` shows what remains.

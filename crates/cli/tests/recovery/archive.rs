@@ -5,6 +5,7 @@ mod changes;
 mod forged_reports;
 mod history_loss;
 mod restored_answers;
+mod retired_keys;
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -32,6 +33,8 @@ struct Archive {
     directory: tempfile::TempDir,
     port: PortReservation,
     child: Option<Child>,
+    /// Further lines above `[tuning]`.
+    extra_settings: String,
     /// Further lines of `[tuning]`.
     extra_tuning: &'static str,
 }
@@ -39,7 +42,13 @@ struct Archive {
 impl Archive {
     fn new() -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { directory, port: PortReservation::reserve_ports(2).unwrap(), child: None, extra_tuning: "" }
+        Self {
+            directory,
+            port: PortReservation::reserve_ports(2).unwrap(),
+            child: None,
+            extra_settings: String::new(),
+            extra_tuning: "",
+        }
     }
 
     fn get_address(&self) -> String {
@@ -64,12 +73,13 @@ impl Archive {
         let config = format!(
             "genesis_file = {:?}\ngenesis_snapshot_file = {:?}\ndata_directory = 'data'\nrpc_listen = {:?}\n\
              monitoring_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
-             [tuning]\ncore_count = 1\n{}snapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
+             {}[tuning]\ncore_count = 1\n{}snapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
             cluster.get_directory().get_genesis_path(),
             cluster.get_directory().get_snapshot_path(),
             self.get_address(),
             self.port.base_port + 1,
             validator_addresses,
+            self.extra_settings,
             self.extra_tuning,
         );
         std::fs::write(self.get_path("config.toml"), config).unwrap();

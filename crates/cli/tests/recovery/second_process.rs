@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use mesa_client::api::Readiness;
+use mesa_client::Connection;
+use mesa_client::api::methods::GetBalance;
+use mesa_client::api::{ReadOptions, Readiness};
 use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_types::Slot;
 use mesa_validator::Config;
 
 use crate::support::*;
 
-#[test]
-fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
+/// Returns a stopped network whose validator 0 is a quorum alone, and the index of a copy of that validator.
+fn create_network_with_copy() -> (PaymentCluster, usize) {
     let network = TestNetwork {
         stakes: vec![7_000],
         tuning: build_tuning(),
@@ -21,6 +24,12 @@ fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
     std::fs::copy(&network.cluster.get_config(0).key_file, &network.cluster.get_config(second).key_file)
         .unwrap();
     copy_directory(&network.get_data_path(0), &network.get_data_path(second));
+    (network, second)
+}
+
+#[test]
+fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
+    let (mut network, second) = create_network_with_copy();
 
     // It needs no peer to start.
     network.cluster.restart_validator(0).unwrap();
@@ -35,6 +44,30 @@ fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
     std::thread::sleep(Duration::from_secs(5));
     let status = network.cluster.wait_until_status(second, |_| true).unwrap();
     assert_ne!(status.node.readiness, Readiness::Ready, "the second process runs its own chain");
+}
+
+#[test]
+#[should_panic(expected = "the second process finalized a chain without the payments")]
+fn known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer() {
+    let (mut network, second) = create_network_with_copy();
+    network.cluster.restart_validator(0).unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    network.confirm_payments(0);
+    network.assert_has_payments(0);
+
+    network.cluster.restart_validator(second).unwrap();
+    let height = network.get_last_payment_height();
+    network.cluster.wait_until_status(second, |status| status.finalized_height >= height).unwrap();
+    let read_account = async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(second)).await?;
+        let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+        connection.read(&GetBalance { account: BOB_USD }, options).await
+    };
+    assert_eq!(
+        network.runtime.block_on(read_account).unwrap().value.balance,
+        INITIAL_BALANCE + PAYMENTS_PER_BATCH as u64,
+        "the second process finalized a chain without the payments"
+    );
 }
 
 /// Makes the validator at `index` dial `address` for validator `peer`.

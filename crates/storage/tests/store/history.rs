@@ -340,6 +340,26 @@ fn the_highest_pruned_block_time_survives_a_restart() {
     }
 }
 
+/// Builds `772eec4` and `cac4a66` wrote neither file, and a dated statement fails without that time.
+#[test]
+#[should_panic(expected = "the pruned time is unknown")]
+fn known_issue_a_directory_that_an_early_build_pruned_has_no_pruned_time() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 1));
+    let config =
+        StoreConfig { history_retention_blocks: Some(60), snapshot_interval_blocks: 195, ..build_config() };
+    let mut node = Node::start(path.path(), &model, config.clone());
+    node.advance_to_snapshot(&model, 195);
+    wait_until(|| !node.store.list_history_gaps().is_empty());
+    assert!(node.store.get_pruned_time(1..=1).is_some());
+    drop(node);
+    for name in ["history/pruned-time", "history/pruned-range"] {
+        std::fs::remove_file(path.path().join(name)).unwrap();
+    }
+    let node = Node::start_with(path.path(), &model, config, Some(195), Box::new(|_| Ok(())));
+    assert!(node.store.is_pruned(&(1..=1)));
+    assert!(node.store.get_pruned_time(1..=1).is_some(), "the pruned time is unknown");
+}
+
 #[test]
 fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(420, 1));

@@ -70,7 +70,11 @@ impl ForkedNetwork {
         std::fs::rename(&shared_path, &data_path).unwrap();
         resume_validator(&mut network);
         old_archive.start_process(&network.cluster, &[]);
-        old_archive.wait_until_status(&network, |status| status.finalized_height > current_height + 100);
+        // A new archive's log counts as complete only once it has been current.
+        let status =
+            old_archive.wait_until_status(&network, |status| status.node.readiness == Readiness::Ready);
+        let min_height = current_height.max(status.confirmed_height) + 100;
+        old_archive.wait_until_status(&network, |status| status.finalized_height > min_height);
         network.cluster.kill_all().unwrap();
         let abandoned_height = old_archive.wait_until_status(&network, |_| true).confirmed_height;
         old_archive.kill_process();
@@ -185,4 +189,35 @@ fn a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage() {
     wait_until_sources_fail(&mut archive, &network);
     archive.kill_process();
     assert_eq!(find_restore_error(&archive, "restored"), None);
+}
+
+#[test]
+#[should_panic(expected = "the new archive serves an abandoned block")]
+fn known_issue_an_archive_copies_abandoned_blocks_while_no_validator_answers() {
+    let ForkedNetwork { mut network, mut old_archive, forked_height, .. } =
+        ForkedNetwork::create(build_tuning(), None);
+    let mut archive = Archive::new();
+    old_archive.start_process(&network.cluster, &[]);
+    archive.start_process(&network.cluster, &[old_archive.get_address()]);
+    archive.wait_until_status(&network, |status| status.finalized_height >= forked_height);
+    let (method, options) =
+        (GetBlock { height: Some(forked_height) }, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS));
+    let actual = archive.read_value(&network, &method, options).unwrap().id;
+
+    resume_validator(&mut network);
+    network.assert_has_payments(0);
+    let read_block = async {
+        Connection::connect(&network.cluster.get_rpc_address(0)).await?.read(&method, options).await
+    };
+    let expected = network.runtime.block_on(read_block).unwrap().value.id;
+    assert_eq!(actual, expected, "the new archive serves an abandoned block");
+}
+
+#[test]
+#[should_panic(expected = "the restore used the abandoned chain")]
+fn known_issue_a_restore_accepts_an_archive_that_has_seen_only_the_abandoned_chain() {
+    let forked = ForkedNetwork::create(build_tuning(), None);
+    let message =
+        find_restore_error(&forked.old_archive, "restored").expect("the restore used the abandoned chain");
+    assert!(message.contains("abandoned"), "{message}");
 }

@@ -1,5 +1,6 @@
 //! The restart procedure (rule R4), and the chains that it abandons.
 
+mod conflicts;
 mod procedure;
 mod random;
 mod validator_sets;
