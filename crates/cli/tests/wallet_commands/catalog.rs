@@ -74,8 +74,17 @@ fn omitted_catalog_permits_no_unproven_amount() {
     });
     shell.assert_failure(&format!("{TRANSFER} {rpc}"), "are not those of the block's state");
     // Release 0.3.0 gives this failure while a change has approvals.
-    for command in ["order cancel --all", "wallet revoke-trade-key", "resolve"] {
+    for command in [
+        "order cancel --all",
+        "order cancel --all --draft cancel.json",
+        "order schedule-cancel --after 1h",
+        "wallet revoke-trade-key",
+        "resolve",
+    ] {
         shell.run_text(&format!("{command} --key alice {rpc}"));
+    }
+    for command in ["order withdraw --amount 1 --asset ACME", "order replace --ask 1@100"] {
+        shell.assert_failure(&format!("{command} --key alice {rpc}"), "are not those of the block's state");
     }
     proxy.set_faults(faults);
     for command in [ORDER, "market list"] {
