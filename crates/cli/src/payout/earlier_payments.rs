@@ -250,11 +250,15 @@ impl Search<'_> {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
             for hold in holds.iter().filter(|hold| hold.from == account) {
-                if let Some(row) = rows.get(&(hold.to, hold.amount))
-                    && let Some(record) = self.read_nonce_record(hold.hold_id).await?
-                {
-                    payments.push(EarlierPayment::new(&record, row, payer, true));
-                }
+                let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
+                let record = self.read_nonce_record(hold.hold_id).await?.with_context(|| {
+                    format!(
+                        "live hold {} has the recipient and the amount of a row, and its reference is pruned; list an \
+                         archive in --rpc, or remove the row for wallet {} until the hold has ended",
+                        hold.hold_id, row.wallet
+                    )
+                })?;
+                payments.push(EarlierPayment::new(&record, row, payer, true));
             }
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });

@@ -112,6 +112,21 @@ fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
     shell.run_text(&format!("{command} {since}"));
 }
 
+#[test]
+fn live_hold_with_a_pruned_record_stops_its_row() {
+    let shell = Shell::start(1);
+    let hold = "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
+    let record = shell.run_json(hold)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run --first-nonce 1 {since}");
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    shell.assert_failure(&command, "live hold 0 has the recipient and the amount of a row");
+    write_list(&shell, "pay.csv", &["3,6,EUR,other"]);
+    shell.run_text(&command);
+}
+
 /// Such a transaction consumes no nonce of the payer, so the state is the same without it.
 #[test]
 #[should_panic(expected = "the hidden leg was paid again")]
