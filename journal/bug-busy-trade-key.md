@@ -11,7 +11,7 @@
 1. In the outbox, a key change drops another key's transactions that hold its nonce, capacity or funds. A drop is a documented non-final status. The drop after an unpaid fee spares it.
 2. While the wallet's nonce advances, the origin sends the key change ahead of its turn, and again before the batch expires. In nonce order, it would trail a faster lane.
 3. A leader packs a key change before any other entry with its nonce.
-4. After a proven `superseded`, the commands and both clients sign again, twice as far ahead as the nonce has moved. The existing gap repair fills the rest. Every second retry takes the next nonce, which beats a key that sends in bursts.
+4. After a proven `superseded`, the commands and both clients sign again, twice as far ahead as the nonce has moved. The existing gap repair fills the rest. Every second retry takes the next nonce, which beats a key that sends in bursts. [Only a revocation skips nonces, within the fee funds](bug-key-change-retry-drains-funds.md).
 
 Only one copy can apply at any time, so it executes once.
 

@@ -155,15 +155,10 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Outcome, ClientError> {
         let transactions = self.sign_instructions([instruction]).await?;
-        let mut outcome = self.submit_transactions(&transactions, commitment).await?.remove(0);
-        let mut retry_count = 0;
-        while outcome == Outcome::Superseded
-            && let Some(retry) = self.sign_key_change_retry(&transactions[0], retry_count).await?
-        {
-            outcome = self.submit_transactions(&[retry], commitment).await?.remove(0);
-            retry_count += 1;
+        match self.submit_transactions(&transactions, commitment).await?.remove(0) {
+            Outcome::Superseded => self.retry_key_change(&transactions[0], commitment).await,
+            outcome => Ok(outcome),
         }
-        Ok(outcome)
     }
 
     /// Signs `instructions` with consecutive nonces and the required fee. Pass the result to

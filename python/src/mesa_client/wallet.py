@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import sys
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -12,7 +13,7 @@ from .client import Client, ReadOptions
 from .drafts import Draft
 from .errors import MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
-from .instructions import KEY_CHANGE_TAGS, PLACE_HOLD_TAG, Instruction, noop
+from .instructions import KEY_CHANGE_TAGS, PLACE_HOLD_TAG, Instruction, noop, set_trade_key
 from .keys import SigningKey
 from .models import (
     Commitment,
@@ -25,6 +26,7 @@ from .models import (
     WalletInfo,
 )
 from .nonces import NonceTracker
+from .record_checks import read_instruction
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
@@ -37,6 +39,11 @@ _GAP_POLL_SECONDS = 0.005
 _MAX_KEY_CHANGE_RETRIES = 16
 _MAX_SKIPPED_NONCES = 16_384
 """A submission fills this many nonces with `noop`s within the default transaction lifetime."""
+_RESERVED_FEE_COUNT = 2
+"""Those of a revocation and of the key change that follows it."""
+_BASE_REVOCATION_SECONDS = 15
+"""A revocation that skips nonces is valid for this time, plus 1 ms for each of them."""
+_REVOCATION = set_trade_key(None)
 _MAX_EXIT_FEE_UNITS = 2
 """Those of an exit with seven guardians."""
 _WITHDRAW_TAG, _CANCEL_ORDER_TAG, _REPLACE_QUOTES_TAG = 10, 12, 13
@@ -47,6 +54,11 @@ def _is_exit(instruction: Instruction) -> bool:
     return tag in (_WITHDRAW_TAG, _CANCEL_ORDER_TAG) or (tag == _REPLACE_QUOTES_TAG and has_no_quote)
 
 
+def _is_revocation(transaction: SignedTransaction) -> bool:
+    tag, fields, _ = read_instruction(transaction.encoding)
+    return (bytes([tag]) + fields).startswith(_REVOCATION.encoding)
+
+
 @dataclass(frozen=True, slots=True)
 class Resolution:
     """How a transaction ended, proven by the signatures of over 2/3 of the stake."""
@@ -55,7 +67,8 @@ class Resolution:
     receipt: Receipt | None
     """The receipt of whichever transaction consumed the nonce.
 
-    It is `None` if a `noop` was refused, and the nonce was unconsumed at the transaction's expiry slot.
+    It is `None` if the nonce was unconsumed at the transaction's expiry slot, and either a `noop` was refused
+    or the transaction is a revocation of the trade key behind a nonce gap.
     """
 
     @property
@@ -132,26 +145,55 @@ class Wallet:
     ) -> Outcome:
         """Signs `instruction`, submits it and waits for its outcome.
 
-        While the wallet has a trade key, a superseded key change is signed again, up to 16 times.
+        While the wallet has a trade key, a superseded key change is signed again, up to 16 times. To set a
+        key against a busy trade key, it revokes that first.
         """
         [first] = await self.sign_instructions([instruction])
         [outcome] = await self.submit_transactions([first], commitment)
-        for retry_index in range(
-            _MAX_KEY_CHANGE_RETRIES if instruction.encoding[0] in KEY_CHANGE_TAGS else 0
-        ):
+        if instruction.encoding[0] not in KEY_CHANGE_TAGS:
+            return outcome
+        for retry_index in range(_MAX_KEY_CHANGE_RETRIES):
             if not isinstance(outcome, Superseded):
                 break
-            expiry_slot = await self._estimate_expiry_slot()
+            affordable_count = await self._count_affordable(instruction) if retry_index % 2 else 0
             info = (await self._refresh_nonce()).value
             if info.trade_key is None:
                 break
             # Leaders give a key change its nonce once the trade key reaches it, and `noop`s fill the rest.
-            consumed_count = 0 if retry_index % 2 else max(info.nonce - first.nonce, 0)
-            nonce = self._nonces.next_nonce + min(2 * consumed_count, _MAX_SKIPPED_NONCES)
-            retry = self._sign_instruction(nonce, expiry_slot, instruction)
-            self._nonces.register_transaction(retry, _MAX_STORAGE_SECONDS)
-            [outcome] = await self.submit_transactions([retry], commitment)
+            max_count = min((affordable_count - _RESERVED_FEE_COUNT) // 2, _MAX_SKIPPED_NONCES)
+            if (skipped_count := min(2 * (info.nonce - first.nonce), max_count)) > 0:
+                # No other key change skips nonces, because it could apply after a later one.
+                revocation = await self._sign_revocation(skipped_count)
+                if instruction == _REVOCATION:
+                    [outcome] = await self.submit_transactions([revocation], commitment)
+                    continue
+                try:
+                    [revocation_outcome] = await self.submit_transactions([revocation], "confirmed")
+                except OutcomeUnknownError:
+                    # The caller would take the revocation's resolution for that of the new key.
+                    break
+                if isinstance(revocation_outcome, Superseded):
+                    continue
+                if not isinstance(revocation_outcome, Executed):
+                    break
+            [outcome] = await self.execute_instructions([instruction], commitment)
         return outcome
+
+    async def _count_affordable(self, instruction: Instruction) -> int:
+        """Returns for how many transactions with `instruction` the fee payer has available funds."""
+        body = self._build_body(
+            0, await self._estimate_expiry_slot(), instruction, omits_remote_signers=False
+        )
+        funds = (await self.client.get_balance(body.fee_account, commitment="confirmed")).value
+        return (funds.balance - funds.held) // body.fee if body.fee else sys.maxsize
+
+    async def _sign_revocation(self, skipped_count: int) -> SignedTransaction:
+        max_lifetime = self.client.endpoints.options.transaction_lifetime
+        lifetime = min(max_lifetime, _BASE_REVOCATION_SECONDS + skipped_count / 1000)
+        expiry_slot = await self.client.estimate_slot_after(lifetime)
+        revocation = self._sign_instruction(self._nonces.next_nonce + skipped_count, expiry_slot, _REVOCATION)
+        self._nonces.register_transaction(revocation, _MAX_STORAGE_SECONDS)
+        return revocation
 
     async def execute_instructions(
         self, instructions: Iterable[Instruction], commitment: Commitment = "finalized"
@@ -260,6 +302,8 @@ class Wallet:
         """Like `resolve_transaction` for several transactions."""
         for transaction in transactions:
             self._check_sender(transaction)
+        if expired := await self._wait_for_revocation_expiry(transactions, commitment, is_cancellation=False):
+            return expired
         # Their nonces must not be assigned during the read.
         for transaction in transactions:
             self._nonces.register_transaction(transaction)
@@ -287,7 +331,34 @@ class Wallet:
         """Like `cancel_transaction` for several transactions, none of which it releases."""
         for transaction in transactions:
             self._check_sender(transaction)
+        if expired := await self._wait_for_revocation_expiry(transactions, commitment, is_cancellation=True):
+            return expired
         return await self._prove_transactions(transactions, commitment, is_cancellation=True)
+
+    async def _wait_for_revocation_expiry(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
+    ) -> list[Resolution] | None:
+        """Proves the expiry of a single revocation behind a nonce gap, each nonce of which would cost a fee.
+
+        Returns `None` for other `transactions`, and once the gap has closed.
+        """
+        if len(transactions) != 1 or not _is_revocation(transaction := transactions[0]):
+            return None
+        deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
+        while transaction.nonce > self._nonces.first_unconsumed:
+            if is_cancellation:
+                self._nonces.cancel_transaction(transaction)
+            state = await self._refresh_nonce()
+            if transaction.expiry_slot <= state.context.slot:
+                with contextlib.suppress(MesaError):
+                    if resolutions := await self._prove_without_noops(transactions, commitment):
+                        return resolutions
+            if time.monotonic() >= deadline:
+                raise OutcomeUnknownError(
+                    transactions, transaction.id, f"waiting for nonce {state.value.nonce}"
+                )
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        return None
 
     async def _prove_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool

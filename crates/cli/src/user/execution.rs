@@ -9,7 +9,7 @@ use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
 use mesa_types::{
-    AccountId, Code, Envelope, Instruction, Reference, Slot, Transaction, TransactionId, WalletId,
+    AccountId, Code, Envelope, Instruction, PublicKey, Reference, Slot, Transaction, TransactionId, WalletId,
 };
 
 use super::catalog::{Catalog, find_verified_account};
@@ -213,7 +213,7 @@ enum Source<'a> {
     Command,
     /// Anyone may have submitted it before.
     Draft,
-    /// This wallet signed it ahead of its next nonce, and fills the gap.
+    /// This wallet may have signed it ahead of its next nonce, and fills the gap.
     KeyChangeRetry(&'a Wallet),
 }
 
@@ -410,36 +410,56 @@ impl Sender {
                 | Instruction::ReplaceQuotes { .. }
                 | Instruction::ScheduleCancel { .. }
         );
+        let is_revocation = instruction == Instruction::SetTradeKey { key: PublicKey::ZERO };
         if !is_idempotent {
             self.state
                 .check_repetition(self.get_client(), self.wallet.get_id(), &instruction, None, None)
                 .await?;
-            self.state.end_interrupted(&self.wallet).await?;
+            match is_revocation {
+                true => self.state.end_interrupted_before_revocation(&self.wallet).await?,
+                false => self.state.end_interrupted(&self.wallet).await?,
+            }
         }
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
-        if !is_idempotent {
+        // A revocation that expired behind a nonce gap is unproven, and must not delay the next one.
+        if !is_idempotent && !is_revocation {
             let body = Transaction::decode(&transaction.bytes)?.body;
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
-        let submit = |transaction, source| {
+        let submit = |transaction, commitment, source| {
             ExecutionReport::submit_from_source(
                 self.get_client(),
                 &self.state,
                 transaction,
-                self.commitment,
+                commitment,
                 source,
             )
         };
-        let (mut report, mut retry_count) = (submit(transaction.clone(), Source::Command).await?, 0);
+        let mut report = submit(transaction.clone(), self.commitment, Source::Command).await?;
+        let (mut retry_count, mut is_revoked, source) = (0, false, Source::KeyChangeRetry(&self.wallet));
         // If signing fails, the report is still true and must end its journal.
         while report.outcome == Outcome::Superseded
             && report.is_proven
-            && let Ok(Some(retry)) = self.wallet.sign_key_change_retry(&transaction, retry_count).await
+            && let Ok(Some(retry)) =
+                self.wallet.sign_key_change_retry(&transaction, retry_count, is_revoked).await
         {
-            eprintln!("Transaction {} superseded; signing the key change again", report.id);
-            report.journal.mark_reported(&self.state);
-            report = submit(retry, Source::KeyChangeRetry(&self.wallet)).await?;
-            retry_count += 1;
+            (retry_count, is_revoked) = (retry_count + 1, false);
+            if retry.is_revocation() == is_revocation {
+                eprintln!("Transaction {} superseded; signing the key change again", report.id);
+                report.journal.mark_reported(&self.state);
+                report = submit(retry, self.commitment, source).await?;
+                continue;
+            }
+            eprintln!("Transaction {} superseded; revoking the trade key first", report.id);
+            let revocation =
+                submit(retry, Commitment::Confirmed, source).await.context("the new key is not set")?;
+            eprintln!("Revocation {} {}", revocation.id, revocation.outcome);
+            is_revoked = revocation.get_applied().is_some();
+            if !revocation.is_proven {
+                revocation.journal.mark_unproven(&self.state);
+                break;
+            }
+            revocation.journal.mark_reported(&self.state);
         }
         Ok(report)
     }

@@ -1,7 +1,9 @@
 //! The main key revokes a trade key that keeps consuming the wallet's nonces.
 
-use std::sync::Arc;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
@@ -12,6 +14,7 @@ use mesa_crypto::SigningKey;
 use mesa_types::*;
 use tokio::task::JoinSet;
 
+use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
 const ALICE: WalletId = WalletId(1);
@@ -77,6 +80,12 @@ async fn commands_and_the_client_revoke_a_trade_key_that_fills_nonces_on_every_v
     let outcome = wallet.execute_instruction(revocation, Commitment::Confirmed).await.unwrap();
     assert_last_transaction(outcome.get_applied().unwrap_or_else(|| panic!("{outcome}")).clone()).await;
     drop(tasks);
+    let (tasks, key) = (start_trade_key(&shell, 4).await, SigningKey::from_seed([5; 32]).get_public_key());
+    let outcome =
+        wallet.execute_instruction(Instruction::SetTradeKey { key }, Commitment::Finalized).await.unwrap();
+    assert!(outcome.get_applied().is_some(), "{outcome}");
+    assert_eq!(shell.run_json("wallet show alice")["tradeKey"], key.to_string());
+    drop(tasks);
     shell.run_text("keygen alice-2.json");
     for (seed, command) in [(2, "revoke-trade-key"), (3, "rotate-key --new-key alice-2.json")] {
         let _tasks = start_trade_key(&shell, seed).await;
@@ -93,9 +102,76 @@ async fn key_change_fills_the_nonces_that_a_stopped_trade_key_leaves() {
     let key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
     let owner = Wallet::open(client.clone(), ALICE, key).await.unwrap();
     let trader = Wallet::open(client, ALICE, trade_key).await.unwrap();
+    let revocation = Instruction::SetTradeKey { key: PublicKey::ZERO };
+    let first = owner.sign_instructions([revocation]).await.unwrap().remove(0);
     let noops = trader.sign_instructions(vec![Instruction::Noop; 5]).await.unwrap();
     trader.submit_transactions(&noops, Commitment::Confirmed).await.unwrap();
-    let revocation = Instruction::SetTradeKey { key: PublicKey::ZERO };
-    let outcome = owner.execute_instruction(revocation, Commitment::Confirmed).await.unwrap();
+    let retry = owner.sign_key_change_retry(&first, 1, false).await.unwrap().unwrap();
+    let outcome = owner.submit_transactions(&[retry], Commitment::Confirmed).await.unwrap().remove(0);
     assert_eq!(outcome.get_applied().and_then(|record| record.nonce), Some(16));
+}
+
+/// Gives Alice the trade key `trading.json`, and returns the command that consumes one nonce with it.
+fn set_trade_key(shell: &Shell) -> Command {
+    shell.run_text("keygen trading.json");
+    shell.run_text("keygen new.json");
+    shell.run_text("wallet set-trade-key --key alice --new-key trading.json");
+    shell.build_command("wallet skip-nonce --key trading.json --state-dir other --commitment confirmed")
+}
+
+#[test]
+fn key_change_skips_only_nonces_that_half_of_the_fee_funds_pay_for() {
+    static TRADE_COMMAND: Mutex<Option<Command>> = Mutex::new(None);
+    static BURST_COUNTS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    *BURST_COUNTS.lock().unwrap() = vec![1, 5];
+    let shell = Shell::start(1);
+    *TRADE_COMMAND.lock().unwrap() = Some(set_trade_key(&shell));
+    shell.run_text("transfer --key alice --to bob --amount 999999.86");
+    assert_eq!(shell.read_balance("alice", "USD"), "0.12");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // The first two nonces that the command reads are stale by 5 and by 1 when they arrive.
+    proxy.alter_values("getWallet", |wallet| {
+        if wallet["id"] == ALICE.0 {
+            for _ in 0..BURST_COUNTS.lock().unwrap().pop().unwrap_or(0) {
+                TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap();
+            }
+        }
+    });
+    shell.run_text(&format!("wallet rotate-key --key alice --new-key new.json --rpc {}", proxy.address));
+    // Two `noop`s, the revocation and the rotation.
+    assert_eq!(shell.read_balance("1", "USD"), "0.02");
+    shell.run_text("wallet skip-nonce --key new.json");
+}
+
+#[test]
+fn interrupted_key_change_leaves_only_a_revocation_that_resolves_without_fees() {
+    static TRADE_COMMAND: Mutex<Option<Command>> = Mutex::new(None);
+    let shell = Shell::start(1);
+    *TRADE_COMMAND.lock().unwrap() = Some(set_trade_key(&shell));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // Each nonce that a command reads is consumed when it arrives.
+    let consume_nonce = |_: &mut serde_json::Value| {
+        TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap();
+    };
+    let faults = Faults { alteration: Some(("getWallet", consume_nonce)), ..Faults::default() };
+    proxy.set_faults(Faults { dropped_method: Some("submit"), ..faults });
+    let rotation = format!("wallet rotate-key --key alice --new-key new.json --rpc {}", proxy.address);
+    let mut child = shell.build_command(&rotation).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let has_revocation = lines.any(|line| line.contains("revoking the trade key first"));
+    assert!(has_revocation && lines.next().unwrap().starts_with("Submitting"));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let earlier = shell.run_json("wallet show alice");
+    let nonce = shell.run_json("wallet revoke-trade-key --key alice")["record"]["nonce"].as_u64().unwrap();
+    let output = shell.run_text("resolve --key alice");
+    assert!(output.contains("it has expired") && output.contains("the new key is not set"), "{output}");
+    let later = shell.run_json("wallet show alice");
+    assert_eq!((&later["key"], later["nonce"].as_u64()), (&earlier["key"], Some(nonce + 1)));
+
+    shell.run_text("wallet set-trade-key --key alice --new-key trading.json");
+    proxy.set_faults(faults);
+    let key = SigningKey::from_seed([1; 32]).get_public_key();
+    shell.run_text(&format!("wallet set-trade-key --key alice --public-key {key} --rpc {}", proxy.address));
+    assert_eq!(shell.run_json("wallet show alice")["tradeKey"], key.to_string());
 }

@@ -20,7 +20,8 @@ pub enum Resolution {
     /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
     Superseded(Response<Receipt>),
     /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
-    /// This is the result only if a `noop` is refused, as for a wallet without fee funds.
+    /// This is the result only if a `noop` is refused, as for a wallet without fee funds, or for a revocation of the
+    /// trade key behind a nonce gap.
     Expired(Context),
 }
 
@@ -54,6 +55,9 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
         transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        if let Some(resolutions) = self.wait_for_revocation_expiry(transactions, false, commitment).await? {
+            return Ok(resolutions);
+        }
         // Their nonces must not be assigned during the read.
         transactions.iter().for_each(|transaction| self.nonces.lock().reserve_nonce(transaction));
         let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
@@ -71,7 +75,39 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
         transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        if let Some(resolutions) = self.wait_for_revocation_expiry(transactions, true, commitment).await? {
+            return Ok(resolutions);
+        }
         self.prove_transactions(transactions, true, commitment).await
+    }
+
+    /// Proves the expiry of a single revocation behind a nonce gap, because filling the gap would cost a fee for each
+    /// skipped nonce. Returns `None` for other `transactions`, and once the gap has closed.
+    async fn wait_for_revocation_expiry(
+        &self,
+        transactions: &[SignedTransaction],
+        is_cancellation: bool,
+        commitment: Commitment,
+    ) -> Result<Option<Vec<Resolution>>, ClientError> {
+        let [transaction] = transactions else { return Ok(None) };
+        let (start_time, envelope) = (Instant::now(), transaction.envelope);
+        while envelope.nonce > self.nonces.lock().get_first_unconsumed() && transaction.is_revocation() {
+            if is_cancellation {
+                self.nonces.lock().cancel_transaction(transaction);
+            }
+            let Response { context, value: chain_nonce } = self.refresh_nonce(ReadOptions::CONFIRMED).await?;
+            if envelope.expiry_slot <= context.slot
+                && let Some(resolutions) = self.prove_without_noops(transactions, commitment).await
+            {
+                return Ok(Some(resolutions));
+            }
+            if start_time.elapsed() >= self.client.get_options().outcome_timeout {
+                let last_status = format!("waiting for nonce {chain_nonce}");
+                return Err(ClientError::OutcomeUnknown { id: transaction.id, last_status });
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Ok(None)
     }
 
     /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the

@@ -58,6 +58,14 @@ impl Wallet {
         self.sponsor.as_ref().map_or(self.id, |(sponsor, _)| sponsor.wallet)
     }
 
+    /// Returns for how many transactions with `instruction` the fee payer has available funds.
+    pub async fn count_affordable(&self, instruction: Instruction) -> Result<u64, ClientError> {
+        let body = self.build_body(0, self.estimate_expiry_slot().await?, instruction, None, true, |_| true);
+        let Envelope { fee, fee_account: account, .. } = body.envelope;
+        let funds = self.client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await?.value;
+        Ok(funds.balance.saturating_sub(funds.held).checked_div(fee).unwrap_or(u64::MAX))
+    }
+
     /// Signs `instruction` with the keys that this wallet has. The draft takes the chain's next nonce, so the wallet's
     /// next transaction voids it.
     pub async fn prepare_draft(
