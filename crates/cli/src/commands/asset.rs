@@ -136,11 +136,26 @@ impl FreezeArguments {
         sender.state.end_interrupted(&sender.wallet).await?;
         // A validator may omit a deposit, and the wallet can make one until the account is frozen.
         let is_unlisted = |market: &&MarketInfo| {
-            self.market.is_none()
+            is_frozen
+                && self.market.is_none()
                 && [market.base_asset, market.quote_asset].contains(&asset)
                 && !markets.contains(&market.id)
         };
-        let unlisted_seats = catalog.markets.iter().filter(is_unlisted).map(|market| freeze_seat(market.id));
+        let mut unlisted_seats =
+            Vec::from_iter(catalog.markets.iter().filter(is_unlisted).map(|market| freeze_seat(market.id)));
+        if let Some(seat) = unlisted_seats.first() {
+            let affordable_count = sender.wallet.count_affordable(seat.clone()).await?;
+            // The other half remains for late deposits and for an unfreeze.
+            if (markets.len() + 1 + unlisted_seats.len()) as u64 > affordable_count / 2 {
+                eprintln!(
+                    "warning: the freeze covers only the deposits that the validator lists, because the {} other \
+                     markets would take over half of the fee funds ({affordable_count} fees); add funds or --sponsor, \
+                     and repeat it",
+                    unlisted_seats.len()
+                );
+                unlisted_seats.clear();
+            }
+        }
         // Together, so that the holder has no time to react between them.
         let instructions =
             markets.iter().copied().map(freeze_seat).chain([instruction]).chain(unlisted_seats);

@@ -65,6 +65,27 @@ fn omitted_deposit_is_frozen_and_a_market_without_one_is_no_error() {
     assert!(shell.run_text("resolve --key operator").contains("has no interrupted transaction"));
 }
 
+#[test]
+fn markets_without_a_deposit_leave_the_issuer_funds_to_unfreeze() {
+    let shell = Shell::start(1);
+    for command in [
+        "asset create CHF --decimals 2 --freezable --issuer carol --key operator",
+        "market create CHF/USD --lot-size 1 --tick-size 0.01 --key operator",
+        "market create CHF/EUR --lot-size 1 --tick-size 0.01 --key operator",
+        "wallet open-account CHF --key bob",
+        "transfer --key carol --to alice --amount 999999.95",
+    ] {
+        shell.run_text(&format!("{command} --commitment confirmed"));
+    }
+    let output = shell.build_command("asset freeze bob --asset CHF --key carol").output().unwrap();
+    assert!(output.status.success());
+    assert_eq!(shell.read_balance("carol", "USD"), "0.03");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("only the deposits that the validator lists"));
+    shell.run_text("transfer --key alice --to carol --amount 1");
+    shell.run_text("asset unfreeze bob --asset CHF --key carol");
+    assert_eq!(shell.read_balance("carol", "USD"), "1.02");
+}
+
 /// No instruction freezes both, and a leader may put any transaction between two others.
 #[test]
 #[should_panic(expected = "the account and the deposit are frozen by different transactions")]
