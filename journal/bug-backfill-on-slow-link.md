@@ -9,7 +9,7 @@
 **A slow start.** Each doubling of the timeout still followed three failed rounds, whose abandoned chunks filled the link, so the first batch took a minute or more.
 The first transfers of a step now continue with a raised timeout, once without a condition and then for as long as chunks arrive. On a loaded host, the first batch was stored after 6 s in two runs, and not within 100 s in three runs without this.
 
-**What remains.** The backfill shares the link with consensus. At 700 kB/s on that host, with or without this fix, the validator fell behind every 15 to 50 s and installed a snapshot, which widened the gap. The script's payment then did not arrive in time, and the removed validators kept serving it.
+It then [starved consensus](bug-backfill-starves-consensus.md) on the same link.
 
 **Cost.** After a slow period, a faulty peer delays one batch for longer before another is asked. A silent peer fails after twice the timeout if no other has answered.
 

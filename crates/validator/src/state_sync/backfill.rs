@@ -1,6 +1,7 @@
 //! Fetches damaged and missing history from several peers at once, and stores it in order.
 
 mod denials;
+mod throttle;
 pub(super) mod verification;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,6 +14,7 @@ use mesa_types::{BlockId, Slot, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::denials::Denials;
+use self::throttle::{MAX_TRANSFER_COUNT, Throttle};
 use self::verification::verify_batch;
 use super::chain_conflict::{check_adjacent_blocks, derive_block_id};
 use super::fetcher::Fetcher;
@@ -20,6 +22,7 @@ use super::fetcher::transfer::{Completion, Transfers};
 use super::header_walk::HeaderWalk;
 use super::protocol::{BlockBatch, Object};
 use super::server::{MAX_BATCH_BLOCKS, TARGET_BATCH_BYTES};
+use crate::health::Health;
 
 /// The limit on the download rate, which leaves the disk and the network room for the log and the votes.
 const BYTES_PER_SECOND: f64 = 256e6;
@@ -28,14 +31,14 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(64);
 const RANGES_PER_STEP: usize = 64;
 /// A step ends after this time, so that the thread can attend to a lag.
 const MAX_STEP_TIMEOUTS: u32 = 4;
-/// The transfers that run at once, not counting overdue ones.
-const MAX_TRANSFER_COUNT: usize = 4;
 /// Beyond this many batches that wait for an earlier one, only that one is requested.
 const MAX_BUFFERED_BATCHES: usize = 12;
 /// After this fraction of the timeout a transfer is overdue, and another peer is asked as well.
 const OVERDUE_TIMEOUT_DIVISOR: u32 = 8;
 /// Nor is it overdue before this multiple of the fastest recent transfer, since duplicates only slow a saturated link.
 const OVERDUE_DURATION_FACTOR: u32 = 3;
+/// A throttled transfer is overdue after this multiple of the timeout, since a recent batch may have been far shorter.
+const THROTTLED_OVERDUE_TIMEOUTS: u32 = 2;
 
 /// The store that a backfill completes.
 pub(super) trait BackfillTarget {
@@ -46,11 +49,16 @@ pub(super) trait BackfillTarget {
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
     /// Reports that no holder of `heights` remains. Returns whether they count as pruned from now on.
     fn record_unavailable_heights(&self, heights: Range<u64>) -> bool;
+    /// Whether consensus is behind the chain, and therefore needs the link.
+    fn is_catching_up(&self) -> bool {
+        false
+    }
 }
 
 /// This validator's history.
 pub(super) struct LocalHistory<'a> {
     pub store: &'a std::sync::Arc<ChainStore>,
+    pub health: &'a Health,
 }
 
 impl BackfillTarget for LocalHistory<'_> {
@@ -69,6 +77,10 @@ impl BackfillTarget for LocalHistory<'_> {
 
     fn record_unavailable_heights(&self, heights: Range<u64>) -> bool {
         self.store.record_pruned_heights(heights)
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.health.get_status().is_catching_up
     }
 }
 
@@ -89,6 +101,7 @@ type Tasks = BTreeMap<u64, Task>;
 
 pub(super) struct Backfill {
     own_id: ValidatorId,
+    pub throttle: Throttle,
     /// The time per block of each peer's last transfer. Faster peers are asked first, after those not yet measured.
     block_durations: BTreeMap<ValidatorId, Duration>,
     /// The number of recent blocks that fill a batch.
@@ -118,6 +131,7 @@ impl Backfill {
     pub fn new(own_id: ValidatorId, restart_slot: Option<Slot>) -> Self {
         Self {
             own_id,
+            throttle: Throttle::default(),
             block_durations: BTreeMap::new(),
             batch_block_count: MAX_BATCH_BLOCKS as u64,
             min_height: 0,
@@ -155,6 +169,7 @@ impl Backfill {
         self.progress.start_time.get_or_insert(start_time);
         let min_overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
         let (mut transfers, mut has_timed_out) = (Transfers::with_link_probe(fetcher), false);
+        let (mut catch_up_time, detect_catch_up) = (None, || target.is_catching_up().then(Instant::now));
         while let Some(first) =
             tasks.first_entry().filter(|_| start_time.elapsed() < MAX_STEP_TIMEOUTS * transfers.get_timeout())
         {
@@ -203,11 +218,26 @@ impl Backfill {
                     (next_height, resume_heights.is_empty() && !task.is_unlinked);
                 break;
             }
-            let overdue_delay = min_overdue_delay.max(self.estimate_max_duration());
-            self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
+            catch_up_time = catch_up_time.or_else(detect_catch_up);
+            match catch_up_time {
+                None => {
+                    let overdue_delay = match self.throttle.is_active() {
+                        true => THROTTLED_OVERDUE_TIMEOUTS * timeout,
+                        false => min_overdue_delay.max(self.estimate_max_duration()),
+                    };
+                    self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
+                }
+                // A request cannot be cancelled, so the active transfers occupy the link even if they are abandoned.
+                Some(time)
+                    if !transfers.active.is_empty() && time.elapsed() < MAX_STEP_TIMEOUTS * timeout => {}
+                Some(_) => break,
+            }
             if let Some(completion) =
                 transfers.wait_for_completion(Some(Instant::now() + min_overdue_delay / 2))
             {
+                if self.throttle.is_active() && completion.bytes.is_ok() {
+                    transfers.resume_link_probe();
+                }
                 self.record_completion(&mut tasks, sets, completion, timeout);
             }
             while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
@@ -220,11 +250,15 @@ impl Backfill {
         self.block_durations
             .extend(transfers.active.iter().map(|(peer, transfer)| (*peer, transfer.start_time.elapsed())));
         let (byte_count, timeout) = (self.progress.byte_count - start_byte_count, fetcher.get_timeout());
+        match catch_up_time.or_else(detect_catch_up) {
+            Some(time) => self.throttle.record_catch_up(time.elapsed()),
+            None => self.throttle.lower_level(),
+        }
         match (byte_count, has_timed_out) {
             (0, true) => fetcher.raise_timeouts(),
             (0, false) => {}
             _ if self.estimate_max_duration() > timeout => fetcher.raise_timeouts(),
-            _ if self.estimate_max_duration() > timeout / 2 => {}
+            _ if self.estimate_max_duration() > timeout / 2 || self.throttle.is_active() => {}
             _ => fetcher.lower_timeouts(),
         }
         Ok(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND).saturating_sub(start_time.elapsed()))
@@ -253,7 +287,8 @@ impl Backfill {
                 continue;
             }
             self.walk.ids.insert_next_stored_id(&ranges[index..], |height| target.find_block_id(height));
-            if !self.walk.link_heights(fetcher, sets, peers, &needed, deadline) {
+            let is_interrupted = || Instant::now() >= deadline || target.is_catching_up();
+            if !self.walk.link_heights(fetcher, sets, peers, &needed, is_interrupted) {
                 return tasks.retain(|height, _| *height < needed.start);
             }
         }
@@ -268,11 +303,11 @@ impl Backfill {
     }
 
     fn plan_tasks(&self, ranges: &[Range<u64>]) -> Tasks {
+        let block_count = self.throttle.limit_block_count(self.batch_block_count);
         let split_range = |range: Range<u64>| {
-            let starts =
-                (range.start.max(self.min_height)..range.end).step_by(self.batch_block_count as usize);
+            let starts = (range.start.max(self.min_height)..range.end).step_by(block_count as usize);
             starts.map(move |start| {
-                (start, Task { end_height: range.end.min(start + self.batch_block_count), ..Task::default() })
+                (start, Task { end_height: range.end.min(start + block_count), ..Task::default() })
             })
         };
         ranges.iter().cloned().flat_map(split_range).take(RANGES_PER_STEP).collect()
@@ -314,7 +349,7 @@ impl Backfill {
         let open_tasks = tasks.iter().filter(|(_, task)| task.blocks.is_empty());
         for (start, task) in open_tasks.take(MAX_BUFFERED_BATCHES.saturating_sub(buffered_count).max(1)) {
             let object = Object::Blocks { heights: *start..task.end_height };
-            if requested.len() < MAX_TRANSFER_COUNT
+            if requested.len() < self.throttle.get_transfer_limit()
                 && !requested.contains(&object)
                 && let Some(index) = idle_peers.iter().position(|peer| !task.failed_peers.contains(peer))
             {

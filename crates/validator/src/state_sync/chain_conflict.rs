@@ -160,7 +160,7 @@ fn check_descent(
         (chain.get_confirmed_height().min(descendant.header.height), HeaderWalk::default());
     let deadline = Instant::now() + MAX_WALK_TIMEOUTS * fetcher.get_timeout();
     walk.ids.insert_id(descendant.header.height, descendant.result.block_id);
-    walk.link_heights(fetcher, sets, peers, &(height..height + 1), deadline);
+    walk.link_heights(fetcher, sets, peers, &(height..height + 1), || Instant::now() >= deadline);
     let Some((expected, actual)) = chain.find_block_id(height).zip(walk.ids.get_id(height)) else {
         return Ok(false);
     };

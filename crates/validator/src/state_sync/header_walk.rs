@@ -32,19 +32,19 @@ pub(super) struct HeaderWalk {
 }
 
 impl HeaderWalk {
-    /// Derives the ids of `needed` from the top, as far as `peers` have the headers. Returns false if `deadline` has
-    /// interrupted it; the next call continues.
+    /// Derives the ids of `needed` from the top, as far as `peers` have the headers. Returns false once
+    /// `is_interrupted` holds; the next call continues.
     pub fn link_heights(
         &mut self,
         fetcher: &mut Fetcher,
         sets: &SetHistory,
         peers: &[ValidatorId],
         needed: &Range<u64>,
-        deadline: Instant,
+        is_interrupted: impl Fn() -> bool,
     ) -> bool {
         let chain_id = sets.get_latest().get_chain_id();
         while let Some(heights) = self.ids.find_header_heights(needed) {
-            if Instant::now() >= deadline {
+            if is_interrupted() {
                 return false;
             }
             let mut add_headers =

@@ -46,6 +46,8 @@ use crate::threads::Supervisor;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A backfill that waits for a catch-up checks at this interval whether it has ended.
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A rebuilt validator asks for its admission at this interval.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(100);
 /// A catch-up without a new block for this long compares its chain with a peer's.
@@ -128,13 +130,16 @@ impl StateSync {
             tracing::info!("waiting for validator {witness}, the witness of the restart plan");
         }
         let mut backfill = Backfill::new(self.validator, self.applied_plan.get_certified_slot());
-        let target = LocalHistory { store: &self.store };
+        // The speed of the link is unknown, and a start's catch-up may end before the first poll.
+        backfill.throttle.record_catch_up(Duration::ZERO);
+        let target = LocalHistory { store: &self.store, health: &self.health };
         let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
         let (mut confirmed_height, mut progress_time) = (0, Instant::now());
         loop {
             let interval =
                 if self.request_admission(&mut fetcher)? { ADMISSION_INTERVAL } else { POLL_INTERVAL };
             match lag_reports.recv_deadline(next_backfill.min(Instant::now() + interval)) {
+                Ok(()) if backfill.throttle.is_replay_preferred(Instant::now()) => fetcher.discard_replies(),
                 // A halted validator must replay the disputed block, not skip it.
                 Ok(()) if self.health.get_status().halt.is_none() => self
                     .install_snapshot_if_faster(&mut fetcher)
@@ -163,7 +168,10 @@ impl StateSync {
             }
             if Instant::now() >= next_backfill {
                 let delay = match status.is_catching_up {
-                    true => POLL_INTERVAL,
+                    true => {
+                        backfill.throttle.record_catch_up(Duration::ZERO);
+                        CATCH_UP_POLL_INTERVAL
+                    }
                     false => backfill
                         .run_step(&target, &mut fetcher, &self.sets, &self.list_peers())
                         .or_else(|error| self.halt_on_conflict(error).map(|()| POLL_INTERVAL))?,

@@ -1,6 +1,7 @@
 //! The client side of state sync against scripted peers that send wrong data or none.
 
 mod abandoned_chains;
+mod shared_link;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -80,6 +80,11 @@ impl<'a> Transfers<'a> {
         Self { is_probing_link: true, ..Self::new(fetcher) }
     }
 
+    /// Lets the next transfer outlast its timeout too, provided that its first chunk arrives in time.
+    pub fn resume_link_probe(&mut self) {
+        (self.is_probing_link, self.has_link_progressed) = (true, false);
+    }
+
     pub fn get_timeout(&self) -> Duration {
         self.fetcher.get_timeout()
     }
