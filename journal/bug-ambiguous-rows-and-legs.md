@@ -24,3 +24,5 @@ A third model tester found that, with an address, `Grand Total EUR` and `Summe E
 **Cost.** `Soma Das` needs a confirmation if the amount equals that of the rows directly above. A total in an unlisted language, with every cell filled and a new address, cannot be told from a payment.
 
 **Tests.** `total_row_with_an_address_is_refused`, whose cases include those of the former expected failure; `label_word_or_sum_alone_is_a_payment`; `confirmation_covers_only_its_line`.
+
+A fourth model tester found that the references `Total 2026` and `38 total` counted with any amount. A cell with a digit now needs the sum.

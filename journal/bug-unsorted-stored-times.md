@@ -7,3 +7,4 @@
 - **Rejected.** A check of nearby blocks misses a time that a wrong clock passed smoothly. The highest and lowest time per range of heights grow with the chain. Returning the last crossing is wrong after a clock that was behind.
 - **Cost.** One scan of the stored rows after the upgrade, during which `findHeight` is unavailable, and the new file `history/time-descents`. Falls in blocks that a node never stored stay unknown to it.
 - **Tests.** `time_that_the_blocks_reach_twice_has_no_height`, which replaces the expected failure; `descents_are_the_falls_of_the_computed_times`; `descents_of_stored_times_survive_a_restart`.
+- **Regressions,** found by a model tester of this fix. A fall stayed on record after its blocks were pruned, which left `payout --since` no usable date; each interval now has its height. One damaged row failed every search; damaged heights are now skipped like missing ones until their repair. Tests: `a_pruned_descent_makes_no_time_ambiguous`, `a_damaged_row_fails_no_search_by_time_once_it_is_known`.

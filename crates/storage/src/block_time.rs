@@ -47,14 +47,18 @@ impl BlockTimeRule {
         self.iter_medians(timestamps).max().expect("there is a timestamp")
     }
 
-    /// Lists each fall of the time within the `timestamps` of consecutive blocks, as the times after and before it.
-    pub fn list_descents(&self, timestamps: &[u64]) -> Vec<(u64, u64)> {
-        let medians = Vec::from_iter(self.iter_medians(timestamps));
-        let find_descent = |medians: &[u64]| {
+    /// Lists each fall of the time within the `timestamps` of consecutive blocks, as the index of the first block after
+    /// it, and the times after and before it.
+    pub fn list_descents(&self, timestamps: &[u64]) -> Vec<(usize, (u64, u64))> {
+        let (medians, window) = (Vec::from_iter(self.iter_medians(timestamps)), self.window as usize);
+        let find_descent = |(index, medians): (usize, &[u64])| {
             let (oldest, others) = medians.split_first()?;
-            others.iter().all(|median| median < oldest).then(|| Some((*others.iter().max()?, *oldest)))?
+            others
+                .iter()
+                .all(|median| median < oldest)
+                .then(|| Some((index, (*others.iter().max()?, *oldest))))?
         };
-        medians.windows(self.window as usize + 1).filter_map(find_descent).collect()
+        (2 * window - 1..).zip(medians.windows(window + 1)).filter_map(find_descent).collect()
     }
 
     /// Yields the median of each full window of `timestamps`, or that of all if there is none.
@@ -128,8 +132,8 @@ mod tests {
             };
             let timestamps = Vec::from_iter((1..=600).map(build_timestamp));
             let times = compute_times(window, &timestamps);
-            let pairs = times.windows(2).map(|pair| (pair[1].1, pair[0].1));
-            let expected = Vec::from_iter(pairs.filter(|(after, before)| after < before));
+            let pairs = times.windows(2).map(|pair| (pair[1].0 as usize - 1, (pair[1].1, pair[0].1)));
+            let expected = Vec::from_iter(pairs.filter(|(_, (after, before))| after < before));
             assert!(expected.len() >= 3, "window {window}");
             let rule = BlockTimeRule { window, slot_duration_ms: SLOT_DURATION_MS };
             assert_eq!(rule.list_descents(&timestamps), expected, "window {window}");

@@ -21,16 +21,17 @@ const MAX_INTERVAL_COUNT: usize = 4096;
 const SCAN_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Ascending, disjoint and half-open intervals.
+/// Ascending, disjoint and half-open intervals, each with the highest height that contributed to it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Intervals(Vec<(u64, u64)>);
+struct Intervals(Vec<(u64, u64, u64)>);
 
 impl Intervals {
-    fn insert_interval(&mut self, (start, end): (u64, u64)) {
+    fn insert_interval(&mut self, (start, end): (u64, u64), height: u64) {
         let indexes =
             self.0.partition_point(|other| other.1 < start)..self.0.partition_point(|other| other.0 <= end);
-        let merge = |(start, end): (u64, u64), other: &(u64, u64)| (start.min(other.0), end.max(other.1));
-        let merged = self.0[indexes.clone()].iter().fold((start, end), merge);
+        let merged = self.0[indexes.clone()].iter().fold((start, end, height), |merged, other| {
+            (merged.0.min(other.0), merged.1.max(other.1), merged.2.max(other.2))
+        });
         self.0.splice(indexes, [merged]);
     }
 
@@ -79,8 +80,10 @@ impl TimeDescents {
     /// Lists, in pieces, the stored heights up to `last_height` that can be scanned and have not been.
     fn list_unscanned(&self, shared: &Shared, last_height: u64) -> impl Iterator<Item = Range<u64>> + use<> {
         let mut skipped = self.record.lock().scanned_heights.clone();
-        for gap in shared.history.list_gaps(shared.get_history_height()) {
-            skipped.insert_interval((gap.start, gap.end + self.get_input_count()));
+        let stored_height = shared.get_history_height();
+        let [damaged, _] = shared.history.list_defects(stored_height);
+        for gap in shared.history.list_gaps(stored_height).into_iter().chain(damaged) {
+            skipped.insert_interval((gap.start, gap.end + self.get_input_count()), 0);
         }
         let ranges = skipped.list_uncovered(1 + self.get_input_count()..last_height + 1);
         ranges.into_iter().flat_map(|Range { start, end }| {
@@ -99,15 +102,15 @@ impl TimeDescents {
         }
         let descents = self.rule.list_descents(&timestamps);
         let record = &mut *record.lock();
-        record.scanned_heights.insert_interval((heights.start, heights.end));
-        for descent in descents {
-            record.descents.insert_interval(descent);
+        record.scanned_heights.insert_interval((heights.start, heights.end), 0);
+        for (index, descent) in descents {
+            record.descents.insert_interval(descent, input_heights.start + index as u64);
             let intervals = &record.descents.0;
             if intervals.len() > MAX_INTERVAL_COUNT {
                 let distances = intervals.windows(2).map(|pair| (pair[0].1, pair[1].0));
                 let closest =
                     distances.min_by_key(|(start, end)| end - start).expect("there are two intervals");
-                record.descents.insert_interval(closest);
+                record.descents.insert_interval(closest, 0);
             }
         }
         Ok(())
@@ -152,10 +155,13 @@ impl ChainStore {
         // The restart procedure may drop the latest blocks, so they stay out of the record.
         let latest = Mutex::default();
         unscanned.into_iter().try_for_each(|heights| index.scan_heights(shared, heights, &latest))?;
+        let gaps = self.list_history_gaps();
+        let first_height = gaps.first().filter(|gap| gap.start == 1).map_or(1, |gap| gap.end);
         Ok([&index.record, &latest].into_iter().find_map(|record| {
             let descents = &record.lock().descents.0;
-            let (start, end) = descents.get(descents.partition_point(|descent| descent.1 < time_ms))?;
-            (*start < time_ms).then(|| start + 1..=*end)
+            let (start, end, height) =
+                descents.get(descents.partition_point(|descent| descent.1 < time_ms))?;
+            (*start < time_ms && *height >= first_height).then(|| start + 1..=*end)
         }))
     }
 }
@@ -168,11 +174,11 @@ mod tests {
     fn intervals_are_merged_and_inverted() {
         let mut intervals = Intervals::default();
         for interval in [(20, 30), (5, 8), (40, 50), (30, 35), (45, 60), (2, 3)] {
-            intervals.insert_interval(interval);
+            intervals.insert_interval(interval, interval.0);
         }
-        assert_eq!(intervals.0, [(2, 3), (5, 8), (20, 35), (40, 60)]);
+        assert_eq!(intervals.0, [(2, 3, 2), (5, 8, 5), (20, 35, 30), (40, 60, 45)]);
         assert_eq!(intervals.list_uncovered(4..70), [4..5, 8..20, 35..40, 60..70]);
-        intervals.insert_interval((6, 41));
-        assert_eq!(intervals.0, [(2, 3), (5, 60)]);
+        intervals.insert_interval((6, 41), 0);
+        assert_eq!(intervals.0, [(2, 3, 2), (5, 60, 45)]);
     }
 }

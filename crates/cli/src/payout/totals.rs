@@ -45,7 +45,8 @@ impl Label {
     fn parse_cell(cell: &str, symbol: &str) -> Option<Self> {
         let mut words = split_words(cell);
         words.retain(|word| !word.eq_ignore_ascii_case(symbol));
-        let is_unambiguous = words.iter().any(|word| is_listed(TOTAL_LABELS, word))
+        let is_unambiguous = !cell.contains(char::is_numeric)
+            && words.iter().any(|word| is_listed(TOTAL_LABELS, word))
             && words.iter().all(|word| is_label_word(word) || word == "grand" || word == "sub");
         words.iter().any(|word| is_label_word(word)).then_some(Self { words, is_unambiguous })
     }
@@ -217,7 +218,17 @@ mod tests {
 
     #[test]
     fn label_word_or_sum_alone_is_a_payment() {
-        for name in ["Soma Das", "Soma", "Suma", "Lump sum", "Total SA", "Invoice 4711 total", "Trailer"] {
+        for name in [
+            "Soma Das",
+            "Soma",
+            "Suma",
+            "Lump sum",
+            "Total SA",
+            "Invoice 4711 total",
+            "Total 2026",
+            "38 total",
+            "Trailer",
+        ] {
             assert_eq!(find_refused_lines(&format!("A,7,10;B,8,20;{name},9,31"), &[]), [0; 0], "{name}");
         }
         for rows in [

@@ -2,7 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::Read;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -34,13 +34,17 @@ impl PendingFile {
             "{} is a key file, which is never overwritten",
             path.display()
         );
-        // An existing file keeps its links and its permissions.
-        let permissions = path.metadata().ok().map(|metadata| metadata.permissions());
+        // An existing file keeps its links, its permissions and, if this user may set it, its owner.
+        let metadata = path.metadata().ok();
         let target =
-            if permissions.is_some() { path.canonicalize().with_context(context)? } else { path.to_owned() };
+            if metadata.is_some() { path.canonicalize().with_context(context)? } else { path.to_owned() };
         let directory = target.parent().with_context(context)?;
-        let mode = permissions.unwrap_or(Permissions::from_mode(0o666));
+        let mode = Permissions::from_mode(if metadata.is_some() { 0o600 } else { 0o666 });
         let file = tempfile::Builder::new().permissions(mode).tempfile_in(directory).with_context(context)?;
+        if let Some(metadata) = metadata {
+            let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+            file.as_file().set_permissions(metadata.permissions()).with_context(context)?;
+        }
         Ok(Self { path: target, file })
     }
 
@@ -66,13 +70,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [target, link] = ["target.csv", "link.csv"].map(|name| directory.path().join(name));
         std::fs::write(&target, "old").unwrap();
-        std::fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        std::fs::set_permissions(&target, Permissions::from_mode(0o660)).unwrap();
         std::os::unix::fs::symlink("target.csv", &link).unwrap();
         let mut file = PendingFile::create(&link).unwrap();
         file.get_writer().write_all(b"new").unwrap();
         file.commit_file().unwrap();
         assert!(link.is_symlink());
         assert_eq!(std::fs::read_to_string(&target).unwrap(), "new");
-        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o660);
     }
 }

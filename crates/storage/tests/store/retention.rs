@@ -33,6 +33,15 @@ fn find_heights(store: &ChainStore, model: &ChainModel, height: u64) -> Vec<Resu
 }
 
 #[test]
+fn a_damaged_row_fails_no_search_by_time_once_it_is_known() {
+    let model = ChainModel::new(100, 6);
+    let path = write_directory(&model);
+    zero_rows(path.path(), &(20..22));
+    let node = Node::start(path.path(), &model, build_config());
+    wait_until(|| node.store.find_repeated_times(2500, 90).is_ok_and(|times| times.is_some()));
+}
+
+#[test]
 fn damaged_rows_fail_only_the_lookups_of_their_blocks() {
     let model = ChainModel::new(100, 6);
     for damaged in [[45..46, 46..47], [1..30, 30..60], [30..50, 50..91], [10..50, 51..70]] {

@@ -26,3 +26,23 @@ fn descents_of_stored_times_survive_a_restart() {
     wait_until(|| node.store.find_repeated_times(0, 70_000).is_ok());
     check_answers(&node);
 }
+
+#[test]
+fn a_pruned_descent_makes_no_time_ambiguous() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 1));
+    let config = mesa_storage::StoreConfig {
+        history_retention_blocks: Some(60),
+        prunes_only_archived: true,
+        snapshot_interval_blocks: 195,
+        ..build_config()
+    };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 200);
+    node.store.flush().unwrap();
+    // The background scan records the descent within a second.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    assert!(node.store.find_repeated_times(4500, 200).unwrap().is_some());
+    node.store.set_archived_heights(vec![(1..201).into()]);
+    wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 51));
+    assert_eq!(node.store.find_repeated_times(4500, 200).unwrap(), None);
+}

@@ -263,6 +263,14 @@ fn a_validator_that_was_paused_while_all_its_peers_were_replaced_catches_up() {
     cluster.start_stopped().unwrap();
     schedule_change(cluster, "addition", &write_member(cluster, successor, 400), &[0]);
     wait_for_set_start(cluster, successor, 2);
+    // Findings are refreshed once a second, and the removal is refused while they report the successor as down.
+    let is_successor_up = |status: &mesa_client::api::Status| {
+        status.node.findings.iter().all(|finding| {
+            finding.validator.to_index() != successor
+                || finding.condition != mesa_client::api::ValidatorCondition::Down
+        })
+    };
+    cluster.wait_until_status(0, is_successor_up).unwrap();
     schedule_change(cluster, "removal", "--remove 0", &[0]);
     wait_for_retirement(cluster, 0);
     cluster.resume_validator(1).unwrap();
