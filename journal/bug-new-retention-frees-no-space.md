@@ -17,6 +17,6 @@ Two traps: a derived block needs up to 32 earlier rows and its anchor's data, an
 Splitting by a copy needs space, and renaming the directory changes the paths of a volume that is in use.
 
 **Cost.** A year at 10 ms slots has about 35 volumes, and a lookup of an old or absent transaction reads the runs of each. A longer retention does not backfill trimmed heights until their volume is deleted.
-One new file. After a downgrade, 0.3.0 takes the holes for damage beyond its retention. Without hole punching, a trim frees only log segments and runs.
+One new file. After a downgrade, 0.3.0 takes the holes for [damage](bug-trimmed-payments-reported-absent.md). Without hole punching, a trim frees only log segments and runs.
 
 **Tests.** `trimming::`, whose first test was an expected failure before, `retention::a_new_retention_prunes_when_the_store_opens` and `retention::a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded`.

@@ -250,9 +250,17 @@ impl ChainStore {
 
     /// Whether the unavailable `heights` are the pruned history.
     pub fn is_pruned(&self, heights: &RangeInclusive<u64>) -> bool {
+        let history = &self.shared.history;
+        let first_retained_height = history.get_first_retained_height(self.shared.get_history_height());
         *heights.start() == 1
-            && *heights.end()
-                < self.shared.history.get_first_retained_height(self.shared.get_history_height())
+            && *heights.end() < first_retained_height.max(history.get_first_storable_height())
+    }
+
+    /// Whether every block that the retention keeps is stored, and none is known to be damaged. Unlike
+    /// [`StorageHealth::is_complete`], it is false for the heights of an earlier trim, which no backfill fetches.
+    pub fn has_retained_history(&self) -> bool {
+        self.get_health().is_complete()
+            && !self.shared.history.lacks_trimmed_blocks(self.shared.get_history_height())
     }
 
     /// If the unavailable `heights` are the pruned history and this store once had all of them, returns the highest

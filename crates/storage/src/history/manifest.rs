@@ -14,7 +14,7 @@ use crate::files::Metadata;
 
 pub(super) const MANIFEST_FILE: &str = "manifest";
 /// More than any run has, so no file matches a run with this count and the run is rebuilt.
-const UNKNOWN_ENTRY_COUNT: u64 = 1 << 40;
+pub(super) const UNKNOWN_ENTRY_COUNT: u64 = 1 << 40;
 const READ_AHEAD_BYTES: usize = 1 << 20;
 
 /// The version of the manifest is also the version of the volume's other files.
@@ -24,7 +24,8 @@ pub(super) struct Manifest {
     pub heights: Range<u64>,
     pub receipt_count: u32,
     pub data_length: u64,
-    /// Consecutive runs that together cover `heights`, except for heights without index entries.
+    /// Consecutive runs that together cover `heights`, except for heights without index entries. A run below the trim
+    /// stays listed without a file, so a process that lacks the trim record finds it damaged instead of empty.
     pub runs: Vec<RunInfo>,
 }
 

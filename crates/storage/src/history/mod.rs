@@ -165,6 +165,12 @@ impl History {
         // On a full disk, any write of the replay would fail before the maintenance thread has freed space.
         history.prune_now(history.get_end_height().saturating_sub(1))?;
         history.check_structure()?;
+        if history.lacks_trimmed_blocks(history.get_end_height().saturating_sub(1)) {
+            tracing::warn!(
+                last_height = history.get_first_storable_height() - 1,
+                "the retention includes trimmed heights, which are backfilled only after their volume is deleted"
+            );
+        }
         history.start_index_check()?;
         Ok(history)
     }
@@ -178,7 +184,7 @@ impl History {
     }
 
     /// Returns the lowest height that can be stored. A trimmed volume still occupies the heights below its first block.
-    fn get_first_storable_height(&self) -> u64 {
+    pub fn get_first_storable_height(&self) -> u64 {
         let volumes = self.volumes.read();
         let trimmed = volumes.iter().rfind(|volume| volume.get_heights().start > volume.files.first_height);
         trimmed.map_or(1, |volume| volume.get_heights().start)

@@ -36,6 +36,11 @@ impl TrimRecord {
     }
 }
 
+/// Returns the height below which the volume at `volume_path` is trimmed, or 0 without an intact record.
+pub(super) fn read_first_untrimmed_height(volume_path: &Path) -> Result<u64> {
+    Ok(TrimRecord::read_or_default(volume_path)?.first_height)
+}
+
 impl Volume {
     /// Returns the lowest height whose row or data a read of the blocks from `first_height` can need.
     fn get_first_needed_height(&self, first_height: u64) -> u64 {

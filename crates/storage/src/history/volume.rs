@@ -12,12 +12,13 @@ use super::Context;
 use super::block_file::{BlockFiles, BlockParts, DATA_FILE};
 use super::height_set::HeightSet;
 use super::keys::{IndexScan, compute_index_entries};
-use super::manifest::{MANIFEST_FILE, Manifest};
+use super::manifest::{MANIFEST_FILE, Manifest, UNKNOWN_ENTRY_COUNT};
 use super::memory::MemoryIndex;
 use super::query::describe_gap;
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
-use super::run::Run;
+use super::run::{Run, RunInfo};
 use super::sort::sort_entries;
+use super::trimming::read_first_untrimmed_height;
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::direct_io::reset_unreadable_blocks;
 use crate::error::{Result, StorageError};
@@ -44,6 +45,7 @@ struct VisibleState {
     first_height: u64,
     end_height: u64,
     receipt_count: u32,
+    /// The manifest's runs, without the expired ones at its start.
     runs: Vec<Arc<Run>>,
     memory: MemoryIndex,
 }
@@ -70,15 +72,17 @@ impl Volume {
     /// Opens the volume at `path`, and marks the blocks that a truncated file or an unreadable last block has lost.
     pub fn open(context: &Arc<Context>, path: &Path, manifest: Manifest) -> Result<Self> {
         context.directory.check_chain_id(path, manifest.chain_id)?;
+        let Manifest { chain_id, heights, receipt_count, data_length, mut runs } = manifest.clone();
+        let first_height = read_first_untrimmed_height(path)?.clamp(heights.start, heights.end);
+        runs.retain(|run| run.heights.end > first_height);
         for name in files::list_names(path)? {
             let file_path = path.join(&name);
             let is_unlisted_run =
-                name.ends_with(".run") && !manifest.runs.iter().any(|run| run.get_path(path) == file_path);
+                name.ends_with(".run") && !runs.iter().any(|run| run.get_path(path) == file_path);
             if is_unlisted_run || name.ends_with(TEMPORARY_SUFFIX) {
                 files::remove_file(&file_path)?;
             }
         }
-        let Manifest { chain_id, heights, receipt_count, data_length, runs } = manifest.clone();
         let runs = runs.into_iter().map(|info| Run::open(path, info).map(Arc::new)).collect::<Result<_>>()?;
         // Opening truncates both files and reads the last block of `data`.
         let reset_last_block = |name, length: u64| {
@@ -99,7 +103,7 @@ impl Volume {
         let volume = Self {
             path: path.to_owned(),
             visible: RwLock::new(VisibleState {
-                first_height: heights.start,
+                first_height,
                 end_height: heights.end,
                 receipt_count,
                 runs,
@@ -236,15 +240,21 @@ impl Volume {
         let first_height = self.get_heights().start;
         let expired_count = runs.partition_point(|run| run.info.heights.end <= first_height);
         if expired_count > 0 {
+            let paths: Vec<_> =
+                runs[..expired_count].iter().map(|run| run.info.get_path(&self.path)).collect();
+            self.visible.write().runs.drain(..expired_count);
             drop(runs);
-            return self.replace_runs(0..expired_count, Vec::new()).map(|()| true);
+            return paths.iter().try_for_each(|path| remove_file_gradually(path)).map(|()| true);
         }
         let has_blocks = |run: &Run| self.damaged_heights.lock().list_ranges(&run.info.heights).is_empty();
         if let Some(index) = runs.iter().position(|run| run.is_damaged() && has_blocks(run)) {
             let heights = runs[index].info.heights.clone();
-            let rebuilt = self.rebuild_runs(heights.clone(), memory_entry_limit, stop)?;
+            let start = heights.start.max(first_height);
+            let rebuilt = self.rebuild_runs(start..heights.end, memory_entry_limit, stop)?;
+            let expired_run = (heights.start < start)
+                .then_some(RunInfo { heights: heights.start..start, entry_count: UNKNOWN_ENTRY_COUNT });
             self.context.counters.count_damage();
-            self.replace_runs(index..index + 1, rebuilt)?;
+            self.replace_runs(index..index + 1, expired_run, rebuilt)?;
             tracing::info!(?heights, "history index rebuilt");
             return Ok(true);
         }
@@ -261,7 +271,7 @@ impl Volume {
         match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => {
                 drop(runs);
-                self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true)
+                self.replace_runs(range, None, vec![Arc::new(merged)]).map(|()| true)
             }
             Err(_) if runs.iter().any(|run| run.is_damaged()) => Ok(true),
             Err(error) => Err(error),
@@ -275,7 +285,7 @@ impl Volume {
         stop: &StopSignal,
     ) -> Result<Vec<Arc<Run>>> {
         let (mut runs, mut entries, mut start) = (Vec::new(), Vec::new(), heights.start);
-        for height in heights.start.max(self.get_heights().start)..heights.end {
+        for height in heights.clone() {
             stop.check_signal()?;
             let (row, stored) =
                 self.read_with_row(height, |row| Ok((*row, self.read_verified_block(row)?)))?;
@@ -291,11 +301,19 @@ impl Volume {
         Ok(runs)
     }
 
-    fn replace_runs(&self, range: Range<usize>, runs: Vec<Arc<Run>>) -> Result<()> {
+    /// Replaces the visible runs at `range` by `runs`. Only the manifest gets `expired_run`, which precedes them.
+    fn replace_runs(
+        &self,
+        range: Range<usize>,
+        expired_run: Option<RunInfo>,
+        runs: Vec<Arc<Run>>,
+    ) -> Result<()> {
         let mut writer = self.writer.lock();
         let mut manifest = writer.manifest.clone();
+        let expired_count = manifest.runs.len() - self.visible.read().runs.len();
+        let infos = expired_run.into_iter().chain(runs.iter().map(|run| run.info.clone()));
         let removed: Vec<_> =
-            manifest.runs.splice(range.clone(), runs.iter().map(|run| run.info.clone())).collect();
+            manifest.runs.splice(expired_count + range.start..expired_count + range.end, infos).collect();
         self.commit_manifest(&mut writer, manifest)?;
         let open_runs: Vec<_> = self.visible.write().runs.splice(range, runs.iter().cloned()).collect();
         drop((writer, open_runs));

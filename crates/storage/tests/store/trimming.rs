@@ -5,25 +5,31 @@ use std::path::Path;
 use std::time::Duration;
 
 use mesa_storage::*;
+use mesa_types::Transaction;
 
 use crate::chain_model::*;
-use crate::history::{assert_history_matches, invert_bytes, run_backfill};
+use crate::history::{assert_history_matches, invert_bytes, list_volume_files, run_backfill};
 
 const SNAPSHOT_HEIGHT: u64 = 300;
 const FIRST_VOLUME: &str = "history/0000000000000001";
 
 /// Writes one volume, and a log whose first segment ends at height 100.
 fn write_directory(model: &ChainModel) -> tempfile::TempDir {
+    write_directory_with(model, build_config())
+}
+
+fn write_directory_with(model: &ChainModel, config: StoreConfig) -> tempfile::TempDir {
     let path = tempfile::tempdir().unwrap();
     // A block with a confirmation is not derived.
     let is_compact = model.get_block(1).block.get_header().rules_version >= 3;
     let config = StoreConfig {
         snapshot_interval_blocks: SNAPSHOT_HEIGHT,
         empty_confirmation_interval: if is_compact { 128 } else { 1 },
-        ..build_config()
+        ..config
     };
     let mut node = Node::start(path.path(), model, config);
     node.advance_to(model, 100);
+    node.store.flush().unwrap();
     node.log.start_segment().unwrap();
     node.advance_to_snapshot(model, SNAPSHOT_HEIGHT);
     path
@@ -68,7 +74,8 @@ fn a_new_retention_frees_the_expired_blocks_of_a_single_volume() {
     for block_count in [40, 40, 1000] {
         let mut node = Node::start(path.path(), &model, build_retention_config(block_count));
         assert_pruned_below(&node.store, &model, 260);
-        assert!(node.store.get_pruned_time(1..=259).is_some() || block_count > 40);
+        assert!(node.store.get_pruned_time(1..=259).is_some());
+        assert_eq!(node.store.has_retained_history(), block_count == 40);
         wait_until(|| count_allocated_bytes(path.path()) < byte_count / 2);
         assert!(!path.path().join("log/000000000000-0000000000000000.segment").exists());
         node.store.backfill_blocks(&[model.build_stored_block(1), model.build_stored_block(2)]).unwrap();
@@ -122,4 +129,81 @@ fn a_trim_stops_at_the_blocks_that_the_archives_have_served() {
     node.store.prune_history().unwrap();
     assert_pruned_below(&node.store, &model, 150);
     assert_eq!(node.store.find_expired_heights(&(1..151).into(), 300), Ok(Some(151..261)));
+}
+
+/// Checks that no lookup of a finalized transaction up to `SNAPSHOT_HEIGHT` returns a definite absence.
+fn assert_no_transaction_absent(store: &ChainStore, model: &ChainModel, case: &str) {
+    for height in 1..=SNAPSHOT_HEIGHT {
+        let block = model.get_block(height);
+        for (entry, receipt) in block.block.iter_entries().zip(block.receipts.iter()) {
+            if receipt.get_code().is_rejection() {
+                continue;
+            }
+            let envelope = Transaction::decode(entry).unwrap().body.envelope;
+            for actual in [
+                store.find_transaction(&receipt.get_id()),
+                store.find_by_nonce(envelope.wallet, envelope.nonce),
+            ] {
+                assert!(
+                    matches!(actual, Ok(Some(_)) | Err(StorageError::HistoryUnavailable { .. })),
+                    "{case}: a lookup at height {height} returned {actual:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Release 0.3.0 does not read `trimmed`, so the loss of that file also stands for a downgrade.
+#[test]
+fn trimmed_heights_are_unavailable_or_repaired_after_the_loss_of_any_file() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    for lost_suffix in [None, Some("manifest"), Some(".run"), Some("rows"), Some("data")] {
+        // Only the checkpoints write runs, and no merge joins so few.
+        let config = StoreConfig { index_memory_entries: 1 << 16, ..build_config() };
+        let (path, case) = (write_directory_with(&model, config), format!("lost {lost_suffix:?}"));
+        assert!(has_run_below(path.path(), 260));
+        let remove_files = |suffix| {
+            list_volume_files(path.path(), suffix).iter().for_each(|path| std::fs::remove_file(path).unwrap())
+        };
+        let node = Node::start(path.path(), &model, build_retention_config(40));
+        node.store.flush().unwrap();
+        wait_until(|| !has_run_below(path.path(), 260));
+        drop(node);
+
+        // A run that has heights on both sides of the trim is rebuilt from the kept blocks only.
+        lost_suffix.into_iter().for_each(remove_files);
+        let node = Node::start(path.path(), &model, build_retention_config(40));
+        assert_no_transaction_absent(&node.store, &model, &case);
+        repair_history(&node.store, &model, 261);
+        assert_no_transaction_absent(&node.store, &model, &case);
+        drop(node);
+
+        remove_files("trimmed");
+        let mut node = Node::start(path.path(), &model, build_config());
+        assert_no_transaction_absent(&node.store, &model, &case);
+        repair_history(&node.store, &model, 1);
+        node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+        assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
+    }
+}
+
+/// Whether a run file has only heights below `end_height`.
+fn has_run_below(path: &Path, end_height: u64) -> bool {
+    list_volume_files(path, ".run").iter().any(|path| {
+        let (_, end) = path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+        end.parse::<u64>().unwrap() <= end_height
+    })
+}
+
+/// Reads the blocks from `first_height` on, so that their damage is known, and repairs them and their index.
+fn repair_history(store: &ChainStore, model: &ChainModel, first_height: u64) {
+    let blocks: Vec<_> = (first_height - 1..=SNAPSHOT_HEIGHT)
+        .filter(|height| *height > 0)
+        .map(|height| {
+            let _ = store.read_block(height);
+            model.build_stored_block(height)
+        })
+        .collect();
+    store.backfill_blocks(&blocks).unwrap();
+    wait_until(|| store.get_health().is_complete());
 }
