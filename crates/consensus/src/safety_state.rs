@@ -107,6 +107,11 @@ impl SafetyState {
         self.highest_certificate.get_slot()
     }
 
+    /// Returns the highest window in which no ACK, VOTE or proposal is signed.
+    pub fn get_fence(&self) -> Window {
+        self.fence
+    }
+
     /// Whether the state only marks a recovery (R3), and may omit signed messages.
     pub fn is_recovering(&self) -> bool {
         self.is_recovering

@@ -351,6 +351,9 @@ fn a_replay_links_blocks_that_precede_their_parent() {
     assert_eq!(read_point(&harness, None, &log), read_point(&harness, None, &chain));
 }
 
+/// The fence of [`start_rebuilt_validator`].
+const PLAN_FENCE: Window = 2;
+
 /// Starts a validator whose state a plan has rebuilt with the fence at slot 11, and returns the plan's certified block.
 fn start_rebuilt_validator() -> (Harness, Proposal) {
     let (mut harness, [certified, _], _) = build_survivor();
@@ -432,7 +435,7 @@ fn a_rebuilt_validator_signs_and_replies_only_once_it_is_admitted() {
         [(true, RecoveryPhase::Active), (false, RecoveryPhase::AwaitingCertificate { fence: 2 })]
     {
         let (mut harness, _) = start_rebuilt_validator();
-        harness.core.record_applied_plan(true);
+        harness.core.record_applied_plan(Some(PLAN_FENCE));
         (1..4).for_each(|peer| harness.reply_to_restart(peer));
         harness.advance_time(1_000);
         assert_eq!(harness.core.get_status().recovery, RecoveryPhase::Starting);
@@ -453,7 +456,7 @@ fn is_restart_request_answered(harness: &mut Harness) -> bool {
 fn a_rebuilt_validator_needs_no_admission_to_a_chain_that_has_resumed_without_it() {
     for (signers, expected) in [(1..4, RecoveryPhase::Active), (0..3, RecoveryPhase::CollectingReplies)] {
         let (mut harness, certified) = start_rebuilt_validator();
-        harness.core.record_applied_plan(true);
+        harness.core.record_applied_plan(Some(PLAN_FENCE));
         (1..3).for_each(|peer| harness.reply_to_restart(peer));
         harness.advance_time(1_000);
         let ack = build_ack(&harness.sign_block(&harness.build_template(20, Some(&certified)), 0));
@@ -464,9 +467,34 @@ fn a_rebuilt_validator_needs_no_admission_to_a_chain_that_has_resumed_without_it
 }
 
 #[test]
+fn a_second_process_awaits_admission_only_if_no_certificate_has_passed_the_fence_of_the_plan() {
+    for (slot, expected) in [(11, RecoveryPhase::Starting), (20, RecoveryPhase::Active)] {
+        let (mut harness, certified) = start_rebuilt_validator();
+        let ack = build_ack(&harness.sign_block(&harness.build_template(slot, Some(&certified)), 0));
+        let certificate = Arc::new(BlockCertificate::Acks(ack, harness.aggregate_shares(1..4, ack)));
+        let run_process = |harness: &mut Harness, admission_fence| {
+            harness.core.record_applied_plan(admission_fence);
+            let mut outputs = Vec::new();
+            for peer in 1..3 {
+                outputs.extend(harness.receive_message(peer, build_restart_reply(certificate.clone(), None)));
+            }
+            // The window's timeout stores the state.
+            (0..2).for_each(|_| outputs.extend(harness.advance_time(10_000)));
+            outputs
+        };
+        // The first process only produces a stored state that has `certificate` and no ACK.
+        let state = find_state(run_process(&mut harness, None));
+        assert!(state.is_restart_pending() && state.get_certified_slot() == Slot(slot));
+        replay_log(&mut harness, state, &[]);
+        run_process(&mut harness, Some(PLAN_FENCE));
+        assert_eq!(harness.core.get_status().recovery, expected, "certificate at slot {slot}");
+    }
+}
+
+#[test]
 fn after_a_restart_a_distant_certificate_in_a_reply_needs_over_one_third() {
     let (mut harness, certified) = start_rebuilt_validator();
-    harness.core.record_applied_plan(false);
+    harness.core.record_applied_plan(None);
     let mut receive_reply = |peer, slot| {
         let block = harness.sign_block(&harness.build_template(slot, Some(&certified)), 0);
         harness.receive_message(peer, build_restart_reply(harness.build_certificate(&block), None));
@@ -591,7 +619,7 @@ fn a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves() {
         let chain = build_chain(&harness, slots);
         let plan = build_plan(&harness, &[build_certified_point(&harness, &chain[0])]).unwrap();
         replay_log(&mut harness, plan.build_state(None), &[]);
-        harness.core.record_applied_plan(false);
+        harness.core.record_applied_plan(None);
         let get_peer = |output| match output {
             Output::Send { to, message: Message::RangeRequest(_) } => Some(to),
             _ => None,

@@ -168,14 +168,16 @@ pub fn apply_restart_points(
 
     let witness = select_witness(&latest, &exports);
     directory.bind_owner(DirectoryOwner::Validator(validator))?;
-    applied_plan.record_plan(plan.get_certified_slot(), witness, disk.get_intact_state().is_none())?;
+    let is_rebuilt = disk.get_intact_state().is_none();
+    let state = plan.build_state(disk.state);
+    applied_plan.record_plan(plan.get_certified_slot(), state.get_fence(), witness, is_rebuilt)?;
     mesa_storage::write_set_proofs(directory.get_path(), &identity.sets.list_proofs(1))?;
     let proposals = plan.get_proposals().iter().map(|proposal| LogRecord::Proposal {
         block_id: proposal.block.get_id(),
         height: proposal.block.get_header().height,
         bytes: proposal.encode(),
     });
-    let state = LogRecord::SafetyState(plan.build_state(disk.state).encode().into());
+    let state = LogRecord::SafetyState(state.encode().into());
     disk.log.append_records(&proposals.chain([state]).collect::<Vec<_>>())?;
     applied_exports.record_use()?;
     let digest =

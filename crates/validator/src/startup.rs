@@ -105,7 +105,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let shared_clock = create_clock(&identity, &store);
     core.set_timestamp_check(Arc::new(shared_clock.clone()));
     if applied_plan.get_certified_slot().is_some() {
-        core.record_applied_plan(applied_plan.get_request().is_some());
+        core.record_applied_plan(applied_plan.get_admission_fence());
     }
     let node = Arc::new(ValidatorNode {
         chain_id,

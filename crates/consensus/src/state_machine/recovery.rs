@@ -42,8 +42,8 @@ pub(super) struct Recovery {
     stored_certificate_slot: Slot,
     /// A restart plan replaced a lost state (R4), and the validator has not run since.
     is_rebuilt: bool,
-    /// The witness of the plan has yet to admit the rebuilt state (R4).
-    needs_admission: bool,
+    /// The fence of the plan whose witness has yet to admit the rebuilt state (R4).
+    admission_fence: Option<Window>,
 }
 
 impl Recovery {
@@ -62,7 +62,7 @@ impl Recovery {
             grace_deadline: None,
             stored_certificate_slot: state.highest_certificate.get_slot(),
             is_rebuilt: state.is_restart_pending() && state.tower.get_root_height().is_none(),
-            needs_admission: false,
+            admission_fence: None,
         }
     }
 
@@ -90,22 +90,25 @@ impl Recovery {
 }
 
 impl Core {
-    /// States that the disk has applied a restart plan, now or earlier (R4). With `needs_admission`, the validator signs
-    /// nothing until [`Self::record_admission`], or until the chain has resumed without it.
-    pub fn record_applied_plan(&mut self, needs_admission: bool) {
+    /// States that the disk has applied a restart plan, now or earlier (R4). With `admission_fence`, the fence that
+    /// the plan has set, the validator signs nothing until [`Self::record_admission`], or until a certificate passes it.
+    pub fn record_applied_plan(&mut self, admission_fence: Option<Window>) {
         self.abandoned.has_applied_plan = true;
-        self.recovery.needs_admission = needs_admission;
+        self.recovery.admission_fence = admission_fence;
     }
 
     /// Applies the answer of the plan's witness. The next [`Input::Tick`](crate::Input::Tick) runs the rules that it enables.
     pub fn record_admission(&mut self, is_granted: bool) {
-        if std::mem::take(&mut self.recovery.needs_admission) && !is_granted && !self.state.is_recovering {
+        if self.recovery.admission_fence.take().is_some() && !is_granted && !self.state.is_recovering {
             self.enter_recovery();
         }
     }
 
     fn is_awaiting_admission(&self) -> bool {
-        self.recovery.needs_admission
+        // `update_rebuilt_fence` raises the state's own fence above the certificate of a chain that has resumed.
+        self.recovery
+            .admission_fence
+            .is_some_and(|fence| get_window(self.state.get_certified_slot()) <= fence)
             && self.recovery.phase == RecoveryPhase::Starting
             && self.state.is_restart_pending()
     }
@@ -277,7 +280,7 @@ impl Core {
                 if !has_all_replies && deadline > self.now {
                     grace_deadline = Some(deadline);
                 } else if self.recovery.is_replayed && !self.is_awaiting_admission() {
-                    if self.recovery.needs_admission && self.is_plan_outdated(None) {
+                    if self.recovery.admission_fence.is_some() && self.is_plan_outdated(None) {
                         self.enter_recovery();
                     } else {
                         self.update_rebuilt_fence();

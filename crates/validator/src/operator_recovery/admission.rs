@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use mesa_consensus::Window;
 use mesa_types::{Hash, Slot, ValidatorId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub(crate) struct Witness {
 struct PlanFile {
     format_version: u8,
     certified_slot: Slot,
+    /// The fence of the signer state that the plan has stored.
+    fence: Window,
     witness: Option<Witness>,
     /// Set while this validator awaits its admission.
     nonce: Option<u64>,
@@ -83,6 +86,7 @@ impl AppliedPlan {
     pub fn record_plan(
         &self,
         certified_slot: Slot,
+        fence: Window,
         witness: Option<Witness>,
         is_rebuilt: bool,
     ) -> anyhow::Result<()> {
@@ -92,7 +96,7 @@ impl AppliedPlan {
         let nonce = nonce.filter(|_| witness.is_some_and(|witness| witness.validator != self.validator));
         self.replace_file(
             &mut file,
-            PlanFile { format_version: FORMAT_VERSION, certified_slot, witness, nonce, admissions },
+            PlanFile { format_version: FORMAT_VERSION, certified_slot, fence, witness, nonce, admissions },
         )
     }
 
@@ -107,6 +111,11 @@ impl AppliedPlan {
         let (Witness { validator, export_id }, nonce) =
             file.as_ref().and_then(|file| file.witness.zip(file.nonce))?;
         Some((validator, AdmissionRequest { export_id, nonce }))
+    }
+
+    /// Returns the plan's fence while this validator awaits its admission.
+    pub fn get_admission_fence(&self) -> Option<Window> {
+        self.file.lock().as_ref().filter(|file| file.nonce.is_some()).map(|file| file.fence)
     }
 
     /// Records that this validator no longer awaits its admission.
@@ -147,9 +156,9 @@ mod tests {
         let read_witness = || AppliedPlan::read(witness_directory.path(), witness_id).unwrap();
         let apply_export = |export_id, is_rebuilt| {
             let witness = Some(Witness { validator: witness_id, export_id });
-            read_witness().record_plan(Slot(4), witness, false).unwrap();
+            read_witness().record_plan(Slot(4), 2, witness, false).unwrap();
             let plan = AppliedPlan::read(rebuilt_directory.path(), rebuilt_id).unwrap();
-            plan.record_plan(Slot(4), witness, is_rebuilt).unwrap();
+            plan.record_plan(Slot(4), 2, witness, is_rebuilt).unwrap();
             plan.get_request().unwrap().1
         };
         let is_admitted = |request| read_witness().admit_validator(rebuilt_id, request).ok();
