@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, ChainStore, ReadLevel, SnapshotSidecar, StoredBlock};
 use mesa_types::{BlockId, Slot, ValidatorId};
+use rand::seq::SliceRandom;
 
 use super::backfill::verification::verify_batch;
 use super::fetcher::Fetcher;
@@ -20,6 +21,8 @@ use super::protocol::{BlockBatch, Object};
 const REMEDY: &str = "see \"Conflicting chains\" in docs/storage.md";
 /// A snapshot's link to the stored chain is given up after this many request timeouts.
 const MAX_WALK_TIMEOUTS: u32 = 20;
+/// The limit on concurrent requests for one block.
+const MAX_REQUEST_COUNT: usize = 64;
 
 /// Two confirmed blocks at one height.
 #[derive(Debug, PartialEq, Eq)]
@@ -134,18 +137,34 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Whether peers with over 1/3 of the stake, and so a correct one, supply the block of `snapshot`.
-    fn has_correct_holder(&self, fetcher: &mut Fetcher, sets: &SetHistory, snapshot: &BlockSummary) -> bool {
-        let (committee, mut holding_stake) = (sets.get_committee(snapshot.header.slot), 0);
-        let total_stake: u64 = committee.get_set().list_stakes().iter().sum();
-        let mut transfers = Transfers::new(fetcher);
-        request_block(&mut transfers, sets, &self.peers, snapshot.header.height).any(|(peer, reply)| {
-            if reply.is_ok_and(|block| block.is_some_and(|stored| stored.result == snapshot.result)) {
-                holding_stake += committee.get_stake(peer);
-            }
-            holding_stake > total_stake / 3
-        })
+    /// Returns the members of the set at `slot` that are not connected, in random order. A request dials them.
+    fn list_unconnected_members(&self, sets: &SetHistory, slot: Slot) -> Vec<ValidatorId> {
+        let committee = sets.get_committee(slot);
+        let mut members = Vec::from_iter((0..committee.get_validator_count() as u16).map(ValidatorId));
+        members.retain(|id| *id != self.own_id && committee.get_stake(*id) > 0 && !self.peers.contains(id));
+        members.shuffle(&mut rand::rng());
+        members
     }
+}
+
+/// Adds the stake of those `peers` that supply the block of `snapshot` to `holding_stake`. Returns true once that is
+/// over 1/3 of the total, and so includes a correct validator.
+fn find_correct_holder(
+    fetcher: &mut Fetcher,
+    sets: &SetHistory,
+    peers: &[ValidatorId],
+    snapshot: &BlockSummary,
+    holding_stake: &mut u64,
+) -> bool {
+    let committee = sets.get_committee(snapshot.header.slot);
+    let total_stake: u64 = committee.get_set().list_stakes().iter().sum();
+    let mut transfers = Transfers::new(fetcher);
+    request_block(&mut transfers, sets, peers, snapshot.header.height).any(|(peer, reply)| {
+        if reply.is_ok_and(|block| block.is_some_and(|stored| stored.result == snapshot.result)) {
+            *holding_stake += committee.get_stake(peer);
+        }
+        *holding_stake > total_stake / 3
+    })
 }
 
 /// Follows the parent ids from `descendant` to the highest local block. Returns false if `peers` lack a header.
@@ -191,12 +210,16 @@ pub(super) fn check_snapshot_chain(
     let is_new = height == 0 && witnesses.restart_slot == Some(Slot::GENESIS);
     if !is_new && witnesses.restart_slot.is_some_and(|slot| snapshot.header.slot > slot) {
         let is_certified = snapshot.header.slot <= witnesses.certified_slot;
+        // In an overlay, the connected peers have under 1/3 of the stake.
+        let unconnected_members = witnesses.list_unconnected_members(sets, snapshot.header.slot);
+        let mut holding_stake = 0;
         ensure!(
             (is_certified && is_linked)
-                || witnesses.has_correct_holder(fetcher, sets, snapshot)
+                || find_correct_holder(fetcher, sets, &witnesses.peers, snapshot, &mut holding_stake)
                 || (is_certified
                     && has_local_block
-                    && check_descent(chain, fetcher, sets, &witnesses.peers, snapshot)?),
+                    && check_descent(chain, fetcher, sets, &witnesses.peers, snapshot)?)
+                || find_correct_holder(fetcher, sets, &unconnected_members, snapshot, &mut holding_stake),
             "no headers link the block at height {} to the stored chain, and the peers that supply it have at most \
              1/3 of the stake; {REMEDY}",
             snapshot.header.height
@@ -222,8 +245,8 @@ pub(super) fn check_peer_chains(
     check_adjacent_blocks(chain, block.as_slice()).map(|()| block.is_some())
 }
 
-/// Asks `peers` for the block at `height` on the first call of `next`. Yields each peer's verified block, or `None` if
-/// it reports a gap in its history.
+/// Asks `peers` for the block at `height`, from the first call of `next` on. Yields each peer's verified block, or `None`
+/// if it reports a gap in its history.
 fn request_block(
     transfers: &mut Transfers<'_>,
     sets: &SetHistory,
@@ -232,7 +255,7 @@ fn request_block(
 ) -> impl Iterator<Item = (ValidatorId, anyhow::Result<Option<StoredBlock>>)> {
     let mut unasked_peers = peers.iter();
     std::iter::from_fn(move || {
-        for peer in &mut unasked_peers {
+        for peer in unasked_peers.by_ref().take(MAX_REQUEST_COUNT - transfers.active.len()) {
             transfers.start_transfer(*peer, Object::Blocks { heights: height..height + 1 });
         }
         let completion = transfers.wait_for_completion(None)?;

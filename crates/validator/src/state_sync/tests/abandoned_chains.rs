@@ -168,6 +168,23 @@ fn after_a_restart_a_snapshot_needs_a_link_or_a_correct_holder() {
     check_snapshot(&lagging, vec![Chain::with_height(0), Chain::with_height(10)], restart_slot).unwrap();
 }
 
+/// In an overlay, the connected peers have under 1/3 of the stake.
+#[test]
+fn a_validator_that_is_not_connected_counts_as_a_holder_of_a_snapshot() {
+    for (fork_height, expected) in [(u64::MAX, true), (6, false)] {
+        let source = Chain::with_height(10);
+        let histories = vec![build_history(10, fork_height, 0..9), build_history(10, u64::MAX, 0..9)];
+        let (mut fetcher, _) = connect_peers(histories, true);
+        let ancestors = vec![source.blocks[9].summary];
+        let sidecar = SnapshotSidecar { finality: source.build_confirmation(), ancestors };
+        let witnesses = Witnesses { restart_slot: Some(Slot::GENESIS), ..build_witnesses(&[1], Slot(20)) };
+        let (local_chain, sets) = (Chain::with_height(4), source.build_sets());
+        let result =
+            check_snapshot_chain(&local_chain, &mut fetcher, &sets, &witnesses.peers, &witnesses, &sidecar);
+        assert_eq!(result.is_ok(), expected, "{result:?}");
+    }
+}
+
 #[test]
 fn one_pruned_source_suffices_without_a_restart_or_below_its_plan() {
     for (local_height, restart_slot) in [(4, None), (4, Some(Slot(13))), (0, Some(Slot::GENESIS))] {
