@@ -117,7 +117,8 @@ async fn compare_chains(
     let (validators, stored_height) = (&mut sources.fork_check.validators, store.get_confirmed_height());
     let height = validators.fetch_tip(stored_height).await.map_or(0, |tip| tip.height.min(stored_height));
     let Some(expected) = store.find_block_id(height).filter(|_| height > 0) else { return Ok(()) };
-    let Some(anchor) = validators.fetch_anchor(height).await.filter(|anchor| anchor.block_id != expected)
+    let Some(anchor) =
+        validators.fetch_anchor(height, false).await.filter(|anchor| anchor.block_id != expected)
     else {
         return Ok(());
     };

@@ -24,6 +24,8 @@ pub(crate) struct LinkedPrefix {
 pub(crate) struct ForkCheck {
     chain_id: ChainId,
     pub validators: ValidatorChain,
+    /// Whether no validator answered for the last page.
+    pub is_unanswered: bool,
     header_sources: HeaderEndpoints,
     /// The last anchor with its ancestors, which serve every page below it.
     linked: Option<(Anchor, LinkedIds)>,
@@ -31,7 +33,13 @@ pub(crate) struct ForkCheck {
 
 impl ForkCheck {
     pub fn new(chain_id: ChainId, validators: ValidatorChain, endpoints: Vec<Endpoint>) -> Self {
-        Self { chain_id, validators, header_sources: HeaderEndpoints { endpoints, index: 0 }, linked: None }
+        Self {
+            chain_id,
+            validators,
+            is_unanswered: false,
+            header_sources: HeaderEndpoints { endpoints, index: 0 },
+            linked: None,
+        }
     }
 
     /// Links the unverified `page` to a block of the validators. Returns `None` if no validator that answers has
@@ -42,7 +50,12 @@ impl ForkCheck {
         page: &[RawBlock],
         requires_holder: bool,
     ) -> anyhow::Result<Option<LinkedPrefix>> {
-        let Some(tip) = self.validators.fetch_tip(first_height).await else { return Ok(None) };
+        let tip = self.validators.fetch_tip(first_height).await;
+        self.is_unanswered = tip.is_none();
+        let Some(tip) = tip else {
+            tracing::info!(first_height, block_count = page.len(), "no validator reports its chain");
+            return Ok(None);
+        };
         if tip.height < first_height {
             ensure!(
                 !(requires_holder && tip.is_proven),
@@ -68,7 +81,7 @@ impl ForkCheck {
         if let Some((anchor, ids)) = self.linked.take()
             && (heights.end..=tip.height).contains(&anchor.height)
         {
-            match self.validators.fetch_anchor(anchor.height).await {
+            match self.validators.fetch_anchor(anchor.height, anchor.is_proven).await {
                 Some(latest) if latest.is_proven && latest.block_id == anchor.block_id => {
                     return Ok((latest, ids));
                 }

@@ -314,7 +314,7 @@ impl Freshness {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures_util::FutureExt;
     use mesa_testnet::{NetworkDirectory, TestNetwork};
 
@@ -322,7 +322,7 @@ mod tests {
 
     const STAKES: [u64; 4] = [2, 2, 1, 1];
 
-    fn build_freshness() -> Freshness {
+    pub fn build_freshness() -> Freshness {
         let temporary = tempfile::tempdir().unwrap();
         let mut genesis =
             TestNetwork::new_local(4).write_genesis(&NetworkDirectory::new(temporary.path())).unwrap();

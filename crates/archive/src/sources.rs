@@ -32,6 +32,9 @@ const SET_POLL_INTERVAL_SLOTS: u64 = 128;
 /// The limits on consecutive blocks without a confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 512 << 20;
 const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
+/// A batch of pages ends once it has this size.
+const MAX_BATCH_BYTES: usize = 128 << 20;
+const MAX_BATCH_BLOCKS: usize = 100_000;
 
 /// A connection that is opened when it is needed, and closed after a transport failure.
 pub(crate) struct Endpoint {
@@ -112,6 +115,9 @@ pub(crate) struct Sources {
     omits_receipts: bool,
     index: usize,
     turn_start_time: Instant,
+    /// Whether no validator answered for the last verified page. Each such query may take [`REQUEST_TIMEOUT`], so the
+    /// next one covers a batch of pages.
+    is_batching: bool,
     /// Whether the current source had no further blocks when it last answered.
     pub is_at_tip: bool,
     next_set_poll_slot: Slot,
@@ -139,6 +145,7 @@ impl Sources {
             omits_receipts,
             index: rand::random_range(0..addresses.len()),
             turn_start_time: Instant::now(),
+            is_batching: false,
             is_at_tip: false,
             next_set_poll_slot: Slot(0),
             last_warning_time: None,
@@ -153,6 +160,10 @@ impl Sources {
     ) -> Option<VerifiedPage> {
         if self.turn_start_time.elapsed() > MAX_TURN_DURATION {
             self.select_next_source();
+            // The validators have just failed to answer, and each would time out in its turn.
+            if self.is_batching && self.validator_count < self.endpoints.len() {
+                self.index = self.index.max(self.validator_count);
+            }
         }
         let mut failures = Vec::new();
         for _ in 0..self.endpoints.len() {
@@ -195,7 +206,11 @@ impl Sources {
         first_height: u64,
         target: &mut LinkTarget<'_>,
     ) -> anyhow::Result<VerifiedPage> {
+        let is_batching = std::mem::take(&mut self.is_batching);
         let mut blocks = self.fetch_confirmed_page(first_height).await?;
+        if is_batching {
+            self.append_next_pages(first_height, &mut blocks).await;
+        }
         let LinkedPrefix { block_count, is_proven, holder_id } =
             self.link_page(first_height, &blocks, target).await?;
         // The headers are not verified yet, so a confirmation must cover the linked one. It then covers its ancestors.
@@ -206,7 +221,22 @@ impl Sources {
         self.poll_sets(blocks[block_count - 1].header.slot, holder_id).await?;
         let mut blocks = verify_blocks(&self.sets.history, first_height, blocks, self.omits_receipts)?;
         blocks.truncate(block_count);
+        self.is_batching = std::mem::take(&mut self.fork_check.is_unanswered);
         Ok(VerifiedPage { blocks, is_proven })
+    }
+
+    /// Extends `blocks`, which start at `first_height`, until the current source's tip, a failure or a batch limit.
+    async fn append_next_pages(&mut self, first_height: u64, blocks: &mut Vec<RawBlock>) {
+        let (mut byte_count, start_time) = (count_bytes(blocks), Instant::now());
+        while !self.is_at_tip
+            && byte_count < MAX_BATCH_BYTES
+            && blocks.len() < MAX_BATCH_BLOCKS
+            && start_time.elapsed() < MAX_TURN_DURATION
+            && let Ok(page) = self.fetch_confirmed_page(first_height + blocks.len() as u64).await
+        {
+            byte_count += count_bytes(&page);
+            blocks.extend(page);
+        }
     }
 
     async fn link_page(
@@ -260,8 +290,7 @@ impl Sources {
             let Response { context, value: page } = self.endpoints[self.index].read(&method, options).await?;
             self.is_at_tip = page.is_empty() || next_height + page.len() as u64 > context.height;
             let timeout = if page.is_empty() { MAX_IDLE_DURATION } else { MAX_TURN_DURATION };
-            byte_count +=
-                page.iter().map(|block| block.payload.0.len() + block.receipts.0.len()).sum::<usize>();
+            byte_count += count_bytes(&page);
             blocks.extend(page);
             if let Some(last_index) = blocks.iter().rposition(|block| block.confirmation.is_some()) {
                 blocks.truncate(last_index + 1);
@@ -276,6 +305,10 @@ impl Sources {
             );
         }
     }
+}
+
+fn count_bytes(blocks: &[RawBlock]) -> usize {
+    blocks.iter().map(|block| block.payload.0.len() + block.receipts.0.len()).sum()
 }
 
 /// The last of `blocks` has a confirmation.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::{GetBlock, GetStatus};
-use mesa_api::{ReadOptions, Response};
+use mesa_api::{ReadOptions, Readiness, Response};
 use mesa_client::{ClientError, Connection};
 use mesa_types::{BlockId, ChainId, Slot, ValidatorId};
 use rand::seq::IteratorRandom;
@@ -43,6 +43,11 @@ pub(crate) struct ValidatorTip {
 /// By validator id.
 type Answers<T> = [Option<T>];
 
+/// Whether the validators that have not denied having a block hold over 1/3 of the stake.
+fn can_prove_block(freshness: &Freshness, ids: &Answers<Option<BlockId>>) -> bool {
+    freshness.includes_honest_validator(ids.iter().map(|id| *id != Some(None)))
+}
+
 pub(crate) struct ValidatorChain {
     /// By validator id.
     pub endpoints: Vec<Option<Endpoint>>,
@@ -57,8 +62,9 @@ impl ValidatorChain {
         Self { endpoints: (0..).zip(addresses).map(build_endpoint).collect(), freshness }
     }
 
-    /// Sends a request to every validator, and returns as soon as the answers satisfy `is_sufficient`.
-    async fn query_validators<T, F: Future<Output = Result<T, ClientError>>>(
+    /// Sends a request to every validator, and returns as soon as the answers satisfy `is_sufficient`. A result of
+    /// `None` counts as no answer.
+    async fn query_validators<T, F: Future<Output = Result<Option<T>, ClientError>>>(
         &mut self,
         send_request: impl Fn(Connection) -> F + Copy,
         is_sufficient: impl Fn(&Answers<T>) -> bool,
@@ -67,7 +73,7 @@ impl ValidatorChain {
         let mut requests = FuturesUnordered::from_iter(self.endpoints.iter_mut().enumerate().filter_map(
             |(id, endpoint)| {
                 let request = endpoint.as_mut()?.run_request(send_request);
-                Some(async move { (id, request.await.ok()) })
+                Some(async move { (id, request.await.ok().flatten()) })
             },
         ));
         let mut deadline = None;
@@ -85,17 +91,20 @@ impl ValidatorChain {
         answers
     }
 
-    /// Returns `None` if no validator answers. Slow validators are awaited only for a tip below `min_height`.
+    /// Returns `None` if no validator with a chain answers. Slow validators are awaited only for a tip below `min_height`.
     pub async fn fetch_tip(&mut self, min_height: u64) -> Option<ValidatorTip> {
         let freshness = self.freshness.clone();
         let is_reached = |heights: &Answers<u64>, height| {
             freshness.includes_honest_validator(heights.iter().map(|other| *other >= Some(height)))
         };
         let fetch_height = |connection: Connection| async move {
-            Ok(connection.call(&GetStatus {}).await?.value.confirmed_height)
+            Ok(Some(connection.call(&GetStatus {}).await?.value.confirmed_height))
         };
         let heights = self.query_validators(fetch_height, |heights| is_reached(heights, min_height)).await;
         let reported = heights.iter().flatten().copied();
+        if reported.clone().max()? == 0 && !self.has_validator_with_chain().await {
+            return None;
+        }
         let proven_height = reported.clone().filter(|height| is_reached(&heights, *height)).max();
         let height = proven_height.or(reported.max())?;
         let holder_id =
@@ -103,8 +112,19 @@ impl ValidatorChain {
         Some(ValidatorTip { height, is_proven: proven_height.is_some(), holder_id })
     }
 
-    /// Returns the block at `height` that is proven, or else the one that most validators have.
-    pub async fn fetch_anchor(&mut self, height: u64) -> Option<Anchor> {
+    /// Whether a validator answers that is not catching up from an empty disk, which shows nothing about the chain.
+    async fn has_validator_with_chain(&mut self) -> bool {
+        let check_status = |connection: Connection| async move {
+            let status = connection.call(&GetStatus {}).await?.value;
+            Ok((status.confirmed_height > 0 || status.node.readiness != Readiness::CatchingUp).then_some(()))
+        };
+        let has_answer = |answers: &Answers<()>| answers.iter().any(Option::is_some);
+        has_answer(&self.query_validators(check_status, has_answer).await)
+    }
+
+    /// Returns the block at `height` that is proven, or else the one that most validators have. With
+    /// `requires_proof`, slow validators are awaited only while they can complete a proof.
+    pub async fn fetch_anchor(&mut self, height: u64, requires_proof: bool) -> Option<Anchor> {
         let freshness = self.freshness.clone();
         let select_anchor = |ids: &Answers<Option<BlockId>>| {
             let list_holders = |block_id| ids.iter().map(move |other| *other == Some(Some(block_id)));
@@ -122,12 +142,15 @@ impl ValidatorChain {
         let fetch_id = move |connection: Connection| async move {
             let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
             match connection.read(&GetBlock { height: Some(height) }, options).await {
-                Ok(Response { value, .. }) => Ok(Some(value.id)),
-                Err(error) if error.get_code().is_some() => Ok(None),
+                Ok(Response { value, .. }) => Ok(Some(Some(value.id))),
+                Err(error) if error.get_code().is_some() => Ok(Some(None)),
                 Err(error) => Err(error),
             }
         };
-        let is_sufficient = |ids: &Answers<_>| select_anchor(ids).is_some_and(|anchor| anchor.is_proven);
+        let is_sufficient = |ids: &Answers<_>| {
+            select_anchor(ids).is_some_and(|anchor| anchor.is_proven)
+                || (requires_proof && !can_prove_block(&freshness, ids))
+        };
         select_anchor(&self.query_validators(fetch_id, is_sufficient).await)
     }
 
@@ -136,11 +159,27 @@ impl ValidatorChain {
         let mut distance = FIRST_PROBE_DISTANCE;
         loop {
             height = height.min(tip.height);
-            let anchor = self.fetch_anchor(height).await;
+            let anchor = self.fetch_anchor(height, tip.is_proven && height < tip.height).await;
             if height == tip.height || anchor.is_some_and(|anchor| anchor.is_proven || !tip.is_proven) {
                 return anchor;
             }
             (height, distance) = (height.saturating_add(distance), distance.saturating_mul(2));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::freshness::tests::build_freshness;
+
+    #[test]
+    fn a_proof_is_possible_only_while_over_a_third_of_the_stake_has_not_denied_the_block() {
+        // The stakes are 2, 2, 1 and 1.
+        let (freshness, denied, held) = (build_freshness(), Some(None), Some(Some(BlockId::ZERO)));
+        assert!(!can_prove_block(&freshness, &[None, denied, denied, denied]));
+        assert!(!can_prove_block(&freshness, &[denied, denied, held, None]));
+        assert!(can_prove_block(&freshness, &[None, denied, denied, None]));
+        assert!(can_prove_block(&freshness, &[None, denied, held, denied]));
     }
 }

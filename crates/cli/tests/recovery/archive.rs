@@ -6,6 +6,7 @@ mod forged_reports;
 mod history_loss;
 mod restored_answers;
 mod retired_keys;
+mod validator_outage;
 
 use std::fs::File;
 use std::io::{Read, Write};

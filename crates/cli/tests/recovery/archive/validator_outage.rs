@@ -1,0 +1,50 @@
+//! An archive that copies blocks from another while no validator can report the chain.
+
+use mesa_client::api::limits::MAX_PAGE_ITEMS;
+
+use super::*;
+
+/// Starts a network of one validator, and an archive that has more than `min_height` blocks. Returns its height too.
+fn start_source(min_height: u64) -> (PaymentCluster, Archive, u64) {
+    let mut layout = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    layout.parameters.slot_duration_ms = Some(5);
+    let network = PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new());
+    let (mut source, mut height) = (Archive::new(), 0);
+    source.start_process(&network.cluster, &[]);
+    while height <= min_height {
+        let status = source.wait_until_status(&network, |status| status.confirmed_height > height + 100);
+        height = status.confirmed_height;
+    }
+    (network, source, height)
+}
+
+#[test]
+fn one_unanswered_query_of_the_validators_covers_several_pages() {
+    let (mut network, source, height) = start_source(2 * MAX_PAGE_ITEMS as u64);
+    network.cluster.kill_all().unwrap();
+    let mut archive = Archive::new();
+    archive.start_process(&network.cluster, &[source.get_address()]);
+    archive.wait_until_status(&network, |status| status.confirmed_height >= height);
+    let log = archive.read_log();
+    let parse_count = |line: &str| line.split_once("block_count=")?.1.trim().parse::<usize>().ok();
+    let queries = log.lines().filter(|line| line.contains("no validator reports its chain"));
+    let block_counts = Vec::from_iter(queries.filter_map(parse_count));
+    assert!(block_counts.iter().any(|count| *count > MAX_PAGE_ITEMS), "blocks per query: {block_counts:?}");
+}
+
+#[test]
+fn validators_with_empty_disks_do_not_stop_the_exchange_between_archives() {
+    let (mut network, mut source) = (PaymentCluster::start(build_tuning()), Archive::new());
+    source.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    source.assert_has_payments(&network);
+    network.cluster.kill_all().unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network.cluster.start_stopped().unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.wait_until_status(index, |_| true).unwrap();
+    }
+    let (mut archive, height) = (Archive::new(), network.get_last_payment_height());
+    archive.start_process(&network.cluster, &[source.get_address()]);
+    archive.wait_until_status(&network, |status| status.confirmed_height >= height);
+}
