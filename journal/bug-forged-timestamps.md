@@ -20,3 +20,5 @@ just then still move the time. The smallest case is `known_issue_a_wrong_clock_d
 without trusting its own clock, so closing this would let wrong clocks stop the ledger.
 
 **Test.** `leader_clock::tests`, where the constant forger and the restarted clock were expected failures before; `consensus/tests/timestamps.rs`; and on real processes `forged_timestamps_neither_move_nor_reverse_block_times`.
+
+A later exception for leaders of 0.3.0 is in `bug-ack-rule-demotes-skewed-old-leaders.md`.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::ensure;
 use futures_util::future::join_all;
 use mesa_client::Connection;
 use mesa_crypto::{Backend, Committee, SetHistory};
@@ -37,6 +38,7 @@ impl StoredSets {
     }
 
     /// Returns once the sets include `config.trusted_set`, if there is one. See [`wait_for_trusted_set`].
+    /// It fails if every validator answers without that set.
     pub fn wait_for_trusted_set(&self, config: &ArchiveConfig) -> anyhow::Result<()> {
         let Some(hash) = config.trusted_set else { return Ok(()) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -46,10 +48,19 @@ impl StoredSets {
             tokio::time::timeout(HISTORY_TIMEOUT, request).await.ok()?.ok()?;
             Some(history)
         };
+        let validator_count = config.validator_addresses.iter().filter(|address| !address.is_empty()).count();
         wait_for_trusted_set(&self.history, hash, &self.data_directory, || {
             let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
             let requests = addresses.filter(|address| !address.is_empty()).map(&fetch_history);
-            runtime.block_on(join_all(requests)).into_iter().flatten().collect()
+            let histories = runtime.block_on(join_all(requests));
+            ensure!(
+                validator_count == 0
+                    || histories[..validator_count].iter().any(Option::is_none)
+                    || histories.iter().flatten().any(|history| history.find_number(hash).is_some()),
+                "all {validator_count} validators answer, and none proves trusted_set {hash}; remove trusted_set \
+                 if it predates a restore, or set it to the hash that `mesa admin validators` prints"
+            );
+            Ok(histories.into_iter().flatten().collect())
         })?;
         *self.stored_number.lock() = self.history.get_latest().get_set().number;
         Ok(())

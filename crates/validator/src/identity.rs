@@ -77,7 +77,7 @@ impl Identity {
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = config.trusted_set {
-            wait_for_trusted_set(sets, hash, directory.get_path(), || discovery.sample_histories(sets))?;
+            wait_for_trusted_set(sets, hash, directory.get_path(), || Ok(discovery.sample_histories(sets)))?;
         }
         let goal = format!("a validator set with key {key} of {}", config.key_file.display());
         let has_stake = |committee: &Committee| {
@@ -193,6 +193,14 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
         set_number == 0,
         "the network has reached validator set {set_number}; start without --initialize"
     );
+    if let Some(hash) = config.trusted_set {
+        ensure!(
+            identity.sets.find_number(hash).is_some(),
+            "trusted_set {hash} is not the genesis set of chain {}; remove trusted_set if this chain has yet to \
+             start, as after a restore, and otherwise start without --initialize",
+            identity.chain_id
+        );
+    }
     let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
     ensure!(
         directory.list_snapshots()?.is_empty(),

@@ -175,7 +175,8 @@ pub(crate) fn read_system_time_ms() -> u64 {
 /// Builds the clock on the timestamps of the confirmed blocks.
 pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> SharedClock {
     let rule = BlockTimeRule::new(&identity.genesis);
-    let mut clock = LeaderClock::new(rule, identity.validator, read_system_time_ms());
+    let is_overlay = identity.genesis.validators.len() > mesa_consensus::MAX_FULL_MESH_VALIDATORS;
+    let mut clock = LeaderClock::new(rule, is_overlay, identity.validator, read_system_time_ms());
     let heights = rule.list_input_heights(store.get_position(ReadLevel::Confirmed).height);
     // If the history lacks them, the clock waits for the timestamps of new blocks.
     for (height, timestamp_ms) in heights.clone().zip(store.read_timestamps(heights).unwrap_or_default()) {

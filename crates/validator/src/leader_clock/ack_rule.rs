@@ -13,6 +13,8 @@ use crate::mempool_service::read_system_time_ms;
 
 /// How far a block time may exceed our corrected clock. A slower clock still raises its timestamps to that time.
 const MAX_LEAD_MS: u64 = MAX_RAISE_MS - CLOCK_TOLERANCE_MS;
+/// Every build that supports this rules version raises its timestamps to the parent's time.
+const MIN_RAISING_RULES_VERSION: u8 = 4;
 
 /// The clock of the mempool thread, which the consensus thread consults.
 #[derive(Clone)]
@@ -51,7 +53,7 @@ impl LeaderClock {
         let Some(mut timestamps) = self.list_input_timestamps(height - 1, ancestor_timestamps) else {
             return true;
         };
-        let parent_time_ms = self.rule.compute_time(&timestamps);
+        let parent_time_ms = self.compute_time(&timestamps);
         let status = self.offsets.compute_status(stakes);
         let clock_ms = correct_time(now_ms, status);
         // A leader rounds the parent's time up to mark its timestamp.
@@ -68,6 +70,11 @@ impl LeaderClock {
         if timestamp_ms > max_time_ms {
             return self.rule.compute_time(&timestamps) <= max_time_ms;
         }
+        // Release 0.3.0 never raises a timestamp, and no median absorbs its ordinary skew if the window is 1.
+        if self.rule.window == 1 && header.rules_version < MIN_RAISING_RULES_VERSION {
+            return parent_time_ms - timestamp_ms < CLOCK_TOLERANCE_MS
+                && timestamp_ms.saturating_add(MAX_LEAD_MS) >= clock_ms;
+        }
         // While the time stands still, correct leaders raise their timestamps to it, and take over the median.
         timestamps.extend(std::iter::repeat_n(parent_time_ms, self.rule.window as usize / 2 + 1));
         self.rule.list_descents(&timestamps).is_empty()
@@ -76,11 +83,15 @@ impl LeaderClock {
     /// Lists the timestamps that give the time of the block at `height`, or returns `None` if one is unknown.
     /// `unconfirmed_timestamps` descend from that block's.
     fn list_input_timestamps(&self, height: u64, unconfirmed_timestamps: &[u64]) -> Option<Vec<u64>> {
-        let find_timestamp = |other_height| match unconfirmed_timestamps.get((height - other_height) as usize)
-        {
-            None if other_height <= self.confirmed_height => self.timestamps.get(&other_height).copied(),
-            timestamp_ms => timestamp_ms.copied(),
-        };
-        self.rule.list_input_heights(height).map(find_timestamp).collect()
+        let heights = self.rule.list_input_heights(height);
+        let input_count = (heights.end - heights.start) as usize;
+        let mut timestamps = Vec::with_capacity(input_count);
+        timestamps.extend(unconfirmed_timestamps.iter().take(input_count));
+        let end_height = heights.end - timestamps.len() as u64;
+        if end_height <= self.confirmed_height + 1 {
+            timestamps.extend(self.iter_timestamps_descending(heights.start..end_height));
+        }
+        timestamps.reverse();
+        (timestamps.len() == input_count).then_some(timestamps)
     }
 }

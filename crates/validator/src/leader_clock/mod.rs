@@ -12,7 +12,9 @@ mod offsets;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use mesa_consensus::window::is_last_slot;
 use mesa_storage::BlockTimeRule;
@@ -60,6 +62,7 @@ pub(crate) struct BlockTiming {
 /// Every `now_ms` is the system time, and every `stakes` is indexed by validator.
 pub(crate) struct LeaderClock {
     rule: BlockTimeRule,
+    is_overlay: bool,
     validator: ValidatorId,
     offsets: ClockOffsets,
     /// The header timestamps of the latest blocks, by height.
@@ -70,12 +73,15 @@ pub(crate) struct LeaderClock {
     built_block_count: u64,
     suspension: Option<Suspension>,
     last_suspended_height: u64,
+    /// The last argument and result of `compute_time`. A block's arrival and its ACK both need its parent's time.
+    cached_time: RefCell<(Vec<u64>, u64)>,
 }
 
 impl LeaderClock {
-    pub fn new(rule: BlockTimeRule, validator: ValidatorId, now_ms: u64) -> Self {
+    pub fn new(rule: BlockTimeRule, is_overlay: bool, validator: ValidatorId, now_ms: u64) -> Self {
         Self {
             rule,
+            is_overlay,
             validator,
             offsets: ClockOffsets::new(validator),
             timestamps: BTreeMap::new(),
@@ -84,6 +90,7 @@ impl LeaderClock {
             built_block_count: 0,
             suspension: Some(Suspension { end_time_ms: now_ms, block_count: 0, resumption_ms: None }),
             last_suspended_height: 0,
+            cached_time: RefCell::default(),
         }
     }
 
@@ -190,11 +197,12 @@ impl LeaderClock {
         height <= self.last_suspended_height + OMISSION_GRACE_BLOCKS
     }
 
-    /// A suspension lasts half a window, and must not cost more than its outage. Otherwise the timeouts of a few dead
-    /// leaders would keep an overlay, whose slots are long, suspended.
+    /// A suspension lasts half a window. In an overlay it must not cost more than its outage, because each dead leader
+    /// costs a whole timeout there, and a few would keep packing suspended.
     fn get_min_outage_ms(&self) -> u64 {
         let BlockTimeRule { window, slot_duration_ms } = self.rule;
-        MIN_OUTAGE_MS.max(window / 2 * slot_duration_ms) + 2 * slot_duration_ms
+        let suspension_ms = if self.is_overlay { window / 2 * slot_duration_ms } else { 0 };
+        MIN_OUTAGE_MS.max(suspension_ms) + 2 * slot_duration_ms
     }
 
     fn get_suspension_limit(&self) -> u64 {
@@ -216,7 +224,10 @@ impl LeaderClock {
     /// Whether the time of the block at `height` is between the end of the last outage and the present.
     fn has_passed_outage(&self, now_ms: u64, status: ClockStatus, height: u64) -> bool {
         let Some(suspension) = &self.suspension else { return true };
-        let times = correct_time(suspension.end_time_ms, status).saturating_sub(CLOCK_TOLERANCE_MS)
+        // A time that still lags the outage advances by a slot per block, and may reach its end before the median moves.
+        let advance_ms = if self.is_overlay { 0 } else { self.rule.window / 2 * self.rule.slot_duration_ms };
+        let end_time_ms = suspension.end_time_ms.saturating_add(advance_ms).min(now_ms);
+        let times = correct_time(end_time_ms, status).saturating_sub(CLOCK_TOLERANCE_MS)
             ..correct_time(now_ms, status).saturating_add(MAX_RAISE_MS);
         matches!(status, ClockStatus::Agreed | ClockStatus::Wrong(_))
             && self.compute_block_time(height).is_some_and(|time_ms| times.contains(&time_ms))
@@ -224,12 +235,25 @@ impl LeaderClock {
 
     /// Returns `None` if too few timestamps are known, as after a state sync.
     fn compute_block_time(&self, height: u64) -> Option<u64> {
-        let heights = self.rule.list_input_heights(height).rev();
-        let mut timestamps =
-            Vec::from_iter(heights.map_while(|height| self.timestamps.get(&height).copied()));
+        let mut timestamps = Vec::with_capacity(2 * self.rule.window as usize);
+        timestamps.extend(self.iter_timestamps_descending(self.rule.list_input_heights(height)));
         timestamps.reverse();
-        (timestamps.len() as u64 >= height.clamp(1, self.rule.window))
-            .then(|| self.rule.compute_time(&timestamps))
+        (timestamps.len() as u64 >= height.clamp(1, self.rule.window)).then(|| self.compute_time(&timestamps))
+    }
+
+    /// Yields the timestamps from the last of `heights` down to the first unknown one.
+    fn iter_timestamps_descending(&self, heights: Range<u64>) -> impl Iterator<Item = u64> {
+        let entries = self.timestamps.range(..heights.end).rev().zip(heights.rev());
+        entries.map_while(|((height, timestamp_ms), expected)| (*height == expected).then_some(*timestamp_ms))
+    }
+
+    /// Calls [`BlockTimeRule::compute_time`], unless the last call had the same `timestamps`.
+    fn compute_time(&self, timestamps: &[u64]) -> u64 {
+        let mut cached_time = self.cached_time.borrow_mut();
+        if cached_time.0 != timestamps {
+            *cached_time = (timestamps.to_vec(), self.rule.compute_time(timestamps));
+        }
+        cached_time.1
     }
 }
 

@@ -1,5 +1,6 @@
 //! Seeded chains whose leaders have random stakes, clocks, demotions and outages. A block needs the ACKs of a quorum.
 
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{BlockId, Hash};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -37,6 +38,8 @@ struct TestChain {
     seed: u64,
     random: StdRng,
     rule: BlockTimeRule,
+    rules_version: u8,
+    is_overlay: bool,
     stakes: Vec<u64>,
     validators: Vec<TestValidator>,
     blocks: Vec<TestBlock>,
@@ -61,7 +64,7 @@ impl TestChain {
         let count = random.random_range(4..=10);
         let stakes = Vec::from_iter((0..count).map(|_| random.random_range(1..=max_stake)));
         let validators = Vec::from_iter((0..count).map(|index| TestValidator {
-            clock: LeaderClock::new(rule, ValidatorId(index), START_MS),
+            clock: LeaderClock::new(rule, false, ValidatorId(index), START_MS),
             offset_ms: random.random_range(-200..=200),
             forged_offset_ms: 0,
             is_paused: false,
@@ -71,6 +74,8 @@ impl TestChain {
             seed,
             random,
             rule,
+            rules_version: LATEST_RULES_VERSION,
+            is_overlay: false,
             stakes,
             validators,
             blocks: Vec::new(),
@@ -108,7 +113,7 @@ impl TestChain {
     fn restart_validator(&mut self, index: usize) {
         let validator = &mut self.validators[index];
         let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
-        validator.clock = LeaderClock::new(self.rule, ValidatorId(index as u16), now_ms);
+        validator.clock = LeaderClock::new(self.rule, self.is_overlay, ValidatorId(index as u16), now_ms);
         for TestBlock { header, .. } in &self.blocks[..validator.received_count] {
             validator.clock.record_confirmed(header.height, header.timestamp_ms);
         }
@@ -157,7 +162,7 @@ impl TestChain {
                 validator.clock.plan_block(now_ms, &self.stakes, slot, height);
             let timestamp_ms = timestamp_ms.saturating_add_signed(validator.forged_offset_ms);
             let header = BlockHeader {
-                rules_version: 3,
+                rules_version: self.rules_version,
                 slot,
                 height,
                 parent_id: BlockId::default(),
@@ -288,6 +293,7 @@ fn the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing() {
     for seed in 0..20 {
         let mut chain = TestChain::new(seed, &[257]);
         (chain.rule.slot_duration_ms, chain.block_interval_ms) = (136, 136);
+        chain.is_overlay = true;
         (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
         let first_index = chain.run_start();
         for _ in 0..10 {
@@ -296,6 +302,42 @@ fn the_timeouts_of_dead_leaders_in_an_overlay_suspend_no_packing() {
             chain.run_blocks(40, &[]);
         }
         assert!(chain.blocks[first_index..].iter().all(|block| !block.is_suspended), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_outage_shorter_than_half_a_window_misdates_no_payment_in_a_mesh() {
+    for seed in 0..5 {
+        let mut chain = TestChain::new(seed, &[129]);
+        (chain.rule.slot_duration_ms, chain.block_interval_ms) = (100, 100);
+        (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
+        let first_index = chain.run_start();
+        chain.now_ms += 6_000;
+        chain.run_blocks(200, &[]);
+        chain.assert_payments_are_dated(first_index);
+    }
+}
+
+#[test]
+fn a_window_of_1_tolerates_the_skew_of_unraised_timestamps_only_before_rules_version_4() {
+    let mut chain = TestChain::new(0, &[1]);
+    chain.rules_version = 3;
+    chain.run_start();
+    let (tip, validator) = (chain.blocks.last().unwrap().header, &chain.validators[0]);
+    let now_ms = chain.now_ms.saturating_add_signed(validator.offset_ms);
+    for (rules_version, parent_lag_ms, fall_ms, expected) in [
+        (3, 0, 30, true),
+        (3, 0, 999, true),
+        (3, 0, 1_000, false),
+        // Repeated falls must not add up.
+        (3, 1_990, 30, false),
+        (4, 0, 1, false),
+    ] {
+        let parent_time_ms = now_ms - parent_lag_ms;
+        let timestamp_ms = parent_time_ms - fall_ms;
+        let header = BlockHeader { rules_version, height: tip.height + 2, timestamp_ms, ..tip };
+        let is_permitted = validator.clock.permits_block(now_ms, &chain.stakes, &header, &[parent_time_ms]);
+        assert_eq!(is_permitted, expected, "version {rules_version}, fall of {fall_ms} ms");
     }
 }
 

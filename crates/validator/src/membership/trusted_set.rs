@@ -19,11 +19,11 @@ pub fn wait_for_trusted_set(
     sets: &SetHistory,
     trusted_hash: Hash,
     data_directory: &Path,
-    mut fetch_histories: impl FnMut() -> Vec<SetHistory>,
+    mut fetch_histories: impl FnMut() -> anyhow::Result<Vec<SetHistory>>,
 ) -> anyhow::Result<()> {
     let mut round_index = 0;
     while sets.find_number(trusted_hash).is_none() {
-        let histories = fetch_histories();
+        let histories = fetch_histories()?;
         let copy_trusted =
             |history: &SetHistory| Some(history.copy_prefix(history.find_number(trusted_hash)?));
         if let Some(history) = histories.iter().find_map(copy_trusted) {
@@ -33,7 +33,10 @@ pub fn wait_for_trusted_set(
         }
         if round_index % LOG_INTERVAL_ROUNDS == 0 {
             let answer_count = histories.len();
-            tracing::warn!(answer_count, "waiting for a peer that proves trusted_set {trusted_hash}");
+            tracing::warn!(
+                answer_count,
+                "waiting for a peer that proves trusted_set {trusted_hash}; remove that key if it predates a restore"
+            );
         }
         round_index += 1;
         std::thread::sleep(RETRY_INTERVAL);

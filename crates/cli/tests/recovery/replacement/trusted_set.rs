@@ -94,3 +94,44 @@ fn retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive() {
     assert!(run_join(&genuine, &["--trusted-set", &set.compute_hash().to_string()]).status.success());
     assert_eq!(Config::load(&directory.get_config_path(2)).unwrap().trusted_set, Some(set.compute_hash()));
 }
+
+#[test]
+fn a_trusted_set_of_another_chain_fails_at_once_with_the_remedy() {
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let (directory, hash) = (cluster.get_directory().clone(), mesa_types::Hash::digest(&[b"old set"]));
+
+    let (config_path, log_path) =
+        (directory.get_path().join("archive.toml"), directory.get_path().join("log"));
+    let port = PortReservation::reserve_ports(1).unwrap();
+    let config = format!(
+        "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
+         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\ntrusted_set = '{hash}'\ntuning.core_count = 1",
+        port.base_port,
+        cluster.list_rpc_addresses(),
+    );
+    std::fs::write(&config_path, config).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["archive", "--config"]).arg(&config_path).stderr(File::create(&log_path).unwrap());
+    let mut archive = Node(spawn_child(command).unwrap());
+    let has_remedy = || std::fs::read_to_string(&log_path).unwrap().contains("remove trusted_set");
+    cluster.wait_until_status(0, |_| has_remedy()).unwrap();
+    assert!(!archive.0.wait().unwrap().success());
+
+    cluster.wipe_validator(0).unwrap();
+    let config_path = directory.get_config_path(0);
+    let run_initialize = |hash| {
+        Config { trusted_set: Some(hash), ..Config::load(&config_path).unwrap() }.save(&config_path).unwrap();
+        Command::new(PROGRAM)
+            .args(["validator", "--initialize", "--config"])
+            .arg(&config_path)
+            .output()
+            .unwrap()
+    };
+    let output = run_initialize(hash);
+    assert!(!output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("remove trusted_set"), "{output:?}");
+    let output =
+        run_initialize(ValidatorSet::from_genesis(&directory.read_genesis().unwrap()).compute_hash());
+    assert!(output.status.success(), "{output:?}");
+}
