@@ -7,3 +7,4 @@
   Ignoring the key on a successor was rejected: that chain's own retired keys could then forge a set.
 - **Cost.** A new archive whose listed validators all lag behind `trusted_set` exits instead of waiting.
 - **Test.** `a_trusted_set_of_another_chain_fails_at_once_with_the_remedy`.
+  Without the check, `--initialize` succeeded in it. The archive half was not run without its fix.
