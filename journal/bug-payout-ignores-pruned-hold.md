@@ -6,8 +6,8 @@
 
 **Cause.** The hold's reference is only in its record, and the search skipped a hold without one.
 
-**Fix.** The payout stops and names the hold, if a row has its recipient and amount.
+**Fix.** The hold matches each row with its recipient and amount, so the payout stops and names it. A first fix [failed the whole search](bug-restored-hold-blocks-payout.md).
 
-**Cost.** An unrelated row with that recipient and amount needs an archive in `--rpc`, or must wait until the hold ends.
+**Cost.** An unrelated row with that recipient and amount needs an archive in `--rpc`, or `--pay-again=LINE`.
 
-**Test.** `live_hold_with_a_pruned_record_stops_its_row`, which fails with the previous binary.
+**Test.** `live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed`, which fails with the previous binary.

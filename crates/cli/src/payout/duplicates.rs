@@ -10,7 +10,7 @@ use mesa_api::ReadOptions;
 use mesa_api::methods::GetSlot;
 use mesa_types::{Instruction, Transaction};
 
-use super::earlier_payments::{EarlierPayment, Search, Transfer};
+use super::earlier_payments::{EarlierPayment, PaymentRecord, Search, Transfer};
 use super::references::PaymentIndex;
 use super::sheet::MAX_REPORTED_ERRORS;
 use crate::user::execution::Sender;
@@ -20,7 +20,7 @@ use crate::user::journal::{Action, Contents, Cutoff, Decisions, Ending, Entry, R
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
 ///
 /// An edit may change references beyond recognition. So recent payments match with any reference, if most of a list
-/// of several rows then matches.
+/// of several rows then matches. A live hold without a record matches with any reference.
 fn match_payments<'a>(
     transfers: &[Transfer<'_>],
     payments: &'a [EarlierPayment],
@@ -44,7 +44,15 @@ fn match_payments<'a>(
     }));
     let is_copy = list_matches.iter().flatten().count() > (transfers.len() / 2).max(1);
     let matches = if is_copy { list_matches } else { matches };
-    matches.into_iter().map(|index| Some(&payments[index?])).collect()
+    let pruned_holds: HashMap<_, _> = (payments.iter().filter(|earlier| earlier.record.is_none()))
+        .map(|hold| ((hold.payment.wallet, hold.payment.asset, hold.payment.amount), hold))
+        .collect();
+    let select_payment = |(transfer, index): (&Transfer<'_>, Option<usize>)| {
+        let row = &transfer.row.payment;
+        let pruned_hold = pruned_holds.get(&(row.wallet, row.asset, row.amount)).copied();
+        index.map(|index| &payments[index]).or(pruned_hold)
+    };
+    transfers.iter().zip(matches).map(select_payment).collect()
 }
 
 /// Describes, for each of `transfers`, a payment that it matches and that its item of `cutoffs` does not cover.
@@ -189,7 +197,9 @@ impl<'a> Choices<'a> {
             (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
         for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
             let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
-            if let Some(EarlierPayment { id, transaction, slot, .. }) = skipped[index] {
+            if let Some(PaymentRecord { id, transaction, slot, .. }) =
+                skipped[index].and_then(|earlier| earlier.record.as_ref())
+            {
                 ensure!(
                     Transaction::decode(&transaction.0).is_ok(),
                     "cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa"
@@ -269,12 +279,18 @@ impl<'a> Choices<'a> {
 }
 
 fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String {
+    let Some(record) = &earlier.record else {
+        return format!(
+            "live hold {} has its recipient and amount, and a reference that is pruned or precedes a restore",
+            earlier.nonce.unwrap_or_default()
+        );
+    };
     format!(
         "{} at {} with reference \"{}\" by transaction {}{}",
         if earlier.is_live_hold { "held for capture" } else { "paid" },
-        format_time(earlier.timestamp_ms),
+        format_time(record.timestamp_ms),
         escape_for_terminal(&earlier.payment.reference),
-        earlier.id,
+        record.id,
         if is_row_confirmed {
             ", after the --pay-again of an earlier run, whose repetition does not cover it"
         } else {

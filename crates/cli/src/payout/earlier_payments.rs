@@ -33,34 +33,54 @@ pub struct Transfer<'a> {
     pub leg: Leg,
 }
 
-/// A transfer, a leg of a settlement, a capture or a live hold.
-pub struct EarlierPayment {
-    pub payment: Payment,
+/// The transaction that made a payment.
+pub struct PaymentRecord {
     pub id: TransactionId,
     pub transaction: Base64,
     pub slot: Slot,
     pub timestamp_ms: u64,
+}
+
+/// A transfer, a leg of a settlement, a capture or a live hold.
+pub struct EarlierPayment {
+    pub payment: Payment,
+    /// `None` for a live hold whose record is pruned or precedes a restore. Its reference is then unknown.
+    pub record: Option<PaymentRecord>,
     /// Whether it is in the last [`COPY_PERIOD_MS`].
     pub is_recent: bool,
     /// Whether the recipient has yet to capture it.
     pub is_live_hold: bool,
     height: u64,
     /// `None` if the payer is not the transaction's sender.
-    nonce: Option<u64>,
+    pub nonce: Option<u64>,
 }
 
 impl EarlierPayment {
     fn new(record: &TransactionRecord, row: &Payment, payer: WalletId, is_live_hold: bool) -> Self {
         Self {
             payment: Payment { reference: record.reference.clone(), ..*row },
-            id: record.receipt.id,
-            transaction: record.transaction.clone(),
-            slot: record.slot,
-            timestamp_ms: record.timestamp_ms,
+            record: Some(PaymentRecord {
+                id: record.receipt.id,
+                transaction: record.transaction.clone(),
+                slot: record.slot,
+                timestamp_ms: record.timestamp_ms,
+            }),
             is_recent: false,
             is_live_hold,
             height: record.height,
             nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
+        }
+    }
+
+    /// The hold precedes the searched history, which is not pruned, so its height is 0.
+    fn from_pruned_hold(hold: &HoldInfo, row: &Payment) -> Self {
+        Self {
+            payment: Payment { reference: String::new(), ..*row },
+            record: None,
+            is_recent: false,
+            is_live_hold: true,
+            height: 0,
+            nonce: Some(hold.hold_id),
         }
     }
 
@@ -207,17 +227,20 @@ impl Search<'_> {
         let latest = client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value;
         payments.sort_by_key(|payment| payment.height);
         for payment in &mut payments {
-            payment.is_recent = latest.timestamp_ms.saturating_sub(payment.timestamp_ms) < COPY_PERIOD_MS;
+            let Some(record) = &payment.record else { continue };
+            payment.is_recent = latest.timestamp_ms.saturating_sub(record.timestamp_ms) < COPY_PERIOD_MS;
         }
         // The earlier ones are older still.
         let is_old = |payment: &&EarlierPayment| !payment.is_recent && payment.height >= self.first_height;
-        if let Some(payment) = payments.iter().rfind(is_old).filter(|_| verifies_times) {
+        if let Some(payment) = payments.iter().rfind(is_old).filter(|_| verifies_times)
+            && let Some(record) = &payment.record
+        {
             let latest_ms = prove_block_time(client, latest.height).await?;
             let time_ms = prove_block_time(client, payment.height).await?;
             ensure!(
                 latest_ms.saturating_sub(time_ms) >= COPY_PERIOD_MS,
                 "the validator dates transaction {} five days before its latest block, but the proven times are {} and {}",
-                payment.id,
+                record.id,
                 format_time(time_ms),
                 format_time(latest_ms)
             );
@@ -251,14 +274,10 @@ impl Search<'_> {
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
             for hold in holds.iter().filter(|hold| hold.from == account) {
                 let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
-                let record = self.read_nonce_record(hold.hold_id).await?.with_context(|| {
-                    format!(
-                        "live hold {} has the recipient and the amount of a row, and its reference is pruned; list an \
-                         archive in --rpc, or remove the row for wallet {} until the hold has ended",
-                        hold.hold_id, row.wallet
-                    )
-                })?;
-                payments.push(EarlierPayment::new(&record, row, payer, true));
+                payments.push(match self.read_nonce_record(hold.hold_id).await? {
+                    Some(record) => EarlierPayment::new(&record, row, payer, true),
+                    None => EarlierPayment::from_pruned_hold(hold, row),
+                });
             }
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });

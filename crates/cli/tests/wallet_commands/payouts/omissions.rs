@@ -113,7 +113,7 @@ fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
 }
 
 #[test]
-fn live_hold_with_a_pruned_record_stops_its_row() {
+fn live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
     let shell = Shell::start(1);
     let hold = "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
     let record = shell.run_json(hold)["record"].take();
@@ -122,7 +122,13 @@ fn live_hold_with_a_pruned_record_stops_its_row() {
     let command = format!("{command} --dry-run --first-nonce 1 {since}");
     let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
-    shell.assert_failure(&command, "live hold 0 has the recipient and the amount of a row");
+    shell.assert_failure(&command, "line 2: live hold 0 has its recipient and amount");
+    // The second row is unconfirmed, so each run searches.
+    write_list(&shell, "pay.csv", &["3,5,EUR,other", "3,6,EUR,other"]);
+    for option in ["", "--skip-paid", "--pay-again=3"] {
+        shell.assert_failure(&format!("{command} {option}"), "line 2: live hold 0 has");
+    }
+    shell.run_text(&format!("{command} --pay-again=2"));
     write_list(&shell, "pay.csv", &["3,6,EUR,other"]);
     shell.run_text(&command);
 }
