@@ -1,11 +1,13 @@
 """The main key revokes a trade key that consumes the wallet's nonces."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 import pytest
 from conftest import Cluster
 
 from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, is_applied, models
+from mesa_client.errors import KeyChangeIncompleteError, OutcomeUnknownError
 from mesa_client.submission import Outcome
 from mesa_client.transactions import SignedTransaction
 
@@ -69,6 +71,94 @@ async def test_new_key_skips_no_nonce_and_follows_a_revocation(
     assert attempts == [(1, True), (6, True), (31, False), (32, True)]
     info = (await client.get_wallet(alice.id)).value
     assert key in (info.key, info.trade_key)
+
+
+async def supersede_new_key(cluster: Cluster, owner: Wallet, key: str, conflict_count: int) -> None:
+    """Sets an idle trade key, and lets the main key supersede `conflict_count` submissions of `key`."""
+    await supersede_submissions(owner, 0, 0)
+    submit, conflicts = owner.submit_transactions, iter(range(conflict_count))
+
+    async def submit_after_conflict(
+        transactions: Sequence[SignedTransaction], commitment: models.Commitment = "finalized"
+    ) -> list[Outcome]:
+        if bytes.fromhex(key) in transactions[0].encoding and next(conflicts, None) is not None:
+            other_process = await Wallet.open(owner.client, cluster.read_key("alice"))
+            assert is_applied(await other_process.execute_instruction(instructions.noop(), "confirmed"))
+        return await submit(transactions, commitment)
+
+    owner.submit_transactions = submit_after_conflict  # type: ignore[method-assign]
+
+
+@pytest.mark.parametrize("build_change", [instructions.set_trade_key, instructions.rotate_key])
+async def test_new_key_is_retried_after_its_revocation(
+    cluster: Cluster, client: Client, alice: Wallet, build_change: Callable[[str], instructions.Instruction]
+) -> None:
+    key = SigningKey.generate().public_key
+    await supersede_new_key(cluster, alice, key, 6)
+    assert is_applied(await alice.execute_instruction(build_change(key)))
+    info = (await client.get_wallet(alice.id)).value
+    assert key in (info.key, info.trade_key)
+
+
+async def test_retry_limit_after_a_revocation_raises(cluster: Cluster, client: Client, alice: Wallet) -> None:
+    key = SigningKey.generate().public_key
+    await supersede_new_key(cluster, alice, key, 100)
+    with pytest.raises(KeyChangeIncompleteError, match="the revocation applied"):
+        await alice.execute_instruction(instructions.set_trade_key(key))
+    assert (await client.get_wallet(alice.id, commitment="confirmed")).value.trade_key is None
+
+
+async def interrupt_revocation(owner: Wallet, error: BaseException) -> list[SignedTransaction]:
+    """Supersedes two submissions, and raises `error` instead of the third, which is the revocation."""
+    submitted, submit = await supersede_submissions(owner, 1, 2), owner.submit_transactions
+
+    async def submit_or_raise(
+        transactions: Sequence[SignedTransaction], commitment: models.Commitment = "finalized"
+    ) -> list[Outcome]:
+        if len(submitted) == 2:
+            submitted.extend(transactions)
+            raise error
+        return await submit(transactions, commitment)
+
+    owner.submit_transactions = submit_or_raise  # type: ignore[method-assign]
+    return submitted
+
+
+async def test_unknown_outcome_of_the_revocation_raises(alice: Wallet) -> None:
+    await interrupt_revocation(alice, OutcomeUnknownError([], "id", "pending"))
+    with pytest.raises(KeyChangeIncompleteError, match="the trade key is or may be revoked"):
+        await alice.execute_instruction(instructions.set_trade_key(SigningKey.generate().public_key))
+
+
+class TradeKeyRemovedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TradeKeyRemovedError, reason="no rule binds a revocation to one key")
+async def test_known_issue_abandoned_revocation_keeps_a_later_trade_key(
+    cluster: Cluster, client: Client, alice: Wallet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The revocation must not expire during a stall of the host.
+    monkeypatch.setattr("mesa_client.wallet._BASE_REVOCATION_SECONDS", 600)
+    async with await Client.connect(cluster.addresses, ClientOptions(transaction_lifetime=600)) as connection:
+        signer = await Wallet.open(connection, cluster.read_key("alice"))
+        submitted = await interrupt_revocation(signer, asyncio.CancelledError())
+        with pytest.raises(asyncio.CancelledError):
+            await signer.execute_instruction(instructions.set_trade_key(None))
+    other_machine, key = (
+        await Wallet.open(client, cluster.read_key("alice")),
+        SigningKey.generate().public_key,
+    )
+    outcome, revocation = (
+        await other_machine.execute_instruction(instructions.set_trade_key(key)),
+        submitted[-1],
+    )
+    assert is_applied(outcome) and outcome.nonce is not None
+    await other_machine.execute_instructions([instructions.noop()] * (revocation.nonce - outcome.nonce - 1))
+    # The revocation arrives late.
+    await alice.resubmit_transactions([revocation])
+    if (await client.get_wallet(alice.id)).value.trade_key != key:
+        raise TradeKeyRemovedError
 
 
 @pytest.mark.parametrize("method", ["resolve_transaction", "cancel_transaction"])

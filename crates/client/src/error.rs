@@ -21,6 +21,8 @@ pub enum ClientError {
     InvalidInput(String),
     #[error("the outcome of transaction {id} is unknown, and it may still apply; last status: {last_status}")]
     OutcomeUnknown { id: TransactionId, last_status: String },
+    #[error("the new key is not set, but the trade key is or may be revoked: {0}")]
+    KeyChangeIncomplete(String),
 }
 
 impl ClientError {

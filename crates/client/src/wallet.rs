@@ -148,7 +148,8 @@ impl Wallet {
     }
 
     /// Signs `instruction`, submits it and waits for its outcome at `commitment`. A superseded key change is
-    /// repeated with [`Self::sign_key_change_retry`].
+    /// repeated with [`Self::sign_key_change_retry`]. If that may have revoked the trade key without setting the new
+    /// key, the result is [`ClientError::KeyChangeIncomplete`].
     pub async fn execute_instruction(
         &self,
         instruction: Instruction,

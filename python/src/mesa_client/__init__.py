@@ -8,6 +8,7 @@ from .drafts import Draft
 from .errors import (
     InvalidProofError,
     InvalidResponseError,
+    KeyChangeIncompleteError,
     MesaError,
     OutcomeUnknownError,
     RpcError,
@@ -27,6 +28,7 @@ __all__ = [
     "Draft",
     "InvalidProofError",
     "InvalidResponseError",
+    "KeyChangeIncompleteError",
     "LocalBook",
     "LocalOrders",
     "MesaError",

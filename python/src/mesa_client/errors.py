@@ -50,6 +50,13 @@ class InvalidProofError(MesaError):
     is_contradiction = True
 
 
+class KeyChangeIncompleteError(MesaError):
+    """A key change revoked the trade key, or may have, and did not set the new key. Repeat it."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(f"the new key is not set, but the trade key is or may be revoked: {cause}")
+
+
 class OutcomeUnknownError(MesaError):
     """A submission has no outcome, and may still apply. Pass `transactions` to `resubmit_transactions`."""
 

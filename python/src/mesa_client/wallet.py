@@ -11,7 +11,7 @@ from typing import Self
 
 from .client import Client, ReadOptions
 from .drafts import Draft
-from .errors import MesaError, OutcomeUnknownError, RpcError
+from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import KEY_CHANGE_TAGS, PLACE_HOLD_TAG, Instruction, noop, set_trade_key
 from .keys import SigningKey
@@ -27,7 +27,7 @@ from .models import (
 )
 from .nonces import NonceTracker
 from .record_checks import read_instruction
-from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal
+from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal, is_applied
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
@@ -37,6 +37,8 @@ _MAX_STORAGE_SECONDS = 10
 """The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
 _GAP_POLL_SECONDS = 0.005
 _MAX_KEY_CHANGE_RETRIES = 16
+_MAX_RETRIES_AFTER_REVOCATION = 2 * _MAX_KEY_CHANGE_RETRIES
+"""It includes the retries before the revocation."""
 _MAX_SKIPPED_NONCES = 16_384
 """A submission fills this many nonces with `noop`s within the default transaction lifetime."""
 _RESERVED_FEE_COUNT = 2
@@ -146,7 +148,8 @@ class Wallet:
         """Signs `instruction`, submits it and waits for its outcome.
 
         While the wallet has a trade key, a superseded key change is signed again, up to 16 times. To set a
-        key against a busy trade key, it revokes that first.
+        key against a busy trade key, it revokes that first. It then tries up to 32 times in all, and raises
+        `KeyChangeIncompleteError` unless the new key is set.
         """
         [first] = await self.sign_instructions([instruction])
         [outcome] = await self.submit_transactions([first], commitment)
@@ -169,14 +172,37 @@ class Wallet:
                     continue
                 try:
                     [revocation_outcome] = await self.submit_transactions([revocation], "confirmed")
-                except OutcomeUnknownError:
+                except MesaError as error:
                     # The caller would take the revocation's resolution for that of the new key.
-                    break
+                    raise KeyChangeIncompleteError(f"revocation {revocation.id}: {error}") from error
                 if isinstance(revocation_outcome, Superseded):
                     continue
-                if not isinstance(revocation_outcome, Executed):
-                    break
+                if not is_applied(revocation_outcome):
+                    raise KeyChangeIncompleteError(f"revocation {revocation.id}: {revocation_outcome}")
+                return await self._set_key_after_revocation(instruction, retry_index + 1, commitment)
             [outcome] = await self.execute_instructions([instruction], commitment)
+        return outcome
+
+    async def _set_key_after_revocation(
+        self, instruction: Instruction, retry_count: int, commitment: Commitment
+    ) -> Outcome:
+        """Repeats `instruction` until it applies. Each other outcome would conceal the revocation."""
+        outcome: Outcome = Superseded()
+        for _ in range(retry_count, _MAX_RETRIES_AFTER_REVOCATION):
+            try:
+                await self._refresh_nonce()
+                transactions = await self.sign_instructions([instruction])
+            except MesaError as error:
+                raise KeyChangeIncompleteError(f"the revocation applied; the key change: {error}") from error
+            try:
+                [outcome] = await self.submit_transactions(transactions, commitment)
+            except MesaError as error:
+                error.add_note("the trade key is revoked")
+                raise
+            if not isinstance(outcome, Superseded):
+                break
+        if not is_applied(outcome):
+            raise KeyChangeIncompleteError(f"the revocation applied; the key change: {outcome}")
         return outcome
 
     async def _count_affordable(self, instruction: Instruction) -> int:

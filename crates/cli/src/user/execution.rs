@@ -148,6 +148,9 @@ pub struct ExecutionReport {
     /// That of the wallet which the transaction opened.
     #[serde(skip_serializing_if = "Option::is_none")]
     address: Option<WalletAddress>,
+    /// The revocation of the trade key that a key change sent first, if it applied or may have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revocation: Option<RevocationReport>,
     #[serde(skip)]
     outcome: Outcome,
     #[serde(skip)]
@@ -156,6 +159,20 @@ pub struct ExecutionReport {
     envelope: Envelope,
     #[serde(skip)]
     is_proven: bool,
+}
+
+#[derive(Clone, Copy, serde::Serialize)]
+struct RevocationReport {
+    id: TransactionId,
+    /// Without it, the outcome is unproven.
+    is_applied: bool,
+}
+
+impl std::fmt::Display for RevocationReport {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let verb = if self.is_applied { "revoked" } else { "may have revoked" };
+        write!(formatter, "transaction {} {verb} the trade key", self.id)
+    }
 }
 
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
@@ -310,6 +327,7 @@ impl ExecutionReport {
         Ok(Self {
             id,
             address,
+            revocation: None,
             status: get_outcome_name(&outcome),
             confirm_ms,
             finalize_ms,
@@ -357,11 +375,18 @@ impl ExecutionReport {
         if self.record.is_some() {
             state.remove_unproven(&self.envelope);
         }
+        let revocation = self.revocation.filter(|_| self.get_applied().is_none());
         if !self.is_proven {
             self.journal.mark_unproven(state);
+            if let Some(revocation) = revocation {
+                bail!("{revocation}, and a validator reports that the new key is not set: {}", self.outcome);
+            }
             bail!("a validator reports that the transaction had no effect: {}", self.outcome);
         }
         self.journal.mark_reported(state);
+        if let Some(revocation) = revocation {
+            bail!("{revocation}, but the new key is not set: {}; repeat the command", self.outcome);
+        }
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => {
                 match Code::from_number(record.receipt.index) {
@@ -436,25 +461,35 @@ impl Sender {
             )
         };
         let mut report = submit(transaction.clone(), self.commitment, Source::Command).await?;
-        let (mut retry_count, mut is_revoked, source) = (0, false, Source::KeyChangeRetry(&self.wallet));
+        let (mut retry_count, source) = (0, Source::KeyChangeRetry(&self.wallet));
         // If signing fails, the report is still true and must end its journal.
         while report.outcome == Outcome::Superseded
             && report.is_proven
-            && let Ok(Some(retry)) =
-                self.wallet.sign_key_change_retry(&transaction, retry_count, is_revoked).await
+            && let Ok(Some(retry)) = self
+                .wallet
+                .sign_key_change_retry(&transaction, retry_count, report.revocation.is_some())
+                .await
         {
-            (retry_count, is_revoked) = (retry_count + 1, false);
+            retry_count += 1;
             if retry.is_revocation() == is_revocation {
                 eprintln!("Transaction {} superseded; signing the key change again", report.id);
                 report.journal.mark_reported(&self.state);
-                report = submit(retry, self.commitment, source).await?;
+                let (revocation, result) = (report.revocation, submit(retry, self.commitment, source).await);
+                report = match revocation {
+                    Some(sent) => ExecutionReport { revocation, ..result.context(sent)? },
+                    None => result?,
+                };
                 continue;
             }
             eprintln!("Transaction {} superseded; revoking the trade key first", report.id);
+            let revocation = submit(retry, Commitment::Confirmed, source).await;
             let revocation =
-                submit(retry, Commitment::Confirmed, source).await.context("the new key is not set")?;
+                revocation.context("the new key is not set, and the trade key may be revoked")?;
             eprintln!("Revocation {} {}", revocation.id, revocation.outcome);
-            is_revoked = revocation.get_applied().is_some();
+            let is_applied = revocation.get_applied().is_some();
+            if is_applied || !revocation.is_proven {
+                report.revocation = Some(RevocationReport { id: revocation.id, is_applied });
+            }
             if !revocation.is_proven {
                 revocation.journal.mark_unproven(&self.state);
                 break;

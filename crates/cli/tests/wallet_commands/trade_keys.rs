@@ -9,9 +9,10 @@ use std::time::Duration;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetWallet, Submit};
 use mesa_api::{Commitment, ReadOptions};
-use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_client::{Client, ClientError, ClientOptions, Wallet};
 use mesa_crypto::SigningKey;
 use mesa_types::*;
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 use crate::proxy::{Faults, Proxy};
@@ -94,21 +95,88 @@ async fn commands_and_the_client_revoke_a_trade_key_that_fills_nonces_on_every_v
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn key_change_fills_the_nonces_that_a_stopped_trade_key_leaves() {
-    let (shell, trade_key) = (Shell::start(1), SigningKey::from_seed([1; 32]));
-    shell.run_text(&format!("wallet set-trade-key --key alice --public-key {}", trade_key.get_public_key()));
-    let client = connect_client(&shell.cluster.list_rpc_addresses()).await;
+async fn open_main_wallet(shell: &Shell, proxy: &Proxy) -> Wallet {
+    let client = connect_client(std::slice::from_ref(&proxy.address)).await;
     let key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
-    let owner = Wallet::open(client.clone(), ALICE, key).await.unwrap();
-    let trader = Wallet::open(client, ALICE, trade_key).await.unwrap();
+    Wallet::open(client, ALICE, key).await.unwrap()
+}
+
+#[test]
+fn key_change_fills_the_nonces_that_a_stopped_trade_key_leaves() {
+    static TRADE_COMMAND: Mutex<Option<Command>> = Mutex::new(None);
+    static PROXY: Mutex<Option<Proxy>> = Mutex::new(None);
+    static TRADE_COUNT: AtomicU64 = AtomicU64::new(0);
+    fn consume_nonce() {
+        assert!(TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap().status.success());
+        TRADE_COUNT.fetch_add(1, Ordering::SeqCst);
+    }
+    let (shell, runtime) = (Shell::start(1), Runtime::new().unwrap());
+    *TRADE_COMMAND.lock().unwrap() = Some(set_trade_key(&shell));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let owner = runtime.block_on(open_main_wallet(&shell, &proxy));
+    (0..3).for_each(|_| consume_nonce());
+    // The trade key consumes each nonce that is read, and stops once the first retry is submitted.
+    proxy.alter_values("getWallet", |_| {
+        let mut submissions = PROXY.lock().unwrap().as_ref().unwrap().list_parameters("submitAndWait");
+        submissions.dedup_by_key(|parameters| parameters["transactions"].clone());
+        if submissions.len() < 2 {
+            consume_nonce();
+        }
+    });
+    *PROXY.lock().unwrap() = Some(proxy);
     let revocation = Instruction::SetTradeKey { key: PublicKey::ZERO };
-    let first = owner.sign_instructions([revocation]).await.unwrap().remove(0);
-    let noops = trader.sign_instructions(vec![Instruction::Noop; 5]).await.unwrap();
-    trader.submit_transactions(&noops, Commitment::Confirmed).await.unwrap();
-    let retry = owner.sign_key_change_retry(&first, 1, false).await.unwrap().unwrap();
-    let outcome = owner.submit_transactions(&[retry], Commitment::Confirmed).await.unwrap().remove(0);
-    assert_eq!(outcome.get_applied().and_then(|record| record.nonce), Some(16));
+    let outcome = runtime.block_on(owner.execute_instruction(revocation, Commitment::Confirmed)).unwrap();
+    // The first attempt had nonce 1, and the revocation skips twice as many as the trade key consumed.
+    let expected_nonce = 1 + 3 * TRADE_COUNT.load(Ordering::SeqCst);
+    assert_eq!(outcome.get_applied().and_then(|record| record.nonce), Some(expected_nonce));
+}
+
+#[test]
+fn key_change_sets_the_new_key_after_its_revocation_or_reports_the_revocation() {
+    static MAIN_KEY_COMMAND: Mutex<Option<Command>> = Mutex::new(None);
+    static REMAINING_CONFLICT_COUNT: AtomicU64 = AtomicU64::new(0);
+    let (shell, runtime) = (Shell::start(1), Runtime::new().unwrap());
+    set_trade_key(&shell);
+    let skip_nonce = "wallet skip-nonce --key alice --state-dir other --commitment confirmed";
+    *MAIN_KEY_COMMAND.lock().unwrap() = Some(shell.build_command(skip_nonce));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // Each nonce that is read is consumed when it arrives; after the revocation, `REMAINING_CONFLICT_COUNT` are.
+    proxy.alter_values("getWallet", |wallet| {
+        let decrement = |count: u64| count.checked_sub(1);
+        if !wallet["tradeKey"].is_null()
+            || REMAINING_CONFLICT_COUNT.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement).is_ok()
+        {
+            MAIN_KEY_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap();
+        }
+    });
+    let key = SigningKey::from_seed([1; 32]).get_public_key();
+    let command = format!("wallet set-trade-key --key alice --public-key {key} --rpc {}", proxy.address);
+    let prepare_conflicts = |count| {
+        shell.run_text("wallet set-trade-key --key alice --new-key trading.json");
+        REMAINING_CONFLICT_COUNT.store(count, Ordering::SeqCst);
+    };
+    let execute_key_change = || {
+        runtime.block_on(async {
+            let owner = open_main_wallet(&shell, &proxy).await;
+            owner.execute_instruction(Instruction::SetTradeKey { key }, Commitment::Finalized).await
+        })
+    };
+    let read_trade_key = || shell.run_json("wallet show alice")["tradeKey"].take();
+
+    prepare_conflicts(4);
+    shell.run_text(&command);
+    assert_eq!(read_trade_key(), key.to_string());
+    prepare_conflicts(4);
+    assert!(execute_key_change().unwrap().get_applied().is_some());
+    assert_eq!(read_trade_key(), key.to_string());
+
+    prepare_conflicts(u64::MAX);
+    shell.assert_failure(&command, "revoked the trade key, but the new key is not set: superseded");
+    assert!(read_trade_key().is_null());
+    prepare_conflicts(u64::MAX);
+    let result = execute_key_change();
+    assert!(matches!(result, Err(ClientError::KeyChangeIncomplete(_))), "{result:?}");
+    assert!(read_trade_key().is_null());
 }
 
 /// Gives Alice the trade key `trading.json`, and returns the command that consumes one nonce with it.

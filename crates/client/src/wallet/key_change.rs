@@ -12,6 +12,8 @@ use crate::{ClientError, Outcome, SignedTransaction};
 
 const REVOCATION: Instruction = Instruction::SetTradeKey { key: PublicKey::ZERO };
 const MAX_RETRY_COUNT: usize = 16;
+/// The limit once a retry has revoked the trade key, which leaves the wallet without one until the new key is set.
+const MAX_RETRY_COUNT_AFTER_REVOCATION: usize = 2 * MAX_RETRY_COUNT;
 /// A submission fills this many nonces with `noop`s within the default transaction lifetime.
 const MAX_SKIPPED_NONCES: u64 = 16_384;
 /// Those of a revocation and of the key change that follows it.
@@ -33,17 +35,16 @@ impl Wallet {
     /// Every second retry is a revocation that skips twice as many nonces as were consumed since `first`, but at most
     /// half as many as the fee payer can pay for. Leaders give it its nonce once the trade key reaches it, and
     /// [`Self::submit_transactions`] fills the nonces that remain. No other key change skips nonces, because it could
-    /// apply after a later one. If `first` sets a key and the last retry was a revocation that applied, pass
-    /// `is_revoked` to get the instruction of `first` again.
+    /// apply after a later one. If `first` sets a key and any retry was a revocation that applied, pass
+    /// `is_revoked` to get the instruction of `first` again, without a trade key and up to a `retry_count` of 32.
     pub async fn sign_key_change_retry(
         &self,
         first: &SignedTransaction,
         retry_count: usize,
         is_revoked: bool,
     ) -> Result<Option<SignedTransaction>, ClientError> {
-        if retry_count >= MAX_RETRY_COUNT && !is_revoked
-            || Transaction::peek_key_change(&first.bytes) != Some(self.id)
-        {
+        let max_retry_count = if is_revoked { MAX_RETRY_COUNT_AFTER_REVOCATION } else { MAX_RETRY_COUNT };
+        if retry_count >= max_retry_count || Transaction::peek_key_change(&first.bytes) != Some(self.id) {
             return Ok(None);
         }
         let decoded = Transaction::decode(&first.bytes);
@@ -80,22 +81,53 @@ impl Wallet {
         first: &SignedTransaction,
         commitment: Commitment,
     ) -> Result<Outcome, ClientError> {
-        let (mut outcome, mut retry_count, mut is_revoked) = (Outcome::Superseded, 0, false);
-        while outcome == Outcome::Superseded
-            && let Some(retry) = self.sign_key_change_retry(first, retry_count, is_revoked).await?
-        {
-            (retry_count, is_revoked) = (retry_count + 1, false);
+        for retry_count in 0.. {
+            let Some(retry) = self.sign_key_change_retry(first, retry_count, false).await? else { break };
             if retry.is_revocation() == first.is_revocation() {
-                outcome = self.submit_transactions(&[retry], commitment).await?.remove(0);
-                continue;
+                match self.submit_transactions(&[retry], commitment).await?.remove(0) {
+                    Outcome::Superseded => continue,
+                    outcome => return Ok(outcome),
+                }
             }
-            // The caller would take this revocation's outcome, or its id in an error, for that of the new key.
-            match self.submit_transactions(&[retry], Commitment::Confirmed).await.as_deref() {
-                Ok([Outcome::Superseded]) => {}
-                Ok([revocation]) if revocation.get_applied().is_some() => is_revoked = true,
-                _ => break,
-            }
+            // The caller would take this revocation's outcome, or `OutcomeUnknown` with its id, for that of the new key.
+            let id = retry.id;
+            let cause = match self.submit_transactions(&[retry], Commitment::Confirmed).await {
+                Ok(outcomes) if outcomes[0] == Outcome::Superseded => continue,
+                Ok(outcomes) if outcomes[0].get_applied().is_some() => {
+                    return self.set_key_after_revocation(first, retry_count + 1, commitment).await;
+                }
+                Ok(outcomes) => outcomes[0].to_string(),
+                Err(error) => error.to_string(),
+            };
+            return Err(ClientError::KeyChangeIncomplete(format!("revocation {id}: {cause}")));
         }
-        Ok(outcome)
+        Ok(Outcome::Superseded)
+    }
+
+    /// Repeats the instruction of `first` until it applies. Each other outcome would conceal the revocation.
+    async fn set_key_after_revocation(
+        &self,
+        first: &SignedTransaction,
+        mut retry_count: usize,
+        commitment: Commitment,
+    ) -> Result<Outcome, ClientError> {
+        let build_error = |cause: String| {
+            ClientError::KeyChangeIncomplete(format!("the revocation applied; the key change: {cause}"))
+        };
+        let mut outcome = Outcome::Superseded;
+        while outcome == Outcome::Superseded {
+            let retry = self.sign_key_change_retry(first, retry_count, true).await;
+            let Some(retry) = retry.map_err(|error| build_error(error.to_string()))? else { break };
+            retry_count += 1;
+            outcome = match self.submit_transactions(&[retry], commitment).await {
+                Ok(mut outcomes) => outcomes.remove(0),
+                Err(ClientError::OutcomeUnknown { id, last_status }) => {
+                    let last_status = format!("{last_status}; the trade key is revoked");
+                    return Err(ClientError::OutcomeUnknown { id, last_status });
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        if outcome.get_applied().is_some() { Ok(outcome) } else { Err(build_error(outcome.to_string())) }
     }
 }
