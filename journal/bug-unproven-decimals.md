@@ -14,3 +14,5 @@ A liar can omit the field as release 0.3.0 does, so the fallback is a proof too:
 Orders need an upgraded validator, and so do payments while a change has pending approvals. At first every signing command did, so a run against 0.3.0 could not submit the remaining approvals; those without an amount now need no proof.
 
 **Tests.** `catalog.rs` in the commands' tests: all four failed with the previous binary, which paid. `test_catalog_is_proven` in Python.
+
+**Regression.** The served-answer check drew accounts uniformly, so it almost never saw the catalog, and `a_change_to_any_field_of_any_answer_is_reported` once timed out. A quarter of its proofs are now of account 0.

@@ -320,7 +320,9 @@ impl Checker {
             _ => {
                 // A finalized proof takes as long as finality, during which nothing else is checked.
                 let account_count = tip.get_state().map_or(1, |state| state.account_count);
-                proofs::check_account_proof(session, view, rand::random_range(0..account_count))
+                // Only the proof of account 0 has the catalog, and every client reads it.
+                let id = if rand::random_ratio(1, 4) { 0 } else { rand::random_range(0..account_count) };
+                proofs::check_account_proof(session, view, id)
             }
         })?;
         if view.is_finalized {
