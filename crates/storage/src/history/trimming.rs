@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::block_file::DATA_FILE;
 use super::derivation::MAX_DEPENDENCY_DISTANCE;
-use super::row::{ROW_BYTES, ROWS_FILE};
+use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::volume::Volume;
 use crate::background::free_prefix_gradually;
 use crate::error::Result;
-use crate::files::Metadata;
+use crate::files::{self, Metadata, NamedFile};
 
 const TRIM_FILE: &str = "trimmed";
 const ROWS_PER_READ: u64 = 8192;
@@ -36,9 +36,21 @@ impl TrimRecord {
     }
 }
 
-/// Returns the height below which the volume at `volume_path` is trimmed, or 0 without an intact record.
-pub(super) fn read_first_untrimmed_height(volume_path: &Path) -> Result<u64> {
-    Ok(TrimRecord::read_or_default(volume_path)?.first_height)
+/// Returns the height below which the volume at `volume_path`, which begins at `start_height`, is trimmed, or 0 without
+/// an intact record. Removes the record if a build that ignores it has repaired the volume's first block.
+pub(super) fn open_trim_record(volume_path: &Path, start_height: u64) -> Result<u64> {
+    let TrimRecord { first_height, data_offset } = TrimRecord::read_or_default(volume_path)?;
+    let (rows_path, mut bytes) = (volume_path.join(ROWS_FILE), [0; ROW_BYTES]);
+    let mut read_first_row = || {
+        NamedFile::open(&rows_path)?.read_into(&mut bytes, 0)?;
+        Row::decode(start_height, &bytes, &rows_path)
+    };
+    // A repair appends the block's data.
+    if data_offset > 0 && read_first_row().is_ok_and(|row| row.data_offset >= data_offset) {
+        files::remove_file(&volume_path.join(TRIM_FILE))?;
+        return files::sync_directory(volume_path).map(|()| 0);
+    }
+    Ok(first_height)
 }
 
 impl Volume {

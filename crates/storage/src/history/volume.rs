@@ -18,7 +18,7 @@ use super::query::describe_gap;
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::run::{Run, RunInfo};
 use super::sort::sort_entries;
-use super::trimming::read_first_untrimmed_height;
+use super::trimming::open_trim_record;
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::direct_io::reset_unreadable_blocks;
 use crate::error::{Result, StorageError};
@@ -73,7 +73,7 @@ impl Volume {
     pub fn open(context: &Arc<Context>, path: &Path, manifest: Manifest) -> Result<Self> {
         context.directory.check_chain_id(path, manifest.chain_id)?;
         let Manifest { chain_id, heights, receipt_count, data_length, mut runs } = manifest.clone();
-        let first_height = read_first_untrimmed_height(path)?.clamp(heights.start, heights.end);
+        let first_height = open_trim_record(path, heights.start)?.clamp(heights.start, heights.end);
         runs.retain(|run| run.heights.end > first_height);
         for name in files::list_names(path)? {
             let file_path = path.join(&name);

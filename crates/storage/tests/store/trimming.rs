@@ -187,6 +187,30 @@ fn trimmed_heights_are_unavailable_or_repaired_after_the_loss_of_any_file() {
     }
 }
 
+/// Release 0.3.0 neither reads nor removes the trim record.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_outdated_trim_record_deletes_no_repaired_block() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_directory(&model);
+    let byte_count = count_allocated_bytes(path.path());
+    let node = Node::start(path.path(), &model, build_retention_config(40));
+    wait_until(|| count_allocated_bytes(path.path()) < byte_count / 2);
+    drop(node);
+    let [record_path, moved_path] =
+        [&format!("{FIRST_VOLUME}/trimmed"), "moved"].map(|name| path.path().join(name));
+    std::fs::rename(&record_path, &moved_path).unwrap();
+    let node = Node::start(path.path(), &model, build_config());
+    repair_history(&node.store, &model, 1);
+    node.store.flush().unwrap();
+    drop(node);
+    std::fs::rename(&moved_path, &record_path).unwrap();
+    let mut node = Node::start(path.path(), &model, build_config());
+    assert_eq!(node.store.list_history_gaps(), []);
+    node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+    assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
+}
+
 /// Whether a run file has only heights below `end_height`.
 fn has_run_below(path: &Path, end_height: u64) -> bool {
     list_volume_files(path, ".run").iter().any(|path| {
