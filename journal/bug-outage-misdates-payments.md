@@ -29,3 +29,5 @@ Four validators, two paused for 4 s, five runs, over loopback on an overloaded 3
 **What remains.** Gaps under 2 s, or in an overlay under half a window's duration, still delay the dates of the next payments by their length. Stored blocks keep their times, so the commands keep their checks around an outage.
 
 **Test.** `payments_after_an_outage_are_dated_after_it` on real processes, and `an_outage_misdates_no_payment` on seeded chains with pauses, restarts and wrong clocks.
+
+**Open,** found by a model tester of the last change. Gaps of over 2 s that recur within half a window prolong one suspension up to its limit of two windows: payments waited 25 to 68 s with 100 ms slots, and 3.3 s with 10 ms. Not extending it would misdate those payments instead; that was not tried. Test: `known_issue_repeated_gaps_prolong_one_suspension`.

@@ -20,7 +20,7 @@ use crate::user::journal::{Action, Contents, Cutoff, Decisions, Ending, Entry, R
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
 ///
 /// An edit may change references beyond recognition. So recent payments match with any reference, if most of a list
-/// of several rows then matches. A live hold without a record matches with any reference.
+/// of several rows then matches. A live or captured hold without a record matches with any reference.
 fn match_payments<'a>(
     transfers: &[Transfer<'_>],
     payments: &'a [EarlierPayment],
@@ -50,7 +50,10 @@ fn match_payments<'a>(
     let select_payment = |(transfer, index): (&Transfer<'_>, Option<usize>)| {
         let row = &transfer.row.payment;
         let pruned_hold = pruned_holds.get(&(row.wallet, row.asset, row.amount)).copied();
-        index.map(|index| &payments[index]).or(pruned_hold)
+        pruned_hold
+            .into_iter()
+            .chain(index.map(|index| &payments[index]))
+            .max_by_key(|earlier| earlier.height)
     };
     transfers.iter().zip(matches).map(select_payment).collect()
 }
@@ -280,9 +283,12 @@ impl<'a> Choices<'a> {
 
 fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String {
     let Some(record) = &earlier.record else {
+        let subject = match earlier.is_live_hold {
+            true => format!("live hold {}", earlier.nonce.unwrap_or_default()),
+            false => format!("a hold that was captured at height {}", earlier.height),
+        };
         return format!(
-            "live hold {} has its recipient and amount, and a reference that is pruned or precedes a restore",
-            earlier.nonce.unwrap_or_default()
+            "{subject} has its recipient and amount, and a reference that is pruned or precedes a restore"
         );
     };
     format!(

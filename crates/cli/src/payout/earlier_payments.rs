@@ -44,13 +44,13 @@ pub struct PaymentRecord {
 /// A transfer, a leg of a settlement, a capture or a live hold.
 pub struct EarlierPayment {
     pub payment: Payment,
-    /// `None` for a live hold whose record is pruned or precedes a restore. Its reference is then unknown.
+    /// `None` for a live or captured hold whose record is pruned or precedes a restore. Its reference is then unknown.
     pub record: Option<PaymentRecord>,
     /// Whether it is in the last [`COPY_PERIOD_MS`].
     pub is_recent: bool,
     /// Whether the recipient has yet to capture it.
     pub is_live_hold: bool,
-    height: u64,
+    pub height: u64,
     /// `None` if the payer is not the transaction's sender.
     pub nonce: Option<u64>,
 }
@@ -315,12 +315,16 @@ impl Search<'_> {
                     // This capture does not repeat the reference of its hold.
                     if let Ok(transaction) = Transaction::decode(&record.transaction.0)
                         && let Instruction::CaptureHold { hold_id, .. } = transaction.body.instruction
-                        && let Some(hold_record) = self.read_nonce_record(hold_id).await?
                     {
-                        if verifies_records {
-                            check_against_proof(client, &hold_record).await?;
+                        match self.read_nonce_record(hold_id).await? {
+                            Some(hold_record) => {
+                                if verifies_records {
+                                    check_against_proof(client, &hold_record).await?;
+                                }
+                                payment.payment.reference = hold_record.reference;
+                            }
+                            None => payment.record = None,
                         }
-                        payment.payment.reference = hold_record.reference;
                     }
                     payments.push(payment);
                 }

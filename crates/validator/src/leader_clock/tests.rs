@@ -521,6 +521,20 @@ fn a_block_is_judged_by_its_own_ancestors() {
 }
 
 #[test]
+#[should_panic(expected = "repeated gaps suspend packing")]
+fn known_issue_repeated_gaps_prolong_one_suspension() {
+    let mut chain = TestChain::new(0, &[129]);
+    let first_index = chain.run_start();
+    for _ in 0..6 {
+        chain.now_ms += 2_600;
+        chain.run_blocks(52, &[]);
+    }
+    let runs = chain.blocks[first_index..].split(|block| !block.is_suspended);
+    let block_count = runs.map(<[_]>::len).max().unwrap() as u64;
+    assert!(block_count <= chain.rule.window, "repeated gaps suspend packing for {block_count} blocks");
+}
+
+#[test]
 #[should_panic(expected = "a gap under 2 s misdates a payment")]
 fn known_issue_a_short_gap_misdates_a_payment() {
     let mut chain = TestChain::new(0, &[33]);

@@ -133,6 +133,29 @@ fn live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
     shell.run_text(&command);
 }
 
+#[test]
+fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
+    let shell = Shell::start(1);
+    let hold = "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
+    let record = shell.run_json(hold)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run --first-nonce 1 {since}");
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    // Without the hold's record, the capture cannot repeat its reference.
+    shell.run_text(&format!(
+        "hold capture --key carol --from alice --id 0 --amount 5 --rpc {}",
+        proxy.address
+    ));
+    // The second row is unconfirmed, so each run searches.
+    write_list(&shell, "pay.csv", &["3,5,EUR,hidden", "3,6,EUR,other"]);
+    for option in ["", "--skip-paid", "--pay-again=3"] {
+        shell.assert_failure(&format!("{command} {option}"), "line 2: a hold that was captured");
+    }
+    shell.run_text(&format!("{command} --pay-again=2"));
+}
+
 /// Such a transaction consumes no nonce of the payer, so the state is the same without it.
 #[test]
 #[should_panic(expected = "the hidden leg was paid again")]
