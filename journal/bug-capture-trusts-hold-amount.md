@@ -6,4 +6,4 @@
 - **Fix.** The command compares the hold with the proven receipt that placed it. Without that proof it asks for `--amount`, because a validator could claim that the receipt is pruned.
 - **Cost.** One proof per capture. A hold whose placement is pruned or precedes a restore needs `--amount`.
 - **Not fixed.** A validator can hide a live hold from a payout, which then pays its row.
-- **Tests.** `capture_of_a_whole_hold_proves_its_amount`, and `known_issue_validator_hides_a_live_hold_from_a_payout`.
+- **Tests.** `capture_of_a_whole_hold_proves_its_amount`, and `validator_cannot_hide_a_live_hold_from_a_payout`.

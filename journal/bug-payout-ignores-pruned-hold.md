@@ -13,3 +13,4 @@
 **Test.** `live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed`, which fails with the previous binary.
 
 **The same mistake after a capture,** found by a model tester of that fix. A capture takes its reference from the hold's record, and without one it matched no row that has a reference, so the row was paid again. It now matches any reference too. Test: `capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed`.
+The first version dropped the capture's record to mark that. The next model tester showed that this skipped the proof of its time, so a lying validator could age a whole list. It is now a flag.

@@ -44,7 +44,7 @@ fn match_payments<'a>(
     }));
     let is_copy = list_matches.iter().flatten().count() > (transfers.len() / 2).max(1);
     let matches = if is_copy { list_matches } else { matches };
-    let pruned_holds: HashMap<_, _> = (payments.iter().filter(|earlier| earlier.record.is_none()))
+    let pruned_holds: HashMap<_, _> = (payments.iter().filter(|earlier| earlier.has_unknown_reference))
         .map(|hold| ((hold.payment.wallet, hold.payment.asset, hold.payment.amount), hold))
         .collect();
     let select_payment = |(transfer, index): (&Transfer<'_>, Option<usize>)| {
@@ -167,7 +167,10 @@ impl<'a> Choices<'a> {
         let import_cutoff = contents.attempts.first().filter(|_| contents.is_import());
         let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
         let mut equal_payments = HashMap::<_, Vec<_>>::new();
-        for earlier in payments.iter().filter(|earlier| self.skips_paid && !earlier.is_live_hold) {
+        for earlier in payments
+            .iter()
+            .filter(|earlier| self.skips_paid && !earlier.is_live_hold && !earlier.has_unknown_reference)
+        {
             equal_payments.entry(&earlier.payment).or_default().push(earlier);
         }
         let take_payment = |(transfer, cutoff): (&Transfer<'_>, &Option<Cutoff>)| {
@@ -282,7 +285,7 @@ impl<'a> Choices<'a> {
 }
 
 fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String {
-    let Some(record) = &earlier.record else {
+    let Some(record) = earlier.record.as_ref().filter(|_| !earlier.has_unknown_reference) else {
         let subject = match earlier.is_live_hold {
             true => format!("live hold {}", earlier.nonce.unwrap_or_default()),
             false => format!("a hold that was captured at height {}", earlier.height),

@@ -44,8 +44,10 @@ pub struct PaymentRecord {
 /// A transfer, a leg of a settlement, a capture or a live hold.
 pub struct EarlierPayment {
     pub payment: Payment,
-    /// `None` for a live or captured hold whose record is pruned or precedes a restore. Its reference is then unknown.
+    /// `None` for a live hold whose record is pruned or precedes a restore.
     pub record: Option<PaymentRecord>,
+    /// Whether it is such a hold, or the capture of one.
+    pub has_unknown_reference: bool,
     /// Whether it is in the last [`COPY_PERIOD_MS`].
     pub is_recent: bool,
     /// Whether the recipient has yet to capture it.
@@ -65,6 +67,7 @@ impl EarlierPayment {
                 slot: record.slot,
                 timestamp_ms: record.timestamp_ms,
             }),
+            has_unknown_reference: false,
             is_recent: false,
             is_live_hold,
             height: record.height,
@@ -77,6 +80,7 @@ impl EarlierPayment {
         Self {
             payment: Payment { reference: String::new(), ..*row },
             record: None,
+            has_unknown_reference: true,
             is_recent: false,
             is_live_hold: true,
             height: 0,
@@ -323,7 +327,7 @@ impl Search<'_> {
                                 }
                                 payment.payment.reference = hold_record.reference;
                             }
-                            None => payment.record = None,
+                            None => payment.has_unknown_reference = true,
                         }
                     }
                     payments.push(payment);

@@ -154,6 +154,13 @@ fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() 
         shell.assert_failure(&format!("{command} {option}"), "line 2: a hold that was captured");
     }
     shell.run_text(&format!("{command} --pay-again=2"));
+    // The capture's time is proven like that of any payment.
+    let outer_proxy = Proxy::start(&proxy.address, None);
+    outer_proxy.alter_values("getBlock", |block| {
+        block["timestampMs"] = json!(block["timestampMs"].as_u64().unwrap() + 6 * 86_400_000)
+    });
+    let command = command.replace(&proxy.address, &outer_proxy.address);
+    shell.assert_failure(&format!("{command} --pay-again=2"), "five days before its latest block");
 }
 
 /// Such a transaction consumes no nonce of the payer, so the state is the same without it.
