@@ -64,6 +64,12 @@ impl BlockClock {
         Ok(time)
     }
 
+    /// Like [`Self::get_time`], but from only those blocks that this process has confirmed, so it reads no disk.
+    pub fn get_recent_time(&self, height: u64) -> Option<u64> {
+        let timestamps = self.copy_recent_timestamps(&self.rule.list_input_heights(height))?;
+        (!timestamps.is_empty()).then(|| self.rule.compute_time(&timestamps))
+    }
+
     /// Finds the lowest height up to `last_height` from which on every time is at least `timestamp_ms`.
     pub fn find_height(
         &self,

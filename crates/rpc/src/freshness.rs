@@ -1,21 +1,25 @@
 //! Decides whether the store may lack blocks that the network has confirmed, and what a read may say meanwhile.
 //!
-//! Only this machine's monotonic clock and quorum rounds are used. A validator that was paused or cut off receives old
-//! blocks first, so progress alone does not end a stall: a read barrier that began after it must pass too.
+//! A validator that was paused, cut off or slowed receives old blocks first, so progress alone does not show that it is
+//! current. A verification does: a read barrier, and then a block whose root is above the barrier's. Only this machine's
+//! monotonic clock and quorum rounds decide; block times can only start a verification.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, StaleCause, Staleness};
+use mesa_storage::ChainPosition;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use crate::Unavailable;
 use crate::backend::{Backend, RpcResult};
 
-/// The pause between two attempts to pass a barrier after a stall.
-const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The pause between two attempts of a verification.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// How often per stall timeout the server checks whether it has fallen behind without a stall.
+const LAG_CHECKS_PER_TIMEOUT: u32 = 4;
 
 /// Unlike that of `Instant`, this clock advances while the host is suspended.
 #[cfg(target_os = "linux")]
@@ -33,23 +37,23 @@ pub(crate) struct StallDetector {
     stall_timeout_us: u64,
     /// When the latest block was confirmed.
     progress_time: AtomicU64,
-    /// When a block last ended a stall.
+    /// When a block last ended a stall, or a verification was last overdue.
     stall_end_time: AtomicU64,
-    /// When the latest barrier that passed began.
-    barrier_time: AtomicU64,
+    /// When the latest verification that succeeded began.
+    verification_time: AtomicU64,
     has_stall_ended: Notify,
 }
 
 impl StallDetector {
     pub fn new(stall_timeout: Duration) -> Self {
-        let [progress_time, stall_end_time, barrier_time] = Default::default();
+        let [progress_time, stall_end_time, verification_time] = Default::default();
         let (origin, stall_timeout_us) = (read_uptime(), stall_timeout.as_micros() as u64);
         Self {
             origin,
             stall_timeout_us,
             progress_time,
             stall_end_time,
-            barrier_time,
+            verification_time,
             has_stall_ended: Notify::new(),
         }
     }
@@ -62,14 +66,14 @@ impl StallDetector {
     pub fn record_progress(&self) {
         let now = self.read_clock();
         if now - self.progress_time.load(Ordering::SeqCst) > self.stall_timeout_us {
-            self.stall_end_time.store(now, Ordering::SeqCst);
+            self.stall_end_time.fetch_max(now, Ordering::SeqCst);
             self.has_stall_ended.notify_one();
         }
         self.progress_time.store(now, Ordering::SeqCst);
     }
 
-    fn awaits_barrier(&self) -> bool {
-        self.barrier_time.load(Ordering::SeqCst) < self.stall_end_time.load(Ordering::SeqCst)
+    fn awaits_verification(&self) -> bool {
+        self.verification_time.load(Ordering::SeqCst) < self.stall_end_time.load(Ordering::SeqCst)
     }
 }
 
@@ -178,7 +182,7 @@ impl Backend {
         let cause = match self.node.check_readable() {
             Err(Unavailable::Halted { .. }) => StaleCause::Halted,
             Err(_) => StaleCause::Behind,
-            Ok(()) if age_us > stall_detector.stall_timeout_us || stall_detector.awaits_barrier() => {
+            Ok(()) if age_us > stall_detector.stall_timeout_us || stall_detector.awaits_verification() => {
                 StaleCause::Stalled
             }
             Ok(()) => return None,
@@ -222,15 +226,10 @@ impl Backend {
         if self.node.check_readable() == Err(Unavailable::CatchingUp) {
             return Err(Unavailable::CatchingUp.into());
         }
-        let start_time = self.stall_detector.read_clock();
         let result = tokio::time::timeout(self.config.read_timeout, self.node.wait_for_read_barrier()).await;
         // A halt explains the failure better than the missing quorum does.
         let find_cause = |cause| self.node.check_readable().err().unwrap_or(cause);
-        result.unwrap_or(Err(Unavailable::QuorumUnavailable)).map_err(find_cause)?;
-        if self.stall_detector.awaits_barrier() {
-            self.stall_detector.barrier_time.fetch_max(start_time, Ordering::SeqCst);
-        }
-        Ok(())
+        Ok(result.unwrap_or(Err(Unavailable::QuorumUnavailable)).map_err(find_cause)?)
     }
 
     /// Waits until the store may answer a read with `options`. `is_immutable` is [`ReadSemantics::is_immutable`].
@@ -266,12 +265,63 @@ impl Backend {
         })
     }
 
-    /// Passes a barrier after each stall, even if no read needs one. It never returns.
-    pub async fn verify_progress(&self) -> ! {
+    /// Waits until the store has every block that was confirmed anywhere before the first poll.
+    ///
+    /// An honest voter of such a block answers the barrier, so the block's root is finalized here afterwards. Roots
+    /// never fall along the chain, so a block with a higher root descends from it.
+    async fn wait_until_current(&self) -> RpcResult<()> {
+        self.wait_for_barrier().await?;
+        let root_height = self.get_context(Commitment::Finalized).height + 1;
+        let has_higher_root = |tip: &ChainPosition| {
+            self.store.find_finality(root_height).is_some_and(|finality| finality.vote.slot <= tip.slot)
+        };
+        self.wait_for_tip(Commitment::Confirmed, has_higher_root).await;
+        Ok(())
+    }
+
+    /// Repeats [`Self::wait_until_current`] until it succeeds within the stall timeout. The validator is stale from
+    /// the first failure after that timeout.
+    async fn verify_tip(&self) {
+        let stall_detector = &self.stall_detector;
+        let deadline = stall_detector.read_clock() + stall_detector.stall_timeout_us;
         loop {
-            self.stall_detector.has_stall_ended.notified().await;
-            while self.stall_detector.awaits_barrier() && self.wait_for_barrier().await.is_err() {
-                tokio::time::sleep(BARRIER_RETRY_DELAY).await;
+            let start_time = stall_detector.read_clock();
+            let result = tokio::time::timeout(self.config.stall_timeout, self.wait_until_current()).await;
+            if matches!(result, Ok(Ok(()))) {
+                return stall_detector.verification_time.store(start_time, Ordering::SeqCst);
+            }
+            let now = stall_detector.read_clock();
+            if now >= deadline {
+                stall_detector.stall_end_time.fetch_max(now, Ordering::SeqCst);
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the time from the latest block's time to its confirmation here, plus the offset between the two clocks.
+    fn measure_lag_ms(&self) -> Option<i128> {
+        let progress_time = self.stall_detector.progress_time.load(Ordering::SeqCst);
+        let height = self.confirmed_tip.borrow().height;
+        let block_time_ms = self.block_clock.get_recent_time(height)?;
+        Some(i128::from(progress_time / 1000) - i128::from(block_time_ms))
+    }
+
+    /// Verifies the tip after a stall, after a catch-up, and when the lag has grown by the stall timeout, even if no
+    /// read needs it. It never returns.
+    pub async fn verify_progress(&self) -> ! {
+        let (stall_detector, stall_timeout) = (&self.stall_detector, self.config.stall_timeout);
+        let check_interval = RETRY_DELAY.max(stall_timeout / LAG_CHECKS_PER_TIMEOUT);
+        let mut min_lag_ms = None;
+        loop {
+            tokio::time::timeout(check_interval, stall_detector.has_stall_ended.notified()).await.ok();
+            let has_lag_grown = self.measure_lag_ms().is_some_and(|lag_ms| {
+                let min_lag_ms = min_lag_ms.insert(lag_ms.min(min_lag_ms.unwrap_or(lag_ms)));
+                lag_ms - *min_lag_ms > stall_timeout.as_millis() as i128
+            });
+            let is_catching_up = self.node.check_readable() == Err(Unavailable::CatchingUp);
+            if has_lag_grown || is_catching_up || stall_detector.awaits_verification() {
+                self.verify_tip().await;
+                min_lag_ms = self.measure_lag_ms();
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A validator that is halted, behind or stalled presents nothing old as current.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::SinkExt;
 use mesa_api::Commitment;
@@ -8,9 +8,13 @@ use mesa_client::{StreamEvent, open_stream};
 use mesa_rpc::{Refusal, RpcConfig, Unavailable};
 use mesa_types::{PublicKey, WalletId};
 use serde_json::{Value, json};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::oneshot;
 
-use crate::chain::INITIAL_BALANCE;
+use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH};
 use crate::support::*;
+
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 fn get_error_name(response: &Value) -> Option<&str> {
     response["error"]["data"]["name"].as_str()
@@ -102,7 +106,75 @@ async fn stall_lasts_until_a_barrier_that_began_after_it_passes() {
     let params = json!({ "id": "00".repeat(32), "commitment": "confirmed" });
     assert_eq!(get_error_name(&fixture.call_json("getTransaction", params).await), Some("catching_up"));
     fixture.chain.controls.lock().barriers = None;
-    barrier.send(()).unwrap();
+    // The server abandons a barrier after the stall timeout.
+    barrier.send(()).ok();
+    fixture.run_with_blocks(wait_until(|| server.get_staleness().is_none())).await;
+}
+
+/// Starts a server with a short stall timeout, and returns its read barriers, which pass only when the test sends.
+async fn start_with_held_barriers() -> (Fixture, UnboundedReceiver<oneshot::Sender<()>>) {
+    let fixture = Fixture::start_with(RpcConfig { stall_timeout: STALL_TIMEOUT, ..build_config() }).await;
+    let (sender, barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    (fixture, barriers)
+}
+
+#[tokio::test]
+async fn barrier_alone_ends_no_stall_because_it_omits_confirmed_blocks() {
+    let (fixture, mut barriers) = start_with_held_barriers().await;
+    let server = fixture.get_server();
+    fixture.confirm_empty_blocks(2 * ROOT_DEPTH);
+    wait_until(|| server.get_staleness().is_some()).await;
+    fixture.confirm_empty_blocks(1);
+    barriers.recv().await.unwrap().send(()).ok();
+    fixture.chain.controls.lock().barriers = None;
+    let assert_stale = async || {
+        let response = fixture.call_json("getSlot", json!({ "commitment": "confirmed" })).await;
+        assert_eq!(response["result"]["stale"]["cause"], "stalled", "{response}");
+        let params = json!({ "id": "00".repeat(32), "commitment": "confirmed" });
+        assert_eq!(get_error_name(&fixture.call_json("getTransaction", params).await), Some("catching_up"));
+    };
+    assert_stale().await;
+    // Neither a block with the same root, nor a higher root whose block is not stored, shows that none is missing.
+    fixture.chain.controls.lock().root_depth = Some(ROOT_DEPTH + 1);
+    fixture.confirm_empty_blocks(1);
+    tokio::time::sleep(STALL_TIMEOUT / 10).await;
+    assert_stale().await;
+    fixture.chain.controls.lock().root_depth = None;
+    fixture.chain.finalize_early();
+    tokio::time::sleep(STALL_TIMEOUT / 10).await;
+    assert_stale().await;
+}
+
+#[tokio::test]
+async fn validator_that_falls_behind_without_a_stall_becomes_stale() {
+    let (fixture, _barriers) = start_with_held_barriers().await;
+    let (server, deadline) = (fixture.get_server(), Instant::now() + TEST_TIMEOUT / 4);
+    // The blocks arrive without a pause, but all were proposed at one time, as through a slow link.
+    for height in 1.. {
+        fixture.chain.controls.lock().clock_offset_ms = 1000 * (1_000_000 - height);
+        fixture.confirm_empty_blocks(1);
+        tokio::time::sleep(STALL_TIMEOUT / 30).await;
+        if server.get_staleness().is_some() {
+            break;
+        }
+        assert!(Instant::now() < deadline, "the validator is not stale at height {height}");
+    }
+    fixture.chain.controls.lock().barriers = None;
+    fixture.run_with_blocks(wait_until(|| server.get_staleness().is_none())).await;
+}
+
+#[tokio::test]
+async fn long_catch_up_needs_a_barrier_although_blocks_never_paused() {
+    let (fixture, mut barriers) = start_with_held_barriers().await;
+    let server = fixture.get_server();
+    fixture.chain.controls.lock().unavailable = Some(Unavailable::CatchingUp);
+    fixture.run_with_blocks(tokio::time::sleep(3 * STALL_TIMEOUT)).await;
+    fixture.chain.controls.lock().unavailable = None;
+    let barrier = fixture.run_with_blocks(barriers.recv()).await;
+    fixture.run_with_blocks(wait_until(|| server.get_staleness().is_some())).await;
+    fixture.chain.controls.lock().barriers = None;
+    drop(barrier);
     fixture.run_with_blocks(wait_until(|| server.get_staleness().is_none())).await;
 }
 
