@@ -30,6 +30,7 @@ pub struct Network {
     /// The number of blocks that stay unconfirmed.
     pub unconfirmed_block_count: usize,
     pub next_slot: Slot,
+    pub max_payload_bytes: usize,
     /// Whether a frame from the first validator to the second is lost, unless it is urgent.
     pub is_lost: fn(usize, usize) -> bool,
     /// Every frame with its sender and its receiver.
@@ -112,6 +113,7 @@ impl Network {
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_block_count: 2,
             next_slot: Slot(4),
+            max_payload_bytes: MAX_BLOCK_BYTES,
             is_lost: |_, _| false,
             sent_frames: Vec::new(),
             compact_proposal: Bytes::new(),
@@ -261,7 +263,7 @@ impl Network {
             height: self.next_slot.0,
             parent_id: self.get_tip_id(),
             confirmed_id: self.confirmed_id,
-            max_payload_bytes: MAX_BLOCK_BYTES,
+            max_payload_bytes: self.max_payload_bytes,
             pending_ancestors: self.unconfirmed_blocks.iter().cloned().collect(),
         };
         let PackedBlock { block, layout } = match self.faulty_payload.take() {
