@@ -7,6 +7,7 @@
 **What remains.** The first process still exits without a veto. So does every start of a validator whose bug is its own, because the others confirm the block. Nothing wrong is signed or served.
 
 - Sending the veto before waiting for the later blocks only races with the abort, and the bundle needs the executor that panicked.
+- A panic hook that delays the abort would win that race, but the bundle would still wait for the next start, and other threads would run beside a failed executor. It was not built.
 - Catching the panic needs unwinding in release builds, and would roll back a half-written state.
 - A veto from the panic hook would name the block that panicked, for which no result exists to compare, and would turn every panic into an accusation.
 - Without the overlap, each block waits for the slower executor, which costs throughput on every block.

@@ -15,4 +15,11 @@ A model compared the recorded cases with later fixes. It repeated none of them: 
 
 Two later fixes remove causes of such stalls, but nothing ties them to these runs: [idle scheduling](bug-idle-scheduling-starves-payments.md) and [the missing request for a snapshot](bug-stalled-network-prevents-state-sync.md).
 
-**Test.** None. Each symptom is a wall-clock time that depends on other processes or on the link, and the simulator has neither an RPC server nor a host's scheduler.
+**Test of a heavy client.** `known_issue_a_heavy_client_with_many_connections_stays_on_the_runtime` counts the one known way in which the server itself lets a client queue work in front of the others:
+[small requests on many connections](rpc-fairness.md#many-small-requests). It is not the cause of the two measured cases. The first one's queue is probably in the kernel's interface, where the server can count nothing, and the second one's on a client's host.
+
+**No test of the stalls.** An expected failure must fail for the bug's own reason, and pass once that is gone. No such reason is known:
+
+- The stalls of 18, 10 and 6.6 s and the gaps left no log, and did not recur with counters. There is no queue or event to count.
+- The two mechanisms that imitate them are in the kernel: busy processes take the cores of workers at nice 10, and another file's dirty pages delay the log's `fdatasync`. The validator's work is the same with and without them, so only a clock shows them, and the simulator has no host scheduler. A test of the nice value would only repeat a chosen setting.
+- A restart's time is its state's size and its missed blocks over the machine's speed. No count of either is too high.

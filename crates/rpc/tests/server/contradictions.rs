@@ -194,6 +194,17 @@ async fn past_balance_is_refused_if_the_history_lacks_a_later_posting() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the page omits a payment")]
+async fn known_issue_a_page_that_omits_a_record_is_sent() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().store_fault = Some(fail_second_receipt);
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5)]);
+    let response = fixture.call_json("getHistory", json!({ "account": 5, "commitment": "confirmed" })).await;
+    fixture.chain.mismatches.lock().clear();
+    assert!(response["result"]["value"]["items"] != json!([]), "the page omits a payment: {response}");
+}
+
+#[tokio::test]
 async fn only_a_true_receipt_proof_yields_an_early_outcome() {
     let faults: [Option<fn(&mut mesa_types::ReceiptProof)>; _] = [
         None,

@@ -306,6 +306,29 @@ async fn concurrent_small_requests_leave_the_runtime_while_their_total_is_large(
 }
 
 #[tokio::test]
+#[should_panic(expected = "the runtime answered all 10 connections")]
+async fn known_issue_a_heavy_client_with_many_connections_stays_on_the_runtime() {
+    let fixture = Fixture::start().await;
+    let (writes, mut sockets) = (record_writes(&fixture), Vec::new());
+    // On one connection, these requests leave the runtime, whose FIFO queue every other client shares.
+    let transactions: Vec<_> = (0..320).map(|nonce| fixture.sign_transfer(1, nonce, 1)).collect();
+    for batch in transactions.chunks(32) {
+        let mut socket = open_socket(&fixture).await;
+        let params = json!({ "transactions": encode_all(batch), "commitment": "confirmed" });
+        socket.send(encode_call("submitAndWait", params).into()).await.unwrap();
+        sockets.push(socket);
+    }
+    wait_until(|| fixture.get_usage(Resource::AwaitedTransactions) == transactions.len() as u64).await;
+    writes.lock().clear();
+    for socket in &mut sockets {
+        socket.send(encode_call("getStatus", json!({})).into()).await.unwrap();
+        receive_json(socket).await;
+    }
+    let is_any_on_pool = writes.lock().iter().any(|(_, is_on_pool)| *is_on_pool);
+    assert!(is_any_on_pool, "the runtime answered all {} connections", sockets.len());
+}
+
+#[tokio::test]
 async fn stream_with_large_batches_and_outcomes_stays_on_the_runtime() {
     let fixture = Fixture::start().await;
     let writes = record_writes(&fixture);
