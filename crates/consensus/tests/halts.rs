@@ -182,3 +182,18 @@ fn a_halt_asks_for_a_corrected_build_only_after_this_build_has_failed() {
     harness.handle_input(Input::TieBreakFailed { block_id });
     assert!(get_reason(harness).ends_with("restart on a corrected build"));
 }
+
+/// The vetoers have halted, so the block may never get a certificate.
+#[test]
+fn vetoes_of_over_one_third_cause_a_rerun_of_an_uncertified_block() {
+    let mut harness = start_harness();
+    let proposal = harness.sign_block(&harness.build_template(4, None), 10);
+    harness.receive_proposal(&proposal);
+    let Ack { slot, block_id } = build_ack(&proposal);
+    let recheck_counts = [(1, 1), (1, 2), (2, 1)].map(|(signer, hash_byte)| {
+        let veto = Veto { slot, block_id, auditor_result_hash: Hash([hash_byte; 32]) };
+        harness.receive_message(signer, Message::Veto(harness.sign_statement(signer, veto)));
+        harness.core.get_status().counters.recheck_count
+    });
+    assert_eq!(recheck_counts, [0, 0, 1]);
+}

@@ -200,16 +200,17 @@ impl Core {
             return;
         }
         let dissenters = self.list_verified_dissenters(block_id);
-        if self
-            .protocol
-            .get_stakes(get_window(slot))
-            .exceeds_one_third(self.tally_differing_votes(slot.0, block_id, local_hash).get_stake())
-        {
+        let stakes = self.protocol.get_stakes(get_window(slot));
+        if stakes.exceeds_one_third(self.tally_differing_votes(slot.0, block_id, local_hash).get_stake()) {
             return self.enter_halt(HaltReason::ResultDisputed { block_id, local_hash });
         }
         let has_dissent =
             self.tree.get(block_id).is_some_and(|node| self.has_effective_dissent(node, local_hash));
-        if has_dissent && is_certified && !is_rechecked {
+        // Vetoers halt, so with over 1/3 of the stake they prevent the certificate, and one of them is correct.
+        let mut tally = Tally::new(stakes);
+        let signers = dissenters.iter().map(|(Dissenter::Differing(id) | Dissenter::Agreeing(id))| *id);
+        tally.insert_all(stakes, signers);
+        if has_dissent && (is_certified || stakes.exceeds_one_third(tally.get_stake())) && !is_rechecked {
             self.disputes.open.entry(block_id).or_default().dissenters.extend(dissenters);
         }
     }
