@@ -12,13 +12,12 @@ A validator that has applied a plan, or has ever lost its signer state, installs
 - Asking only peers that have the block above the gap needs no headers, but a faulty peer can serve both chains. For the same reason, a source's copy of the local block is no longer enough for a snapshot.
 - Requiring 1/3 for every snapshot would end the catch-up from one pruned peer. A validator with its original signer state is on no restarted chain, so it keeps that. One that has recovered cannot know whether a restart preceded it.
 - My first version stored nothing below a header that no peer has. A successor then never got the history that only a removed validator held, and a test failed.
-  Once the denials prove that no holder of that header remains, the blocks below it are accepted on their confirmations, except above the validator's own plan.
+  Once the denials prove that no holder of that header remains, the blocks below it are accepted on their confirmations, except above a restart plan's slot.
 - Release 0.3.0 ignores the request for headers, so whole blocks replace it for such a peer. Otherwise the first upgraded validator could not repair its history.
 
 **Cost.** A backfill reads each header once or twice more, and stores nothing until it has walked its gap. From 0.3.0, and in an archive, it downloads the gap two or three times.
 An archive repairs nothing below a header that no source has. A validator that has recovered once needs more than one pruned peer for a state sync; the ledger needs those peers anyway.
 
-**What remains.** A validator that started empty after a restart has no plan, so below a lost or pruned header it still takes a peer's abandoned blocks. Nothing links them or the real ones to its chain, and it cannot refuse both without losing history.
-`known_issue_a_backfill_takes_abandoned_blocks_below_a_header_that_no_holder_has` shows it.
+A validator that started empty after a restart [asks its peers for that slot](bug-backfill-without-a-restart-plan.md).
 
 **Tests.** `crates/validator/src/state_sync/tests/abandoned_chains.rs`, whose first cases were expected failures before, and `only_ancestors_of_the_stored_chain_are_linked`.

@@ -37,6 +37,8 @@ pub(crate) struct Witness {
 struct PlanFile {
     format_version: u8,
     certified_slot: Slot,
+    /// The lowest `certified_slot` of the earlier plans, whose abandoned blocks may still exist.
+    earlier_slot: Option<Slot>,
     /// The fence of the signer state that the plan has stored.
     fence: Window,
     witness: Option<Witness>,
@@ -44,6 +46,12 @@ struct PlanFile {
     nonce: Option<u64>,
     /// Whom this validator has admitted, under any plan.
     admissions: Vec<(ValidatorId, AdmissionRequest)>,
+}
+
+impl PlanFile {
+    fn get_lowest_slot(&self) -> Slot {
+        self.earlier_slot.map_or(self.certified_slot, |slot| slot.min(self.certified_slot))
+    }
 }
 
 /// The file `restart-plan.json` of a locked data directory.
@@ -94,15 +102,29 @@ impl AppliedPlan {
         let (nonce, admissions) = file.clone().map(|file| (file.nonce, file.admissions)).unwrap_or_default();
         let nonce = if is_rebuilt { Some(rand::random()) } else { nonce };
         let nonce = nonce.filter(|_| witness.is_some_and(|witness| witness.validator != self.validator));
+        let earlier_slot = file.as_ref().map(PlanFile::get_lowest_slot);
         self.replace_file(
             &mut file,
-            PlanFile { format_version: FORMAT_VERSION, certified_slot, fence, witness, nonce, admissions },
+            PlanFile {
+                format_version: FORMAT_VERSION,
+                certified_slot,
+                earlier_slot,
+                fence,
+                witness,
+                nonce,
+                admissions,
+            },
         )
     }
 
     /// Returns the slot from which the plan has resumed, if the directory has applied one.
     pub fn get_certified_slot(&self) -> Option<Slot> {
         self.file.lock().as_ref().map(|file| file.certified_slot)
+    }
+
+    /// Returns the lowest slot from which any plan of the directory has resumed.
+    pub fn get_lowest_slot(&self) -> Option<Slot> {
+        self.file.lock().as_ref().map(PlanFile::get_lowest_slot)
     }
 
     /// Returns whom to ask for this validator's admission, and with what, while it awaits one.
@@ -148,6 +170,17 @@ impl AppliedPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_later_plan_keeps_the_slot_of_the_lowest_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_plan = || AppliedPlan::read(directory.path(), ValidatorId(0)).unwrap();
+        assert_eq!(read_plan().get_lowest_slot(), None);
+        for (slot, expected) in [(50, 50), (900, 50), (950, 50), (40, 40)] {
+            read_plan().record_plan(Slot(slot), 2, None, false).unwrap();
+            assert_eq!(read_plan().get_lowest_slot(), Some(Slot(expected)));
+        }
+    }
 
     #[test]
     fn a_witness_admits_one_rebuilt_state_per_validator_and_export() {

@@ -1,10 +1,11 @@
 //! Fetches damaged and missing history from several peers at once, and stores it in order.
 
 mod denials;
+mod restarts;
 mod throttle;
 pub(super) mod verification;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -14,9 +15,10 @@ use mesa_types::{BlockId, Slot, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::denials::Denials;
+use self::restarts::{RESTART_SLOT_RULES_VERSION, query_restart_slot};
 use self::throttle::{MAX_TRANSFER_COUNT, Throttle};
 use self::verification::verify_batch;
-use super::chain_conflict::{check_adjacent_blocks, derive_block_id};
+use super::chain_conflict::{LocalChain, check_adjacent_blocks, derive_block_id};
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::{Completion, Transfers};
 use super::header_walk::HeaderWalk;
@@ -53,6 +55,10 @@ pub(super) trait BackfillTarget {
     fn is_catching_up(&self) -> bool {
         false
     }
+    /// Whether peers may run a build that does not answer [`Object::RestartSlot`].
+    fn permits_earlier_builds(&self) -> bool {
+        false
+    }
 }
 
 /// This validator's history.
@@ -82,6 +88,11 @@ impl BackfillTarget for LocalHistory<'_> {
     fn is_catching_up(&self) -> bool {
         self.health.get_status().is_catching_up
     }
+
+    fn permits_earlier_builds(&self) -> bool {
+        let tip = self.store.find_summary(self.store.get_confirmed_height());
+        tip.is_some_and(|tip| tip.header.rules_version < RESTART_SLOT_RULES_VERSION)
+    }
 }
 
 /// Consecutive heights that one request asks for.
@@ -94,6 +105,8 @@ struct Task {
     denials: Denials,
     /// A peer has the blocks, but none has supplied the headers that link them to the stored chain.
     is_unlinked: bool,
+    /// The stake of the peers that have supplied blocks, by the id of their last one.
+    holding_stakes: HashMap<BlockId, u64>,
 }
 
 /// The tasks of a step, by first height.
@@ -113,9 +126,16 @@ pub(super) struct Backfill {
     recent_durations: VecDeque<Duration>,
     progress: Progress,
     walk: HeaderWalk,
-    /// No holder of this block remains, so nothing can link those below it. They are accepted on their confirmations.
-    lost_header_height: Option<u64>,
-    /// The slot from which this validator's restart plan has resumed. Later blocks always need a link.
+    lost_header: Option<LostHeader>,
+    /// The lowest slot from which a restart plan of this validator has resumed.
+    restart_slot: Option<Slot>,
+}
+
+/// A block of which no holder remains, so that nothing can link those below it.
+#[derive(Clone, Copy)]
+struct LostHeader {
+    height: u64,
+    /// Up to this slot their confirmations suffice. Above it, over 1/3 of the stake must supply them.
     restart_slot: Option<Slot>,
 }
 
@@ -139,7 +159,7 @@ impl Backfill {
             recent_durations: VecDeque::new(),
             progress: Progress::default(),
             walk: HeaderWalk::default(),
-            lost_header_height: None,
+            lost_header: None,
             restart_slot,
         }
     }
@@ -194,12 +214,17 @@ impl Backfill {
                 }
                 let linked_height =
                     self.walk.ids.find_next_height(first_height + 1).filter(|_| task.is_unlinked);
-                if let Some(height) = linked_height.filter(|height| self.lost_header_height != Some(*height))
+                if let Some(height) = linked_height
+                    && self.lost_header.is_none_or(|header| header.height != height)
                 {
                     let mut denials = Denials::default();
                     denials.query_remaining_peers(&mut transfers, sets, self.own_id, height, &[]);
                     if denials.proves_absence(sets, self.own_id) {
-                        self.lost_header_height = Some(height);
+                        let requires_quorum = !target.permits_earlier_builds();
+                        let reported_slot =
+                            query_restart_slot(&mut transfers, sets, self.own_id, requires_quorum);
+                        let restart_slot = reported_slot.into_iter().chain(self.restart_slot).min();
+                        self.lost_header = Some(LostHeader { height, restart_slot });
                         break;
                     }
                 }
@@ -315,7 +340,7 @@ impl Backfill {
 
     /// Returns the delay before the next pass over the heights.
     fn end_pass(&mut self, has_no_tasks: bool) -> Duration {
-        self.lost_header_height = None;
+        self.lost_header = None;
         let has_skipped_heights = std::mem::take(&mut self.min_height) > 0;
         if has_no_tasks
             && !has_skipped_heights
@@ -380,9 +405,14 @@ impl Backfill {
                 // The blocks are a hash chain, so the last one decides for all.
                 let last = &blocks[blocks.len() - 1].block;
                 let (actual, height) = (last.get_id(), last.get_header().height);
-                let is_exempt = self.lost_header_height.is_some()
-                    && self.walk.ids.find_next_height(height) == self.lost_header_height
-                    && self.restart_slot.is_none_or(|slot| last.get_header().slot <= slot);
+                let committee = sets.get_latest();
+                let holding_stake = task.holding_stakes.entry(actual).or_default();
+                *holding_stake += committee.get_stake(peer);
+                let is_exempt = self.lost_header.is_some_and(|header| {
+                    self.walk.ids.find_next_height(height) == Some(header.height)
+                        && (header.restart_slot.is_none_or(|slot| last.get_header().slot <= slot)
+                            || *holding_stake > committee.get_set().list_stakes().iter().sum::<u64>() / 3)
+                });
                 let expected = self.walk.ids.get_id(height).or(is_exempt.then_some(actual));
                 task.is_unlinked = expected.is_none();
                 anyhow::ensure!(

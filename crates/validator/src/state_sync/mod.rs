@@ -129,7 +129,7 @@ impl StateSync {
         if let Some((witness, _)) = self.applied_plan.get_request() {
             tracing::info!("waiting for validator {witness}, the witness of the restart plan");
         }
-        let mut backfill = Backfill::new(self.validator, self.applied_plan.get_certified_slot());
+        let mut backfill = Backfill::new(self.validator, self.applied_plan.get_lowest_slot());
         // The speed of the link is unknown, and a start's catch-up may end before the first poll.
         backfill.throttle.record_catch_up(Duration::ZERO);
         let target = LocalHistory { store: &self.store, health: &self.health };

@@ -28,6 +28,8 @@ pub(super) enum Object {
     Headers { heights: Range<u64> },
     /// Whether the witness of a restart plan admits the requester's rebuilt signer state, as a `bool`.
     Admission(AdmissionRequest),
+    /// The lowest slot from which a restart plan of the server has resumed, as an `Option<Slot>`.
+    RestartSlot,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

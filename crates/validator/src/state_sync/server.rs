@@ -142,6 +142,7 @@ impl SyncServer {
                 encode(&Vec::from_iter(heights.map_while(|height| self.read_header(height))))
             }
             Object::Admission(request) => encode(&self.applied_plan.admit_validator(peer, *request)?),
+            Object::RestartSlot => encode(&self.applied_plan.get_lowest_slot()),
             Object::Offers => {
                 let build_offer = |height| {
                     Some(SnapshotOffer {

@@ -12,7 +12,22 @@ use super::verification::verify_batch;
 use crate::state_sync::fetcher::transfer::Transfers;
 use crate::state_sync::protocol::{BlockBatch, Object};
 
-const MAX_REQUEST_COUNT: usize = 64;
+pub(super) const MAX_REQUEST_COUNT: usize = 64;
+
+/// Whether `peers` have stake, and with `own_id` are a quorum of the latest set or of the previous one.
+pub(super) fn completes_quorum(
+    sets: &SetHistory,
+    own_id: ValidatorId,
+    peers: &BTreeSet<ValidatorId>,
+) -> bool {
+    let is_quorum = |committee: &Committee| {
+        let stake: u64 = peers.iter().map(|peer| committee.get_stake(*peer)).sum();
+        stake > 0 && stake + committee.get_stake(own_id) >= committee.get_quorum_stake()
+    };
+    let latest = sets.get_latest();
+    is_quorum(&latest)
+        || is_quorum(&sets.get_committee(Slot(latest.get_set().start_slot.0.saturating_sub(1))))
+}
 
 /// The peers that have denied having one block.
 #[derive(Default)]
@@ -40,13 +55,8 @@ impl Denials {
     /// Whether every other id has denied the block, those of removed validators too, or peers with complete history
     /// have, which with `own_id` are a quorum of the latest set or of the previous one.
     pub fn proves_absence(&self, sets: &SetHistory, own_id: ValidatorId) -> bool {
-        let is_quorum = |committee: &Committee| {
-            let stake: u64 = self.complete_peers.iter().map(|peer| committee.get_stake(*peer)).sum();
-            stake > 0 && stake + committee.get_stake(own_id) >= committee.get_quorum_stake()
-        };
-        let latest = sets.get_latest();
-        let previous = sets.get_committee(Slot(latest.get_set().start_slot.0.saturating_sub(1)));
-        self.list_remaining_peers(sets, own_id).is_empty() || is_quorum(&latest) || is_quorum(&previous)
+        self.list_remaining_peers(sets, own_id).is_empty()
+            || completes_quorum(sets, own_id, &self.complete_peers)
     }
 
     fn list_remaining_peers(&self, sets: &SetHistory, own_id: ValidatorId) -> Vec<ValidatorId> {

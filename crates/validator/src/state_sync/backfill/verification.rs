@@ -45,7 +45,7 @@ pub fn verify_batch_without_receipts(
         blocks.len()
     );
     sets.verify_confirmation(confirmation)?;
-    let mut result_hash = confirmation.vote.result_hash;
+    let (mut result_hash, confirmed_slot) = (confirmation.vote.result_hash, confirmation.vote.slot);
     let chain = blocks.iter().map(|block| &block.summary.result).chain(results.iter().skip(1));
     for result in chain.collect::<Vec<_>>().into_iter().rev() {
         ensure!(
@@ -61,6 +61,12 @@ pub fn verify_batch_without_receipts(
         ensure!(
             (header.height, block.get_id()) == (height, result.block_id),
             "the block at height {height} is not the confirmed one"
+        );
+        // The vote's slot selects the set, so a retired one could otherwise confirm any later block.
+        ensure!(
+            header.slot <= confirmed_slot,
+            "the block at height {height} has slot {}, expected at most its confirmation's {confirmed_slot}",
+            header.slot
         );
         if let Some(confirmation) = &confirmation {
             ensure!(

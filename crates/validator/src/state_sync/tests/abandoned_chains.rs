@@ -25,16 +25,28 @@ fn read_batch(chain: &Chain, heights: Range<u64>) -> Option<BlockBatch> {
 
 /// Connects to one peer per history. Without `has_headers`, they ignore requests for headers like release 0.3.0.
 fn connect_peers(histories: Vec<Chain>, has_headers: bool) -> (Fetcher, Vec<ValidatorId>) {
+    connect_restarted_peers(histories, has_headers, Some(None))
+}
+
+/// The peers answer a request for their restart slot with `reported_slot`, or refuse it.
+fn connect_restarted_peers(
+    histories: Vec<Chain>,
+    has_headers: bool,
+    reported_slot: Option<Option<Slot>>,
+) -> (Fetcher, Vec<ValidatorId>) {
     let ((handle, queues), peers) =
         (SyncHandle::new(), (0..histories.len() as u16).map(ValidatorId).collect());
     let answer_request = move |peer: ValidatorId, frame: bytes::Bytes| {
         let (chain, request) = (&histories[peer.to_index()], decode_request(&frame));
-        if let Object::Blocks { heights } = request.object {
-            let bytes = read_batch(chain, heights).map(|batch| encode(&batch));
+        let send_reply = |bytes: Option<Vec<u8>>| {
             let chunk = bytes.map(|bytes| Chunk { object_length: bytes.len() as u64, bytes });
             handle.handle_frame(peer, &SyncMessage::Reply(Reply { id: request.id, chunk }).encode());
-        } else if has_headers {
-            assert!(answer_header_request(chain, &handle, peer, &frame));
+        };
+        match request.object.clone() {
+            Object::Blocks { heights } => send_reply(read_batch(chain, heights).map(|batch| encode(&batch))),
+            Object::RestartSlot => send_reply(reported_slot.as_ref().map(encode)),
+            _ if has_headers => assert!(answer_header_request(chain, &handle, peer, &frame)),
+            _ => {}
         }
     };
     // Replies are queued before the fetcher waits, so only an ignored request reaches the timeout.
@@ -95,11 +107,55 @@ fn below_a_header_that_no_holder_has_a_backfill_stores_only_blocks_that_precede_
     }
 }
 
-/// The validator has started empty after the restart, so it has no plan.
+/// Backfills the heights 2 to 499 of a validator without a plan, and returns the first one that remains. Validator 0
+/// has all the stake.
+fn backfill_without_plan(histories: [Chain; 2], reported_slot: Option<Option<Slot>>) -> u64 {
+    let (mut fetcher, peers) = connect_restarted_peers(histories.into(), true, reported_slot);
+    let chain = Arc::new(Chain::with_height(900));
+    let target = MissingHeights(Mutex::new(vec![Range { start: 2, end: 500 }]), chain.clone());
+    let mut backfill = Backfill::new(ValidatorId(9), None);
+    for _ in 0..12 {
+        backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers).unwrap();
+    }
+    target.list_heights()[0].start
+}
+
+#[test]
+fn below_a_header_that_no_holder_has_a_validator_without_a_plan_uses_that_of_its_peers() {
+    for (fork_height, reported_slot, expected_height) in [
+        (5, Some(Some(Slot(7))), 2),
+        (5, None, 2),
+        (u64::MAX, Some(Some(Slot(450))), 401),
+        (u64::MAX, Some(None), 401),
+    ] {
+        let histories = [build_history(900, u64::MAX, 0..500), Chain::with_fork(400, fork_height)];
+        assert_eq!(backfill_without_plan(histories, reported_slot), expected_height, "{reported_slot:?}");
+    }
+}
+
+#[test]
+fn below_a_header_that_no_holder_has_over_a_third_of_the_stake_supplies_blocks_above_a_restart() {
+    let histories = [build_history(900, u64::MAX, 401..500), Chain::with_fork(400, 5)];
+    assert_eq!(backfill_without_plan(histories, Some(Some(Slot(7)))), 401);
+}
+
+/// Release 0.3.0 has run the restart procedure, or every directory with its plan has been replaced since.
 #[test]
 #[should_panic(expected = "abandoned blocks were accepted")]
-fn known_issue_a_backfill_takes_abandoned_blocks_below_a_header_that_no_holder_has() {
-    backfill_gap(2..500, vec![build_history(900, u64::MAX, 0..500), Chain::with_fork(400, 5)], true);
+fn known_issue_a_backfill_takes_unlinked_blocks_if_no_validator_has_the_restart_plan() {
+    backfill_without_plan([build_history(900, u64::MAX, 0..500), Chain::with_fork(400, 5)], Some(None));
+}
+
+#[test]
+fn a_confirmation_covers_no_block_above_its_slot() {
+    let chain = Chain::new();
+    let mut summary = chain.blocks[2].summary;
+    for (slot, is_valid) in [(summary.header.slot, true), (chain.blocks[1].summary.header.slot, false)] {
+        summary.header.slot = slot;
+        let confirmation = chain.confirm_block(&summary);
+        let result = verify_batch(&chain.build_sets(), &(1..4), chain.blocks.clone(), &[], &confirmation);
+        assert_eq!(result.is_ok(), is_valid, "a confirmation at slot {slot}");
+    }
 }
 
 /// Offers the snapshot at height 10 of [`Chain::with_height`] from the last of `histories`. Only the first has stake.
