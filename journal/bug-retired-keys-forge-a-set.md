@@ -7,7 +7,7 @@
   `mesa join` writes the latest set that its peers prove, and fails if two disagree. It takes the longest history, because an attacker could lower the anchor with a short one.
 - **Rejected.** A halt on conflicting proofs would let those keys, or the proof of an abandoned set, stop every validator.
 - **Cost.** `mesa join` needs a running peer or `--trusted-set`. An earlier build refuses a configuration with the key. A trusted set that the restart procedure abandons keeps its node waiting until the setting is changed.
-- **What remains.** Without the setting, as in a configuration from `mesa genesis`, an empty disk has only the genesis, from which both histories verify. Even with it, retired keys can still sign blocks and sets below the trusted one.
-  A node that takes those from one of its peers stalls or halts, and an archive can serve them meanwhile.
+- **What remains.** Without the setting, as in a configuration from `mesa genesis`, an empty disk has only the genesis, from which both histories verify. Even with it, retired keys can still sign sets below the trusted one.
+  A node that takes those from one of its peers stalls or halts. An archive [stores no blocks of theirs](bug-retired-keys-forge-blocks.md).
 - **Tests.** `retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive`, on real processes. Without either wait, that node stored the forged set. `known_issue_retired_keys_give_a_forged_set_without_a_trusted_set` shows what remains.
-  `known_issue_retired_keys_forge_blocks_below_the_trusted_set` shows an archive that serves forged payments despite the setting. Forged sets below the trusted one have no test.
+  Forged sets below the trusted one have no test.

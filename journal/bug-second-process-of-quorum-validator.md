@@ -12,5 +12,8 @@ Requiring a reply would keep it from running while its peers are down, and obeyi
 
 **Cost.** With frozen peers it starts up to 20 s later. A second process that reaches no peer still signs, as does that of the only validator.
 
+**No fix exists for that.** The promises require progress whenever over 2/3 of the stake runs, so such a validator must sign after a start although no peer answers. A second process on a copy of its directory that reaches no peer has the same disk and receives the same messages, none, so it signs too.
+Requiring a peer at the start would not suffice either: if the first process is cut off afterwards, the peers accept the second, and both are a quorum. Only a quorum that always includes another validator prevents it, which is a stake of at most 2/3.
+
 **Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`, whose last assertion fails on the earlier build.
 `known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer` shows what remains.

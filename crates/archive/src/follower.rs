@@ -47,18 +47,22 @@ impl Follower {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
             let height = self.tip.height + 1;
-            let target = LinkTarget::Validators { current_tip_id: is_current.then_some(self.tip.block_id) };
+            let target = LinkTarget::Validators { is_current };
             let Some(VerifiedPage { blocks, is_proven }) =
                 self.runtime.block_on(self.sources.fetch_blocks(height, target))
             else {
                 continue;
             };
-            let (actual, expected) = (blocks[0].block.get_header().parent_id, self.tip.block_id);
+            let header = blocks[0].block.get_header();
+            let (actual, expected) = (header.parent_id, self.tip.block_id);
             if actual != expected {
                 let reason = format!(
                     "{CONFLICT_REASON_PREFIX} a block at height {height} with parent {actual}, expected {expected}"
                 );
                 record_conflict(&self.data_directory, &self.freshness, reason, is_proven)?;
+            }
+            // With an earlier slot, a retired set could confirm a child of any block.
+            if actual != expected || header.slot <= self.tip.slot {
                 self.sources.select_next_source();
                 std::thread::sleep(CONFLICT_RETRY_DELAY);
                 continue;
@@ -83,8 +87,9 @@ impl Follower {
 
     /// Returns false if the publisher has stopped.
     fn send_block(&mut self, confirmed: ConfirmedBlock) -> bool {
-        (self.tip.height, self.tip.block_id) =
-            (confirmed.block.get_header().height, confirmed.block.get_id());
+        let header = confirmed.block.get_header();
+        (self.tip.height, self.tip.slot, self.tip.block_id) =
+            (header.height, header.slot, confirmed.block.get_id());
         self.blocks.send(confirmed).is_ok()
     }
 }
@@ -123,10 +128,12 @@ async fn compare_chains(
         return Ok(());
     };
     // The validators' answers are not signed, so a halt needs a confirmation as well.
-    if let Some(page) = sources.fetch_blocks(height, LinkTarget::Validators { current_tip_id: None }).await
-        && let Err(conflict) = check_adjacent_blocks(store, &page.blocks[..1])
-    {
-        return record_conflict(data_directory, freshness, conflict.to_string(), page.is_proven);
+    for target in [LinkTarget::Validators { is_current: false }, LinkTarget::OtherChain] {
+        if let Some(page) = sources.fetch_blocks(height, target).await
+            && let Err(conflict) = check_adjacent_blocks(store, &page.blocks[..1])
+        {
+            return record_conflict(data_directory, freshness, conflict.to_string(), page.is_proven);
+        }
     }
     let reason = format!("a validator has block {} at height {height}, expected {expected}", anchor.block_id);
     record_conflict(data_directory, freshness, reason, false)

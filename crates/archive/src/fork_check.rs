@@ -42,8 +42,14 @@ impl ForkCheck {
         }
     }
 
-    /// Links the unverified `page` to a block of the validators. Returns `None` if no validator that answers has
-    /// reached it, unless over 1/3 of the stake answers and `requires_holder` is set.
+    /// Whether the holders of the last anchor also prove the last block of the unverified `page`.
+    pub async fn is_page_held(&mut self, page: &[RawBlock]) -> bool {
+        let header = &page[page.len() - 1].header;
+        self.validators.is_block_held(header, header.compute_id(&self.chain_id)).await
+    }
+
+    /// Links the unverified `page` to a block of the validators. Returns `None` if it is above their tip, unless over
+    /// 1/3 of the stake is below it, or answers while `requires_holder` is set.
     pub async fn link_to_validators(
         &mut self,
         first_height: u64,
@@ -58,7 +64,7 @@ impl ForkCheck {
         };
         if tip.height < first_height {
             ensure!(
-                !(requires_holder && tip.is_proven),
+                !(tip.is_below_min_height || (requires_holder && tip.is_proven)),
                 "the validators' chain ends at height {}",
                 tip.height
             );
@@ -94,7 +100,7 @@ impl ForkCheck {
         }
         let anchor = self.validators.find_anchor(heights.end - 1, tip).await;
         let anchor =
-            anchor.with_context(|| format!("no validator serves its block at height {}", tip.height))?;
+            anchor.with_context(|| format!("the validators agree on no block at height {}", tip.height))?;
         let mut ids = LinkedIds::default();
         ids.insert_id(anchor.height, anchor.block_id);
         Ok((anchor, ids))

@@ -1,5 +1,7 @@
 //! Fetches blocks from untrusted nodes, one node at a time, links them to the chain, and verifies them against confirmations.
 
+mod trusted_anchor;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,8 +11,9 @@ use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
 use mesa_client::{ClientError, Connection};
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, StoredBlock};
-use mesa_types::{BlockId, ChainId, Slot, ValidatorId};
+use mesa_types::{ChainId, Slot, ValidatorId};
 use mesa_validator::node_parts::{BatchBlock, LinkedIds, verify_batch, verify_batch_without_receipts};
+use tokio::task::JoinHandle;
 
 use crate::ArchiveConfig;
 use crate::conflict::CONFLICT_REASON_PREFIX;
@@ -20,6 +23,8 @@ use crate::sets::StoredSets;
 use crate::validator_chain::ValidatorChain;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request that fails after this long has timed out. A connection attempt does so before [`REQUEST_TIMEOUT`].
+const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A source that has no new block for this long is replaced.
@@ -42,11 +47,13 @@ pub(crate) struct Endpoint {
     /// The node that each new connection must reach. A source of blocks needs none, because blocks are verified.
     expected_validator: Option<(ChainId, ValidatorId)>,
     connection: Option<Connection>,
+    /// Runs from a timeout of a source until it responds again. Meanwhile its turns fail at once.
+    probe: Option<JoinHandle<()>>,
 }
 
 impl Endpoint {
     pub fn new(address: &str, expected_validator: Option<(ChainId, ValidatorId)>) -> Self {
-        Self { address: address.to_owned(), expected_validator, connection: None }
+        Self { address: address.to_owned(), expected_validator, connection: None, probe: None }
     }
 
     async fn open_connection(&self) -> anyhow::Result<Connection> {
@@ -77,6 +84,10 @@ impl Endpoint {
         &mut self,
         send_request: impl FnOnce(Connection) -> F,
     ) -> anyhow::Result<T> {
+        ensure!(
+            self.probe.as_ref().is_none_or(JoinHandle::is_finished),
+            "it has not responded since a timeout"
+        );
         let request = async {
             let connection = match self.connection.take().filter(Connection::is_open) {
                 Some(connection) => connection,
@@ -85,15 +96,39 @@ impl Endpoint {
             self.connection = Some(connection.clone());
             Ok(send_request(connection).await?)
         };
-        tokio::time::timeout(REQUEST_TIMEOUT, request).await.inspect_err(|_| self.connection = None)?
+        let start_time = Instant::now();
+        let result =
+            tokio::time::timeout(REQUEST_TIMEOUT, request).await.inspect_err(|_| self.connection = None);
+        // A query of the validators must not miss one that has just returned, so only sources are probed.
+        if self.expected_validator.is_none()
+            && !matches!(result, Ok(Ok(_)))
+            && start_time.elapsed() >= MIN_TIMEOUT
+        {
+            self.probe = Some(tokio::spawn(wait_for_response(self.address.clone())));
+        }
+        result?
+    }
+}
+
+/// Returns once a request to `address` succeeds, or fails without a timeout.
+async fn wait_for_response(address: String) {
+    let fetch_status = || async { Connection::connect(&address).await?.call(&GetStatus {}).await };
+    loop {
+        let start_time = Instant::now();
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, fetch_status()).await;
+        if matches!(result, Ok(Ok(_))) || start_time.elapsed() < MIN_TIMEOUT {
+            return;
+        }
     }
 }
 
 /// The chain to which the blocks of a page must be linked.
 pub(crate) enum LinkTarget<'a> {
-    /// That of the validators. A validator's page needs no link if it extends `current_tip_id`, a block that over
-    /// 1/3 of the stake has just reported.
-    Validators { current_tip_id: Option<BlockId> },
+    /// That of the validators. If the archive `is_current`, over 1/3 of the stake answers, so the link must be proven.
+    Validators { is_current: bool },
+    /// That of the validators, for blocks that are only compared. They are verified with their source's sets, because
+    /// abandoned blocks may have scheduled the stored ones.
+    OtherChain,
     /// The stored chain, which has these blocks.
     Stored(&'a mut LinkedIds),
 }
@@ -111,6 +146,10 @@ pub(crate) struct Sources {
     /// The first this many endpoints are validators.
     validator_count: usize,
     pub fork_check: ForkCheck,
+    /// The first slot of `trusted_set`, or 0 without one.
+    trusted_slot: Slot,
+    /// A block that it or a later set has confirmed, with its ancestors.
+    trusted_ids: Option<LinkedIds>,
     /// A caller that executes the blocks must not depend on the receipts that the sources have stored.
     omits_receipts: bool,
     index: usize,
@@ -137,7 +176,15 @@ impl Sources {
         let chain_id = sets.history.get_latest().get_chain_id();
         let build_endpoints = || addresses.iter().map(|address| Endpoint::new(address, None)).collect();
         let validators = ValidatorChain::new(chain_id, &config.validator_addresses, freshness);
+        let trusted_number = config.trusted_set.and_then(|hash| sets.history.find_number(hash));
         Self {
+            trusted_slot: sets
+                .history
+                .copy_prefix(trusted_number.unwrap_or(0))
+                .get_latest()
+                .get_set()
+                .start_slot,
+            trusted_ids: None,
             validator_count: config.validator_addresses.iter().filter(|address| !address.is_empty()).count(),
             fork_check: ForkCheck::new(chain_id, validators, build_endpoints()),
             sets,
@@ -185,6 +232,7 @@ impl Sources {
     pub fn select_next_source(&mut self) {
         self.endpoints[self.index].connection = None;
         self.next_set_poll_slot = Slot(0);
+        self.fork_check.validators.last_holders.clear();
         (self.index, self.turn_start_time) = ((self.index + 1) % self.endpoints.len(), Instant::now());
     }
 
@@ -218,8 +266,15 @@ impl Sources {
             .find(|index| blocks[*index].confirmation.is_some())
             .context("it served no confirmation")?;
         blocks.truncate(last_index + 1);
-        self.poll_sets(blocks[block_count - 1].header.slot, holder_id).await?;
-        let mut blocks = verify_blocks(&self.sets.history, first_height, blocks, self.omits_receipts)?;
+        let mut sets = self.sets.history.clone();
+        if matches!(target, LinkTarget::OtherChain) {
+            sets = sets.copy_prefix(0);
+            let fetch_proofs = async |connection: Connection| connection.fetch_set_proofs(&sets).await;
+            self.endpoints[self.index].run_request(fetch_proofs).await?;
+        } else {
+            self.poll_sets(blocks[block_count - 1].header.slot, holder_id).await?;
+        }
+        let mut blocks = verify_blocks(&sets, first_height, blocks, self.omits_receipts)?;
         blocks.truncate(block_count);
         self.is_batching = std::mem::take(&mut self.fork_check.is_unanswered);
         Ok(VerifiedPage { blocks, is_proven })
@@ -251,17 +306,25 @@ impl Sources {
             LinkTarget::Stored(ids) => {
                 self.fork_check.link_to_ids(ids, first_height, page).await.map(build_prefix)
             }
-            LinkTarget::Validators { current_tip_id }
-                if is_validator && *current_tip_id == Some(page[0].header.parent_id) =>
-            {
-                Ok(build_prefix(page.len()))
-            }
-            LinkTarget::Validators { .. } => {
+            LinkTarget::Validators { .. } | LinkTarget::OtherChain => {
+                let is_current = matches!(target, LinkTarget::Validators { is_current: true });
+                if is_current && self.fork_check.is_page_held(page).await {
+                    return Ok(LinkedPrefix { is_proven: true, ..build_prefix(page.len()) });
+                }
                 let prefix = self.fork_check.link_to_validators(first_height, page, !is_validator).await?;
-                if !prefix.as_ref().is_some_and(|prefix| prefix.is_proven) && !is_validator {
+                let mut prefix = prefix.unwrap_or(build_prefix(page.len()));
+                if prefix.is_proven {
+                    return Ok(prefix);
+                }
+                ensure!(!is_current, "at most 1/3 of the stake reports its block at height {first_height}");
+                if !is_validator {
                     self.check_no_conflict().await?;
                 }
-                Ok(prefix.unwrap_or(build_prefix(page.len())))
+                if page[0].header.slot < self.trusted_slot {
+                    prefix.block_count =
+                        self.link_to_trusted_set(first_height, &page[..prefix.block_count]).await?;
+                }
+                Ok(prefix)
             }
         }
     }
@@ -329,4 +392,28 @@ fn verify_blocks(
         blocks.last().and_then(|block| block.confirmation.clone()).expect("the last block is confirmed");
     let verify = if omits_receipts { verify_batch_without_receipts } else { verify_batch };
     verify(sets, &(first_height..first_height + blocks.len() as u64), blocks, &[], &confirmation)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_paused_source_times_out_once_and_is_used_again_when_it_responds() {
+        // Like that of a paused process, this socket accepts connections and reads nothing.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut endpoint = Endpoint::new(&listener.local_addr().unwrap().to_string(), None);
+        let fetch_status = |connection: Connection| async move { connection.call(&GetStatus {}).await };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            endpoint.run_request(fetch_status).await.unwrap_err();
+            let result = endpoint.run_request(fetch_status).now_or_never();
+            assert!(result.expect("the second request waits too").is_err());
+            drop(listener);
+            while !endpoint.run_request(fetch_status).await.unwrap_err().is::<ClientError>() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        });
+    }
 }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::{GetBlock, GetStatus};
 use mesa_api::{ReadOptions, Readiness, Response};
 use mesa_client::{ClientError, Connection};
-use mesa_types::{BlockId, ChainId, Slot, ValidatorId};
+use mesa_types::{BlockHeader, BlockId, ChainId, Slot, ValidatorId};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
@@ -30,12 +31,16 @@ pub(crate) struct Anchor {
     pub block_id: BlockId,
     /// Whether they have over 1/3 of the stake.
     pub is_proven: bool,
+    /// Whether over 1/3 of the stake has answered with another block or none.
+    pub is_denied: bool,
 }
 
 /// The highest height that over 1/3 of the stake has reached or, unless `is_proven`, that any validator has.
 pub(crate) struct ValidatorTip {
     pub height: u64,
     pub is_proven: bool,
+    /// Whether over 1/3 of the stake has not reached the requested height.
+    pub is_below_min_height: bool,
     /// A random validator that has reached it.
     pub holder_id: usize,
 }
@@ -51,6 +56,8 @@ fn can_prove_block(freshness: &Freshness, ids: &Answers<Option<BlockId>>) -> boo
 pub(crate) struct ValidatorChain {
     /// By validator id.
     pub endpoints: Vec<Option<Endpoint>>,
+    /// By validator id, whether it had the last anchor. Queries end early, so those are the fastest to answer.
+    pub last_holders: Vec<bool>,
     freshness: Arc<Freshness>,
 }
 
@@ -59,7 +66,11 @@ impl ValidatorChain {
         let build_endpoint = |(id, address): (u16, &String)| {
             (!address.is_empty()).then(|| Endpoint::new(address, Some((chain_id, ValidatorId(id)))))
         };
-        Self { endpoints: (0..).zip(addresses).map(build_endpoint).collect(), freshness }
+        Self {
+            endpoints: (0..).zip(addresses).map(build_endpoint).collect(),
+            last_holders: Vec::new(),
+            freshness,
+        }
     }
 
     /// Sends a request to every validator, and returns as soon as the answers satisfy `is_sufficient`. A result of
@@ -109,7 +120,23 @@ impl ValidatorChain {
         let height = proven_height.or(reported.max())?;
         let holder_id =
             (0..heights.len()).filter(|id| heights[*id] >= Some(height)).choose(&mut rand::rng())?;
-        Some(ValidatorTip { height, is_proven: proven_height.is_some(), holder_id })
+        let is_below_min_height = freshness.includes_honest_validator(
+            heights.iter().map(|other| other.is_some_and(|other| other < min_height)),
+        );
+        Some(ValidatorTip { height, is_proven: proven_height.is_some(), is_below_min_height, holder_id })
+    }
+
+    /// Whether over 1/3 of the stake among `last_holders` has the block of `header`, or confirms it shortly.
+    pub async fn is_block_held(&mut self, header: &BlockHeader, block_id: BlockId) -> bool {
+        let (method, options) =
+            (GetBlock { height: Some(header.height) }, ReadOptions::CONFIRMED.with_min_slot(header.slot));
+        let check_holder = async |(endpoint, is_holder): (&mut Option<Endpoint>, &bool)| {
+            let Some(endpoint) = endpoint.as_mut().filter(|_| *is_holder) else { return false };
+            let result = tokio::time::timeout(STRAGGLER_TIMEOUT, endpoint.read(&method, options)).await;
+            matches!(result, Ok(Ok(response)) if response.value.id == block_id)
+        };
+        let flags = join_all(self.endpoints.iter_mut().zip(&self.last_holders).map(check_holder)).await;
+        self.freshness.includes_honest_validator(flags.into_iter())
     }
 
     /// Whether a validator answers that is not catching up from an empty disk, which shows nothing about the chain.
@@ -132,6 +159,9 @@ impl ValidatorChain {
                 height,
                 block_id,
                 is_proven: freshness.includes_honest_validator(list_holders(block_id)),
+                is_denied: freshness.includes_honest_validator(
+                    ids.iter().map(|other| other.is_some_and(|other| other != Some(block_id))),
+                ),
             };
             let count_holders = |block_id| list_holders(block_id).filter(|is_holder| *is_holder).count();
             let mut distinct_ids = Vec::from_iter(ids.iter().flatten().flatten());
@@ -151,7 +181,10 @@ impl ValidatorChain {
             select_anchor(ids).is_some_and(|anchor| anchor.is_proven)
                 || (requires_proof && !can_prove_block(&freshness, ids))
         };
-        select_anchor(&self.query_validators(fetch_id, is_sufficient).await)
+        let ids = self.query_validators(fetch_id, is_sufficient).await;
+        let anchor = select_anchor(&ids)?;
+        self.last_holders = ids.iter().map(|id| *id == Some(Some(anchor.block_id))).collect();
+        Some(anchor)
     }
 
     /// Returns the block at `height`, or a higher one up to `tip` if the validators have pruned it.
@@ -161,7 +194,7 @@ impl ValidatorChain {
             height = height.min(tip.height);
             let anchor = self.fetch_anchor(height, tip.is_proven && height < tip.height).await;
             if height == tip.height || anchor.is_some_and(|anchor| anchor.is_proven || !tip.is_proven) {
-                return anchor;
+                return anchor.filter(|anchor| anchor.is_proven || !anchor.is_denied);
             }
             (height, distance) = (height.saturating_add(distance), distance.saturating_mul(2));
         }

@@ -1,9 +1,11 @@
 //! An archive that stores blocks which a restart has abandoned (rule R4).
 
 use mesa_client::api::methods::GetBlock;
+use mesa_testnet::ChainParameters;
 
 use super::history_loss::{find_restore_error, read_first_stored_height};
 use super::*;
+use crate::replacement::{schedule_change, wait_for_set};
 
 #[test]
 fn an_archive_halts_instead_of_serving_abandoned_blocks_as_current() {
@@ -189,6 +191,42 @@ fn a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage() {
     wait_until_sources_fail(&mut archive, &network);
     archive.kill_process();
     assert_eq!(find_restore_error(&archive, "restored"), None);
+}
+
+/// Validator 0 is a quorum alone in the genesis set, and has half of the stake in the abandoned one.
+#[test]
+fn an_archive_halts_although_its_abandoned_blocks_have_started_another_set() {
+    let parameters =
+        ChainParameters { slot_duration_ms: Some(5), epoch_length_windows: Some(16), ..Default::default() };
+    let layout = TestNetwork {
+        stakes: vec![7_000, 1_000],
+        parameters,
+        tuning: build_tuning(),
+        ..TestNetwork::new_local(2)
+    };
+    let (mut network, mut archive) =
+        (PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new()), Archive::new());
+    let (data_path, shared_path) = (network.get_data_path(0), archive.get_path("shared"));
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &shared_path);
+    resume_validator(&mut network);
+    archive.start_process(&network.cluster, &[]);
+    schedule_change(&network.cluster, "change", "--stake 1=7000", &[0]);
+    let start_slot = wait_for_set(&mut network.cluster, 1);
+    let min_slot = Slot(start_slot.0 + 100);
+    archive.wait_until_status(&network, |status| status.finalized_slot > min_slot);
+    archive.kill_process();
+    network.cluster.kill_all().unwrap();
+
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&shared_path, &data_path).unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    for slot in (0..min_slot.0).step_by(200).chain([min_slot.0]) {
+        network.cluster.wait_until_status(0, |status| status.finalized_slot.0 > slot).unwrap();
+    }
+    archive.start_process(&network.cluster, &[]);
+    wait_until_halted(&mut archive, &network);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! A second network with the same genesis and keys stands for a retired quorum whose keys have leaked.
 
+use std::sync::Arc;
+
 use mesa_storage::{read_set_proofs, write_set_proofs};
 use mesa_testnet::ChainParameters;
+use mesa_types::SetProof;
 
 use super::*;
 use crate::replacement::{schedule_change, wait_for_set};
@@ -13,34 +16,50 @@ fn start_network() -> PaymentCluster {
     PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
 }
 
+/// Schedules set 1 above `min_slot`, and returns its proof once `source` has blocks of that set.
+fn retire_genesis_set(network: &mut PaymentCluster, source: &mut Archive, min_slot: Slot) -> Arc<SetProof> {
+    network.cluster.wait_until_status(0, |status| status.finalized_slot > min_slot).unwrap();
+    schedule_change(&network.cluster, "change", "--min-fee 2", &[0]);
+    wait_for_set(&mut network.cluster, 1);
+    let proof = read_set_proofs(&network.get_data_path(0)).unwrap().remove(0);
+    source.wait_until_status(network, |status| status.finalized_slot > proof.set.start_slot);
+    proof
+}
+
 #[test]
-#[should_panic(expected = "the archive serves payments that only retired keys have confirmed")]
-fn known_issue_retired_keys_forge_blocks_below_the_trusted_set() {
-    let (mut forged, mut source) = (start_network(), Archive::new());
+fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
+    let (mut forged, mut forged_source) = (start_network(), Archive::new());
     forged.confirm_payments(0);
-    source.start_process(&forged.cluster, &[]);
-    source.assert_has_payments(&forged);
+    forged_source.start_process(&forged.cluster, &[]);
+    forged_source.assert_has_payments(&forged);
     forged.cluster.kill_all().unwrap();
-    let forged_slot = source.wait_until_status(&forged, |_| true).confirmed_slot;
+    let forged_slot = forged_source.wait_until_status(&forged, |_| true).confirmed_slot;
 
     // The genuine chain has no payment, and set 0 retires above every forged block.
-    let mut genuine = start_network();
-    genuine.cluster.wait_until_status(0, |status| status.finalized_slot.0 > forged_slot.0 + 100).unwrap();
-    schedule_change(&genuine.cluster, "change", "--min-fee 2", &[0]);
-    wait_for_set(&mut genuine.cluster, 1);
+    let (mut genuine, mut genuine_source) = (start_network(), Archive::new());
+    genuine_source.start_process(&genuine.cluster, &[]);
+    let proof = retire_genesis_set(&mut genuine, &mut genuine_source, Slot(forged_slot.0 + 100));
     genuine.cluster.kill_all().unwrap();
 
     // The archive has fetched the genuine proof, and its validator has stopped since.
-    let (proofs, mut archive) = (read_set_proofs(&genuine.get_data_path(0)).unwrap(), Archive::new());
+    let mut archive = Archive::new();
     std::fs::create_dir(archive.get_path("data")).unwrap();
-    write_set_proofs(&archive.get_path("data"), &proofs).unwrap();
-    archive.extra_settings = format!("trusted_set = '{}'\n", proofs[0].set.compute_hash());
-    archive.start_process(&genuine.cluster, &[source.get_address()]);
-    archive.wait_until_status(&genuine, |status| status.confirmed_height >= forged.get_last_payment_height());
+    write_set_proofs(&archive.get_path("data"), std::slice::from_ref(&proof)).unwrap();
+    archive.extra_settings = format!("trusted_set = '{}'\n", proof.set.compute_hash());
+    let sources = [forged_source.get_address(), genuine_source.get_address()];
+    archive.start_process(&genuine.cluster, &sources[..1]);
+    let log_path = archive.get_path("log");
+    let status = archive.wait_until_status(&genuine, |status| {
+        status.confirmed_height > 0
+            || std::fs::read_to_string(&log_path).unwrap().contains("remove trusted_set")
+    });
+    assert_eq!(status.confirmed_height, 0, "the archive serves blocks that only retired keys have confirmed");
+
+    // The exchange of genuine blocks needs no validator.
+    archive.kill_process();
+    archive.start_process(&genuine.cluster, &sources);
+    archive.wait_until_status(&genuine, |status| status.finalized_slot > proof.set.start_slot);
     let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
-    assert_eq!(
-        archive.read_value(&genuine, &GetBalance { account: BOB_USD }, options).unwrap().balance,
-        INITIAL_BALANCE,
-        "the archive serves payments that only retired keys have confirmed"
-    );
+    let account = archive.read_value(&genuine, &GetBalance { account: BOB_USD }, options).unwrap();
+    assert_eq!(account.balance, INITIAL_BALANCE);
 }
