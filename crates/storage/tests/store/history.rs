@@ -340,10 +340,9 @@ fn the_highest_pruned_block_time_survives_a_restart() {
     }
 }
 
-/// Builds `772eec4` and `cac4a66` wrote neither file, and a dated statement fails without that time.
+/// Builds `772eec4` and `cac4a66` wrote neither file. A guessed time could make a dated statement omit a posting.
 #[test]
-#[should_panic(expected = "the pruned time is unknown")]
-fn known_issue_a_directory_that_an_early_build_pruned_has_no_pruned_time() {
+fn the_pruned_time_is_unknown_if_an_early_build_pruned_the_directory() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(200, 1));
     let config =
         StoreConfig { history_retention_blocks: Some(60), snapshot_interval_blocks: 195, ..build_config() };
@@ -357,7 +356,7 @@ fn known_issue_a_directory_that_an_early_build_pruned_has_no_pruned_time() {
     }
     let node = Node::start_with(path.path(), &model, config, Some(195), Box::new(|_| Ok(())));
     assert!(node.store.is_pruned(&(1..=1)));
-    assert!(node.store.get_pruned_time(1..=1).is_some(), "the pruned time is unknown");
+    assert_eq!(node.store.get_pruned_time(1..=1), None);
 }
 
 #[test]
