@@ -15,9 +15,7 @@ puts the block time over 2 s ahead of its corrected clock, or after which even r
 
 **Cost.** No format or rules version changes. Each ACK computes one block time. A leader whose clock is wrong and uncorrected loses windows, and may be demoted.
 
-**What remains.** The rule lapses wherever it could cost liveness: before validators have compared their clocks, during repeated timeouts, and while fewer than 1/3 of the stake have upgraded. Forgers that lead most of a median's blocks
-just then still move the time. The smallest case is `known_issue_a_wrong_clock_dates_an_empty_block_after_a_restart_of_all_if_the_window_is_1`. A validator cannot tell a forged timestamp from the end of an outage
-without trusting its own clock, so closing this would let wrong clocks stop the ledger.
+**What remained.** The rule lapsed before validators had compared their clocks, and after 8 timeouts: see `bug-wrong-clock-after-a-restart.md`.
 
 **Test.** `leader_clock::tests`, where the constant forger and the restarted clock were expected failures before; `consensus/tests/timestamps.rs`; and on real processes `forged_timestamps_neither_move_nor_reverse_block_times`.
 

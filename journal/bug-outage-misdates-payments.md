@@ -26,8 +26,6 @@ Four validators, two paused for 4 s, five runs, over loopback on an overloaded 3
 
 **Second regression,** found by a model tester of block times. That threshold also applied to a mesh: with unequal stakes and 100 ms slots, a payment after a pause of 6 s was dated 5.9 s early. A mesh has early timeouts for dead leaders, so it keeps 2 s. That alone failed the test: the lagging time reached the outage's end after 50 blocks, and the next 14 were packed 5.9 s early. A mesh now waits for the median, so with long slots even a gap of just over 2 s costs half a window (6.4 s here). Test: `an_outage_shorter_than_half_a_window_misdates_no_payment_in_a_mesh`.
 
-**What remains.** Gaps under 2 s, or in an overlay under half a window's duration, still delay the dates of the next payments by their length. Stored blocks keep their times, so the commands keep their checks around an outage.
+**What remains.** See [recurring and short pauses](bug-recurring-and-short-pauses.md), which also lowered the 2 s to 1 s. Stored blocks keep their times, so the commands keep their checks around an outage.
 
 **Test.** `payments_after_an_outage_are_dated_after_it` on real processes, and `an_outage_misdates_no_payment` on seeded chains with pauses, restarts and wrong clocks.
-
-**Open,** found by a model tester of the last change. Gaps of over 2 s that recur within half a window prolong one suspension up to its limit of two windows: payments waited 25 to 68 s with 100 ms slots, and 3.3 s with 10 ms. Not extending it would misdate those payments instead; that was not tried. Test: `known_issue_repeated_gaps_prolong_one_suspension`.

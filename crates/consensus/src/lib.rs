@@ -63,5 +63,5 @@ pub use statement::{
 };
 pub use sum_verifier::SumVerifier;
 pub use timers::Timer;
-pub use timestamp_check::TimestampCheck;
+pub use timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 pub use window::Window;

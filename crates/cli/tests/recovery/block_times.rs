@@ -61,6 +61,9 @@ fn forged_timestamps_neither_move_nor_reverse_block_times() {
 
     const HOUR_MS: i64 = 3_600_000;
     const OBSERVER: usize = 3;
+    const WARNING: &str = "withholding the ACK";
+    const WARNING_INTERVAL_SECONDS: u64 = 10;
+    let start_time = std::time::Instant::now();
     let mut network = PaymentCluster::start(build_tuning());
     network.wait_for_blocks(OBSERVER, 200);
     network.confirm_payments(OBSERVER);
@@ -93,4 +96,12 @@ fn forged_timestamps_neither_move_nor_reverse_block_times() {
         "a block has the forged time"
     );
     assert_eq!(times.windows(2).find(|pair| pair[1] < pair[0]), None, "the time falls");
+    let log = std::fs::read_to_string(network.cluster.get_log_path(OBSERVER)).unwrap();
+    let warnings = Vec::from_iter(log.lines().filter(|line| line.contains(WARNING)));
+    assert!(
+        warnings.iter().any(|line| line.contains("leader=0")),
+        "no warning names the forger: {warnings:?}"
+    );
+    let max_count = start_time.elapsed().as_secs() / WARNING_INTERVAL_SECONDS + 1;
+    assert!(warnings.len() as u64 <= max_count, "{} warnings, expected at most {max_count}", warnings.len());
 }

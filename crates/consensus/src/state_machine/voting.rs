@@ -11,12 +11,15 @@ use crate::message::Message;
 use crate::rules::{BlockFacts, SafetyRule, check_ack, check_votable, require};
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, Signed};
-use crate::timestamp_check::TimestampCheck;
+use crate::timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 use crate::tree::Node;
 use crate::window::{get_first_slot, get_window, is_last_slot};
 
 /// After this many TIMEOUTs without a confirmation, every timestamp is acked, so that no clock can stop the chain (A4).
-const MAX_TIMESTAMP_TIMEOUTS: u32 = 8;
+/// Faulty leaders must not be able to cause that many by themselves.
+const MAX_TIMESTAMP_TIMEOUTS: u32 = 128;
+/// The limit below [`MIN_RAISING_RULES_VERSION`], where the check may refuse correct leaders of release 0.3.0.
+const MAX_UNRAISED_TIMESTAMP_TIMEOUTS: u32 = 8;
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -97,14 +100,20 @@ impl Core {
         let (Some(check), Some(proposal)) = (&self.voting.timestamp_check, &node.proposal) else {
             return true;
         };
-        if self.certificates.is_certified(node) || self.timer.get_backoff_steps() >= MAX_TIMESTAMP_TIMEOUTS {
+        let header = proposal.block.get_header();
+        let max_timeout_count = if header.rules_version < MIN_RAISING_RULES_VERSION {
+            MAX_UNRAISED_TIMESTAMP_TIMEOUTS
+        } else {
+            MAX_TIMESTAMP_TIMEOUTS
+        };
+        if self.certificates.is_certified(node) || self.timer.get_backoff_steps() >= max_timeout_count {
             return true;
         }
         let ancestors =
             self.tree.iter_ancestors(parent).take_while(|node| node.height > self.execution.reported_height);
         let timestamps =
             ancestors.map_while(|node| Some(node.proposal.as_ref()?.block.get_header().timestamp_ms));
-        check.permits_block(proposal.block.get_header(), &Vec::from_iter(timestamps))
+        check.permits_block(node.leader, header, &Vec::from_iter(timestamps))
     }
 
     /// C4: shortly before the signing limit, ACKs alone must not end windows either.

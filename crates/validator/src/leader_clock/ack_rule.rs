@@ -1,10 +1,11 @@
 //! Withholds the ACK of a block whose timestamp would move block times into the future, or make them fall (rule A4).
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use mesa_consensus::TimestampCheck;
+use mesa_consensus::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 use mesa_crypto::SetHistory;
-use mesa_types::BlockHeader;
+use mesa_types::{BlockHeader, ValidatorId};
 use parking_lot::Mutex;
 
 use super::offsets::ClockStatus;
@@ -13,8 +14,7 @@ use crate::mempool_service::read_system_time_ms;
 
 /// How far a block time may exceed our corrected clock. A slower clock still raises its timestamps to that time.
 const MAX_LEAD_MS: u64 = MAX_RAISE_MS - CLOCK_TOLERANCE_MS;
-/// Every build that supports this rules version raises its timestamps to the parent's time.
-const MIN_RAISING_RULES_VERSION: u8 = 4;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The clock of the mempool thread, which the consensus thread consults.
 #[derive(Clone)]
@@ -28,16 +28,31 @@ impl TimestampCheck for SharedClock {
         self.clock.lock().record_confirmed(header.height, header.timestamp_ms);
     }
 
-    fn permits_block(&self, header: &BlockHeader, ancestor_timestamps: &[u64]) -> bool {
+    fn permits_block(&self, leader: ValidatorId, header: &BlockHeader, ancestor_timestamps: &[u64]) -> bool {
         let committee = self.sets.get_committee(header.slot);
-        let clock = self.clock.lock();
-        clock.permits_block(read_system_time_ms(), committee.get_stakes(), header, ancestor_timestamps)
+        let (mut clock, now_ms) = (self.clock.lock(), read_system_time_ms());
+        let is_permitted = clock.permits_block(now_ms, committee.get_stakes(), header, ancestor_timestamps);
+        if !is_permitted && clock.warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            clock.warning_time = Some(Instant::now());
+            let clock_status = clock.offsets.compute_status(committee.get_stakes());
+            drop(clock);
+            tracing::warn!(
+                slot = header.slot.0,
+                leader = leader.0,
+                offset_ms = header.timestamp_ms.wrapping_sub(now_ms) as i64,
+                ?clock_status,
+                "withholding the ACK of a block whose timestamp would misdate blocks; compare the system clocks of its \
+                 leader and of this host"
+            );
+        }
+        is_permitted
     }
 }
 
 impl LeaderClock {
-    /// Permits every block unless a majority of the stake has verified our clock. A timestamp between the parent's block
-    /// time and that clock is always permitted, and any other is as long as the median absorbs it.
+    /// A timestamp between the parent's block time and our corrected clock is always permitted, and any other is as long
+    /// as the median absorbs it. Refused proposals are samples too, so a wrong clock stops refusing once it has heard
+    /// 1/3 of the stake.
     pub(super) fn permits_block(
         &self,
         now_ms: u64,
@@ -56,11 +71,16 @@ impl LeaderClock {
         let parent_time_ms = self.compute_time(&timestamps);
         let status = self.offsets.compute_status(stakes);
         let clock_ms = correct_time(now_ms, status);
+        let max_clock_ms = clock_ms.saturating_add(match status {
+            ClockStatus::Agreed | ClockStatus::Wrong(_) => MAX_LEAD_MS,
+            ClockStatus::Disputed | ClockStatus::Unverified => MAX_RAISE_MS,
+        });
+        let min_clock_ms = clock_ms.saturating_sub(CLOCK_TOLERANCE_MS);
+        let get_offset = |time_ms: u64| i128::from(time_ms) - i128::from(now_ms);
         // A leader rounds the parent's time up to mark its timestamp.
-        let max_time_ms = clock_ms.saturating_add(MAX_LEAD_MS).max(parent_time_ms.saturating_add(1));
+        let max_time_ms = max_clock_ms.max(parent_time_ms.saturating_add(1));
         if (parent_time_ms..=max_time_ms).contains(&timestamp_ms)
-            || matches!(status, ClockStatus::Disputed | ClockStatus::Unverified)
-            || self.offsets.is_contradicted(stakes, i128::from(clock_ms) - i128::from(now_ms))
+            || self.offsets.is_contradicted(stakes, get_offset(min_clock_ms), get_offset(max_clock_ms))
             // A quorum has acked that time, so either our clock is behind, or the time must fall.
             || parent_time_ms >= clock_ms.saturating_add(MAX_RAISE_MS)
         {

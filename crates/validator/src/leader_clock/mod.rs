@@ -15,6 +15,7 @@ mod tests;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Instant;
 
 use mesa_consensus::window::is_last_slot;
 use mesa_storage::BlockTimeRule;
@@ -23,10 +24,13 @@ use mesa_types::{BlockHeader, Slot, ValidatorId};
 pub(crate) use self::ack_rule::SharedClock;
 use self::offsets::{ClockOffsets, ClockStatus};
 
-/// An outage is a pause in the proposals that exceeds two slots by at least this time.
-const MIN_OUTAGE_MS: u64 = 2_000;
-/// An outage has passed once block times are this close to its end. Uncorrected clocks may differ by as much.
+/// Uncorrected clocks may differ by this much. A pause in the proposals that exceeds two slots by more is an outage,
+/// which has passed once block times are this close to its end.
 const CLOCK_TOLERANCE_MS: u64 = 1_000;
+/// The tolerance instead, once recurring outages have prolonged a suspension. The median never passes all of them.
+const RECURRING_OUTAGE_TOLERANCE_MS: u64 = 10_000;
+/// They prolong it by at most this many blocks first. Two suspensions are also at least this many blocks apart.
+const SUSPENSION_MARGIN_BLOCKS: u64 = 16;
 /// A suspension ends once that has held for this long, because a backlog may agree with a wrong clock briefly.
 const RESUMPTION_CHECK_MS: u64 = 1_000;
 /// A timestamp is raised to the parent's block time by at most this much. A higher block time is wrong, and must fall.
@@ -47,8 +51,16 @@ struct Suspension {
     end_time_ms: u64,
     /// The number of our blocks and of current system times so far. It is limited, so wrong clocks cannot stop payments.
     block_count: u64,
-    /// The system time since which block times have been past it.
-    resumption_ms: Option<u64>,
+    /// Whether an outage followed one of those blocks.
+    has_recurred: bool,
+    /// The system time and the height since which block times have been past it.
+    resumption: Option<(u64, u64)>,
+}
+
+impl Suspension {
+    fn new(end_time_ms: u64, block_count: u64) -> Self {
+        Self { end_time_ms, block_count, has_recurred: block_count > 0, resumption: None }
+    }
 }
 
 /// What the clock decides about one of our blocks.
@@ -73,6 +85,8 @@ pub(crate) struct LeaderClock {
     built_block_count: u64,
     suspension: Option<Suspension>,
     last_suspended_height: u64,
+    /// When a withheld ACK was last logged.
+    warning_time: Option<Instant>,
     /// The last argument and result of `compute_time`. A block's arrival and its ACK both need its parent's time.
     cached_time: RefCell<(Vec<u64>, u64)>,
 }
@@ -88,8 +102,9 @@ impl LeaderClock {
             confirmed_height: 0,
             last_activity_ms: now_ms,
             built_block_count: 0,
-            suspension: Some(Suspension { end_time_ms: now_ms, block_count: 0, resumption_ms: None }),
+            suspension: Some(Suspension::new(now_ms, 0)),
             last_suspended_height: 0,
+            warning_time: None,
             cached_time: RefCell::default(),
         }
     }
@@ -126,21 +141,30 @@ impl LeaderClock {
         self.record_timestamp(height, timestamp_ms);
         if is_paced {
             let parent_time_ms = self.compute_block_time(height - 1);
-            let is_raised = parent_time_ms.is_some_and(|time_ms| time_ms.abs_diff(timestamp_ms) <= 1);
-            self.offsets.record_sample(now_ms, leader, timestamp_ms, is_raised);
+            self.offsets.record_sample(now_ms, leader, timestamp_ms, parent_time_ms);
         }
         let Some(mut suspension) = self.suspension else { return };
         let status = self.offsets.compute_status(stakes);
+        let max_age_ms = self.get_min_outage_ms() + CLOCK_TOLERANCE_MS;
         let may_be_old = leader != self.validator
             && (status == ClockStatus::Disputed
-                || timestamp_ms.saturating_add(self.get_min_outage_ms()) < correct_time(now_ms, status));
-        if !may_be_old && self.has_passed_outage(now_ms, status, height) {
-            suspension.block_count = 0;
-            let resumption_ms = *suspension.resumption_ms.get_or_insert(now_ms);
-            self.suspension = (now_ms < resumption_ms + RESUMPTION_CHECK_MS).then_some(suspension);
+                || timestamp_ms.saturating_add(max_age_ms) < correct_time(now_ms, status));
+        let has_passed =
+            |tolerance_ms| !may_be_old && self.has_passed_outage(now_ms, status, height, tolerance_ms);
+        if has_passed(self.get_tolerance_ms()) {
+            suspension.block_count = suspension.block_count.min(self.get_recurrence_limit());
+            suspension.resumption =
+                has_passed(CLOCK_TOLERANCE_MS).then(|| suspension.resumption.unwrap_or((now_ms, height)));
+            self.suspension = match suspension.resumption {
+                Some((start_ms, start_height)) if height >= start_height + SUSPENSION_MARGIN_BLOCKS => {
+                    (suspension.block_count, suspension.has_recurred) = (0, false);
+                    (now_ms < start_ms + RESUMPTION_CHECK_MS).then_some(suspension)
+                }
+                _ => Some(suspension),
+            };
             return;
         }
-        suspension.resumption_ms = None;
+        suspension.resumption = None;
         if suspension.block_count < self.get_suspension_limit() {
             self.last_suspended_height = self.last_suspended_height.max(height);
         }
@@ -181,13 +205,13 @@ impl LeaderClock {
         let timestamp_ms = match (parent_time_ms, status) {
             (Some(parent_time_ms), _) if abstains => parent_time_ms | 1,
             (_, ClockStatus::Wrong(_)) => raised_ms | 1,
-            (_, ClockStatus::Agreed) => raised_ms.saturating_add(1) & !1,
-            _ => now_ms & !1,
+            (_, ClockStatus::Agreed | ClockStatus::Unverified) => raised_ms.saturating_add(1) & !1,
+            (_, ClockStatus::Disputed) => now_ms & !1,
         };
         self.record_timestamp(height, timestamp_ms);
         let block_count = self.suspension.as_ref().map(|suspension| suspension.block_count);
         let is_suspended = block_count.is_some_and(|count| count < self.get_suspension_limit())
-            && !self.has_passed_outage(now_ms, status, height);
+            && !self.has_passed_outage(now_ms, status, height, self.get_tolerance_ms());
         BlockTiming { timestamp_ms, is_suspended }
     }
 
@@ -202,7 +226,23 @@ impl LeaderClock {
     fn get_min_outage_ms(&self) -> u64 {
         let BlockTimeRule { window, slot_duration_ms } = self.rule;
         let suspension_ms = if self.is_overlay { window / 2 * slot_duration_ms } else { 0 };
-        MIN_OUTAGE_MS.max(suspension_ms) + 2 * slot_duration_ms
+        CLOCK_TOLERANCE_MS.max(suspension_ms) + 2 * slot_duration_ms
+    }
+
+    fn get_recurrence_limit(&self) -> u64 {
+        self.rule.window / 2 + SUSPENSION_MARGIN_BLOCKS
+    }
+
+    /// Returns by how much the time of a block with transactions may lag the last outage.
+    fn get_tolerance_ms(&self) -> u64 {
+        match self.suspension {
+            Some(Suspension { has_recurred: true, block_count, .. })
+                if block_count >= self.get_recurrence_limit() =>
+            {
+                RECURRING_OUTAGE_TOLERANCE_MS
+            }
+            _ => CLOCK_TOLERANCE_MS,
+        }
     }
 
     fn get_suspension_limit(&self) -> u64 {
@@ -217,17 +257,17 @@ impl LeaderClock {
                 self.offsets.clear_samples();
             }
             let block_count = self.suspension.as_ref().map_or(0, |suspension| suspension.block_count);
-            self.suspension = Some(Suspension { end_time_ms: now_ms, block_count, resumption_ms: None });
+            self.suspension = Some(Suspension::new(now_ms, block_count));
         }
     }
 
     /// Whether the time of the block at `height` is between the end of the last outage and the present.
-    fn has_passed_outage(&self, now_ms: u64, status: ClockStatus, height: u64) -> bool {
+    fn has_passed_outage(&self, now_ms: u64, status: ClockStatus, height: u64, tolerance_ms: u64) -> bool {
         let Some(suspension) = &self.suspension else { return true };
         // A time that still lags the outage advances by a slot per block, and may reach its end before the median moves.
         let advance_ms = if self.is_overlay { 0 } else { self.rule.window / 2 * self.rule.slot_duration_ms };
         let end_time_ms = suspension.end_time_ms.saturating_add(advance_ms).min(now_ms);
-        let times = correct_time(end_time_ms, status).saturating_sub(CLOCK_TOLERANCE_MS)
+        let times = correct_time(end_time_ms, status).saturating_sub(tolerance_ms)
             ..correct_time(now_ms, status).saturating_add(MAX_RAISE_MS);
         matches!(status, ClockStatus::Agreed | ClockStatus::Wrong(_))
             && self.compute_block_time(height).is_some_and(|time_ms| times.contains(&time_ms))

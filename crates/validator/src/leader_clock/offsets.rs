@@ -19,8 +19,10 @@ struct LeaderOffset {
     latest_ms: Option<i128>,
     /// The last steady offset.
     steady_ms: Option<i128>,
-    /// The offset of the last header's timestamp, even if that is no system time.
-    header_ms: Option<i128>,
+    /// The offset of the last header's timestamp, even if that is no system time, if it advanced the parent's time.
+    advancing_ms: Option<i128>,
+    /// That offset, if the timestamp was too far below the parent's time to be raised to it.
+    falling_ms: Option<i128>,
     /// The arrival time and the offset of the sample that the next ones are compared with.
     reference: Option<(u64, i128)>,
 }
@@ -61,8 +63,15 @@ impl ClockOffsets {
         self.offsets.clear();
     }
 
-    /// `is_raised` says that the timestamp is the parent's block time, which only bounds the clock of `leader`.
-    pub fn record_sample(&mut self, now_ms: u64, leader: ValidatorId, timestamp_ms: u64, is_raised: bool) {
+    /// A timestamp that was raised to the parent's block time only bounds the clock of `leader`.
+    pub fn record_sample(
+        &mut self,
+        now_ms: u64,
+        leader: ValidatorId,
+        timestamp_ms: u64,
+        parent_time_ms: Option<u64>,
+    ) {
+        let is_raised = parent_time_ms.is_some_and(|time_ms| time_ms.abs_diff(timestamp_ms) <= 1);
         self.offsets.resize(self.offsets.len().max(leader.to_index() + 1), LeaderOffset::default());
         let offset = &mut self.offsets[leader.to_index()];
         let header_ms = i128::from(timestamp_ms) - i128::from(now_ms);
@@ -70,7 +79,9 @@ impl ClockOffsets {
         let unraised_ms = offset
             .steady_ms
             .filter(|steady_ms| is_raised && (0..MAX_RAISE_MS.into()).contains(&(header_ms - steady_ms)));
-        offset.header_ms = Some(header_ms);
+        offset.advancing_ms = (!is_raised && parent_time_ms < Some(timestamp_ms)).then_some(header_ms);
+        offset.falling_ms =
+            (parent_time_ms >= Some(timestamp_ms.saturating_add(MAX_RAISE_MS))).then_some(header_ms);
         offset.latest_ms = timestamp_ms.is_multiple_of(2).then(|| unraised_ms.unwrap_or(header_ms));
         let Some(latest_ms) = offset.latest_ms else { return };
         let (reference_time_ms, reference_ms) = *offset.reference.get_or_insert((now_ms, latest_ms));
@@ -83,12 +94,15 @@ impl ClockOffsets {
         }
     }
 
-    /// Whether leaders with at least 1/3 of the `stakes` last had timestamps far from our clock plus `correction_ms`. A
-    /// majority may agree with it nevertheless, because the samples of stopped leaders outlast a step of our clock.
-    pub fn is_contradicted(&self, stakes: &[u64], correction_ms: i128) -> bool {
-        let is_far = |header_ms: i128| header_ms.abs_diff(correction_ms) > MAX_RAISE_MS.into();
-        let far_stakes =
-            self.offsets.iter().zip(stakes).filter(|(offset, _)| offset.header_ms.is_some_and(is_far));
+    /// Whether leaders with at least 1/3 of the `stakes`, and so a correct one, last tried to move the time below our
+    /// clock plus `min_offset_ms`, or above it plus `max_offset_ms`. A delayed proposal does neither. A majority may agree
+    /// with our clock nevertheless, because the samples of stopped leaders outlast a step of it.
+    pub fn is_contradicted(&self, stakes: &[u64], min_offset_ms: i128, max_offset_ms: i128) -> bool {
+        let is_far = |offset: &LeaderOffset| {
+            offset.falling_ms.is_some_and(|offset_ms| offset_ms < min_offset_ms)
+                || offset.advancing_ms.is_some_and(|offset_ms| offset_ms > max_offset_ms)
+        };
+        let far_stakes = self.offsets.iter().zip(stakes).filter(|(offset, _)| is_far(offset));
         3 * far_stakes.map(|(_, stake)| u128::from(*stake)).sum::<u128>()
             >= stakes.iter().copied().map(u128::from).sum()
     }

@@ -43,6 +43,8 @@ struct TestChain {
     stakes: Vec<u64>,
     validators: Vec<TestValidator>,
     blocks: Vec<TestBlock>,
+    /// The argument and the result of the rule for the last block, which every validator would otherwise compute again.
+    cached_time: (Vec<u64>, u64),
     now_ms: u64,
     /// The shortest time between two blocks.
     block_interval_ms: u64,
@@ -79,6 +81,7 @@ impl TestChain {
             stakes,
             validators,
             blocks: Vec::new(),
+            cached_time: Default::default(),
             now_ms: START_MS,
             block_interval_ms: SLOT_DURATION_MS,
             window_count: 0,
@@ -110,6 +113,12 @@ impl TestChain {
         }
     }
 
+    /// Call before the first block.
+    fn set_slot_duration(&mut self, duration_ms: u64) {
+        (self.rule.slot_duration_ms, self.block_interval_ms) = (duration_ms, duration_ms);
+        (0..self.stakes.len()).for_each(|index| self.restart_validator(index));
+    }
+
     fn restart_validator(&mut self, index: usize) {
         let validator = &mut self.validators[index];
         let now_ms = self.now_ms.saturating_add_signed(validator.offset_ms);
@@ -127,6 +136,7 @@ impl TestChain {
                 validator.clock.record_confirmed(block.header.height, block.header.timestamp_ms);
             }
             validator.received_count = self.blocks.len();
+            validator.clock.cached_time.get_mut().clone_from(&self.cached_time);
         }
     }
 
@@ -176,7 +186,9 @@ impl TestChain {
             self.timeout_count = 0;
             let ancestors = &self.blocks[self.rule.list_input_heights(height).start as usize - 1..];
             let timestamps = ancestors.iter().map(|block| block.header.timestamp_ms).chain([timestamp_ms]);
-            let time_ms = self.rule.compute_time(&Vec::from_iter(timestamps));
+            let timestamps = Vec::from_iter(timestamps);
+            let time_ms = self.rule.compute_time(&timestamps);
+            self.cached_time = (timestamps, time_ms);
             let leader = ValidatorId(index as u16);
             self.blocks.push(TestBlock { leader, header, build_time_ms: self.now_ms, time_ms, is_suspended });
             self.now_ms += self.block_interval_ms + self.random.random_range(0..3);
@@ -212,6 +224,12 @@ impl TestChain {
             let (seed, height) = (self.seed, pair[1].header.height);
             assert!(pair[0].time_ms <= pair[1].time_ms, "seed {seed}: the time falls at height {height}");
         }
+    }
+
+    /// Returns the largest error in the time of a block that may have transactions.
+    fn compute_payment_error(&self, first_index: usize) -> u64 {
+        let blocks = self.blocks[first_index..].iter().filter(|block| !block.is_suspended);
+        blocks.map(|block| block.time_ms.abs_diff(block.build_time_ms)).max().unwrap()
     }
 
     /// Also requires that most of the last blocks may have transactions.
@@ -269,10 +287,7 @@ fn an_outage_misdates_no_payment() {
             chain.run_blocks(2 * chain.rule.window + 400, &[]);
         }
         chain.assert_payments_are_dated(first_index);
-        // With a window of 1, the header that shows a restarted leader's clock may be the time of its empty block.
-        if chain.rule.window > 1 {
-            chain.assert_times_ascend(first_index);
-        }
+        chain.assert_times_ascend(first_index);
     }
 }
 
@@ -424,19 +439,62 @@ fn a_restarted_wrong_clock_dates_no_block_if_the_window_is_1() {
 }
 
 /// On a chain that began with one validator, a header's timestamp is its block's time. After a restart of all
-/// validators, the first leader must show its clock, and the others have nothing by which to verify theirs.
+/// validators, the first leader must show its clock before any has been verified.
 #[test]
-#[should_panic(expected = "the time falls")]
-fn known_issue_a_wrong_clock_dates_an_empty_block_after_a_restart_of_all_if_the_window_is_1() {
-    let mut chain = TestChain::new(0, &[1]);
-    let index = chain.choose_minority()[0];
-    let first_index = chain.run_start();
-    chain.validators[index].offset_ms = HOUR_MS;
-    (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
-    chain.run_window(index);
-    chain.run_blocks(400, &[]);
-    chain.assert_payments_are_dated(first_index);
-    chain.assert_times_ascend(first_index);
+fn a_wrong_clock_dates_no_block_after_a_restart_of_all_if_the_window_is_1() {
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1]);
+        let Some(&index) = chain.choose_minority().first() else { continue };
+        let first_index = chain.run_start();
+        chain.validators[index].offset_ms = if seed % 2 == 0 { HOUR_MS } else { -HOUR_MS };
+        chain.now_ms += seed % 3 * 10_000;
+        (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
+        chain.run_window(index);
+        chain.run_blocks(400, &[]);
+        chain.assert_payments_are_dated(first_index);
+        chain.assert_times_ascend(first_index);
+    }
+}
+
+#[test]
+fn forgers_that_lead_first_after_a_restart_of_all_neither_move_nor_reverse_block_times() {
+    for seed in 0..SEED_COUNT / 2 {
+        let mut chain = TestChain::new(seed, &[1, 33]);
+        let (first_index, forgers) = (chain.run_start(), chain.choose_minority());
+        chain.now_ms += seed % 3 * 10_000;
+        (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
+        for index in forgers.iter().cycle().take(20) {
+            chain.validators[*index].forged_offset_ms = if seed % 2 == 0 { HOUR_MS } else { -HOUR_MS };
+            chain.run_window(*index);
+        }
+        chain.run_blocks(400, &[]);
+        chain.assert_times_ascend(first_index);
+        assert!(
+            chain.blocks.iter().all(|block| block.time_ms <= block.build_time_ms + MAX_ERROR_MS),
+            "seed {seed}"
+        );
+    }
+}
+
+/// No clock is verified then, and the quorum needs every running validator.
+#[test]
+fn arbitrary_clocks_after_a_restart_beside_stopped_validators_cost_less_than_two_rotations() {
+    let offsets = [HOUR_MS, -HOUR_MS, 5_000, -5_000, 2_500, -2_500, 0];
+    for seed in 0..SEED_COUNT {
+        let mut chain = TestChain::new(seed, &[1, 33]);
+        chain.run_start();
+        let stopped = chain.choose_minority();
+        stopped.iter().for_each(|index| chain.validators[*index].is_paused = true);
+        let indexes = Vec::from_iter((0..chain.stakes.len()).filter(|index| !stopped.contains(index)));
+        chain.now_ms += seed % 2 * 2 * HOUR_MS as u64;
+        for index in &indexes {
+            chain.validators[*index].offset_ms = *offsets.choose(&mut chain.random).unwrap();
+            chain.restart_validator(*index);
+        }
+        indexes.iter().cycle().take(100).for_each(|index| chain.run_window(*index));
+        let count = chain.max_timeout_count;
+        assert!(count < 2 * indexes.len() as u64, "seed {seed}: {count} consecutive windows have no block");
+    }
 }
 
 /// The median counts blocks, and a minority of the stake can lead most of a window's blocks.
@@ -521,27 +579,85 @@ fn a_block_is_judged_by_its_own_ancestors() {
 }
 
 #[test]
-#[should_panic(expected = "repeated gaps suspend packing")]
-fn known_issue_repeated_gaps_prolong_one_suspension() {
-    let mut chain = TestChain::new(0, &[129]);
-    let first_index = chain.run_start();
-    for _ in 0..6 {
-        chain.now_ms += 2_600;
-        chain.run_blocks(52, &[]);
+fn recurring_outages_prolong_a_suspension_by_a_bounded_number_of_blocks() {
+    let cases = [
+        (129, 10, 52),
+        (129, 100, 52),
+        (129, 100, 24),
+        (129, 100, 68),
+        (33, 10, 8),
+        (33, 100, 20),
+        (257, 10, 100),
+    ];
+    for (seed, (window, slot_duration_ms, interval_blocks)) in (0..).zip(cases) {
+        let mut chain = TestChain::new(seed, &[window]);
+        chain.set_slot_duration(slot_duration_ms);
+        let first_index = chain.run_start();
+        for _ in 0..12 {
+            chain.now_ms += 2_600;
+            chain.run_blocks(interval_blocks, &[]);
+        }
+        let runs = chain.blocks[first_index..].split(|block| !block.is_suspended);
+        let block_count = runs.map(<[_]>::len).max().unwrap() as u64;
+        assert!(
+            block_count <= window / 2 + SUSPENSION_MARGIN_BLOCKS,
+            "seed {seed}: packing is suspended for {block_count} blocks"
+        );
+        let suspended_count =
+            chain.blocks[first_index..].iter().filter(|block| block.is_suspended).count() as u64;
+        assert!(suspended_count <= window, "seed {seed}: {suspended_count} blocks are suspended");
+        let error_ms = chain.compute_payment_error(first_index);
+        assert!(
+            error_ms <= RECURRING_OUTAGE_TOLERANCE_MS,
+            "seed {seed}: a payment is misdated by {error_ms} ms"
+        );
     }
-    let runs = chain.blocks[first_index..].split(|block| !block.is_suspended);
-    let block_count = runs.map(<[_]>::len).max().unwrap() as u64;
-    assert!(block_count <= chain.rule.window, "repeated gaps suspend packing for {block_count} blocks");
 }
 
 #[test]
-#[should_panic(expected = "a gap under 2 s misdates a payment")]
-fn known_issue_a_short_gap_misdates_a_payment() {
-    let mut chain = TestChain::new(0, &[33]);
+fn a_long_outage_among_recurring_ones_misdates_no_payment_by_its_length() {
+    for seed in 0..40 {
+        let mut chain = TestChain::new(seed, &[33, 129]);
+        let (first_index, window) = (chain.run_start(), chain.rule.window);
+        for _ in 0..seed {
+            chain.now_ms += 2_600;
+            chain.run_blocks(window / 3, &[]);
+        }
+        chain.now_ms += HOUR_MS as u64;
+        chain.run_blocks(2 * window, &[]);
+        let error_ms = chain.compute_payment_error(first_index);
+        assert!(
+            error_ms <= RECURRING_OUTAGE_TOLERANCE_MS,
+            "seed {seed}: a payment is misdated by {error_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn a_short_gap_misdates_no_payment_by_more_than_clocks_may_differ() {
+    for (seed, gap_ms) in (0..20).zip([1_900, 1_300, 1_500].into_iter().cycle()) {
+        let mut chain = TestChain::new(seed, &[33, 129]);
+        let first_index = chain.run_start();
+        chain.now_ms += gap_ms;
+        chain.run_blocks(chain.rule.window, &[]);
+        let error_ms = chain.compute_payment_error(first_index);
+        assert!(
+            error_ms <= CLOCK_TOLERANCE_MS,
+            "seed {seed}: a gap of {gap_ms} ms misdates a payment by {error_ms} ms"
+        );
+    }
+}
+
+/// It cannot be told from the timeouts of dead leaders, which recur for as long as those are dead.
+#[test]
+#[should_panic(expected = "a gap in an overlay misdates a payment")]
+fn known_issue_a_short_gap_misdates_a_payment_in_an_overlay() {
+    let mut chain = TestChain::new(0, &[257]);
+    chain.is_overlay = true;
+    chain.set_slot_duration(136);
     let first_index = chain.run_start();
-    chain.now_ms += 1_900;
+    chain.now_ms += 10_000;
     chain.run_blocks(chain.rule.window, &[]);
-    let blocks = chain.blocks[first_index..].iter().filter(|block| !block.is_suspended);
-    let error_ms = blocks.map(|block| block.time_ms.abs_diff(block.build_time_ms)).max().unwrap();
-    assert!(error_ms <= CLOCK_TOLERANCE_MS, "a gap under 2 s misdates a payment by {error_ms} ms");
+    let error_ms = chain.compute_payment_error(first_index);
+    assert!(error_ms <= CLOCK_TOLERANCE_MS, "a gap in an overlay misdates a payment by {error_ms} ms");
 }
