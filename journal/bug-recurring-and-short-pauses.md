@@ -9,7 +9,7 @@ A single pause of 1.9 s dated payments that much early.
 
 **No rule avoids both waiting and misdating.** A block's time is a median of the last window's timestamps, each advanced by one slot per block. Half of them precede the block by half a window or more,
 so with correct clocks the time lags by as much as that half window took beyond its slots. If every half window has a pause, every block lags by at least that pause: a leader must pack into such a block, or never pack.
-Leaders cannot know the next pause in advance, and the formula cannot change, because clients recompute stored times. So the fix bounds both.
+Leaders cannot know the next pause in advance, and a formula that follows fewer headers would let fewer leaders set the time. So the fix bounds both.
 
 **Fix.** A suspension that a second pause has prolonged to half a window plus 16 blocks tolerates a lag of 10 s instead of 1 s, until the median has passed the last pause. Its count of blocks stops there,
 so a long outage still has its full wait. A pause counts from 1 s, which is the skew that uncorrected clocks may have anyway.

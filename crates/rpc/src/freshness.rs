@@ -10,9 +10,13 @@ use std::time::Duration;
 use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, StaleCause, Staleness};
 use mesa_storage::ChainPosition;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
+#[cfg(not(all(test, target_os = "linux")))]
+use rustix::time::clock_gettime;
 use tokio::sync::Notify;
 
+#[cfg(all(test, target_os = "linux"))]
+use self::tests::clock_gettime;
 use crate::Unavailable;
 use crate::backend::{Backend, RpcResult};
 
@@ -324,5 +328,35 @@ impl Backend {
                 min_lag_ms = self.measure_lag_ms();
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::cell::Cell;
+
+    use rustix::time::Timespec;
+
+    use super::*;
+
+    thread_local! {
+        static SUSPENDED_SECONDS: Cell<i64> = const { Cell::new(0) };
+    }
+
+    /// Emulates a suspension of the host, which `CLOCK_BOOTTIME` includes and `CLOCK_MONOTONIC` does not.
+    pub fn clock_gettime(id: ClockId) -> Timespec {
+        let mut time = rustix::time::clock_gettime(id);
+        time.tv_sec += if id == ClockId::Boottime { SUSPENDED_SECONDS.get() } else { 0 };
+        time
+    }
+
+    #[test]
+    fn a_suspension_of_the_host_is_a_stall() {
+        let detector = StallDetector::new(Duration::from_secs(3_600));
+        detector.record_progress();
+        assert!(!detector.awaits_verification());
+        SUSPENDED_SECONDS.set(7_200);
+        detector.record_progress();
+        assert!(detector.awaits_verification(), "a block after the suspension needs no verification");
     }
 }
