@@ -4,6 +4,7 @@ mod checks;
 mod duplicates;
 mod model;
 mod omissions;
+mod reservations;
 
 use std::path::PathBuf;
 use std::process::Stdio;

@@ -23,6 +23,10 @@ impl Shell {
         let mut network = TestNetwork::new_local(validator_count);
         network.parameters.name = name.or(network.parameters.name);
         network.parameters.slot_duration_ms = Some(if validator_count == 1 { 4 } else { 20 });
+        Self::start_network(network)
+    }
+
+    pub fn start_network(mut network: TestNetwork) -> Self {
         network.tuning.core_count = Some(2);
         let (cluster, directory) =
             (LocalCluster::start(PROGRAM, network).unwrap(), tempfile::tempdir().unwrap());

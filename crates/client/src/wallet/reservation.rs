@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
 use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
-use mesa_api::{ReadOptions, Response, WalletInfo};
+use mesa_api::{ErrorCode, ReadOptions, Response, WalletInfo};
 use mesa_types::{Code, Resource, Transaction, WalletId};
 
 use crate::checks::peek_transaction;
@@ -19,6 +19,13 @@ use crate::{Client, ClientError, SignedTransaction};
 const MARKER_BASE: u32 = 1 << 31;
 /// The lifetime of every batch.
 pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(30);
+/// A search for a reservation fails if the history of this many recent blocks is unavailable.
+const MIN_SEARCH_BLOCKS: u64 = 128;
+
+/// Whether a search of the last `block_count` blocks that failed with `error` may succeed with fewer.
+fn can_narrow_search(error: &ClientError, block_count: u64) -> bool {
+    error.get_code() == Some(ErrorCode::HistoryUnavailable) && block_count > MIN_SEARCH_BLOCKS
+}
 
 pub(crate) fn build_marker(reserved_count: usize) -> Resource {
     Resource::Wallet(WalletId(MARKER_BASE + reserved_count as u32))
@@ -38,34 +45,70 @@ impl SignedTransaction {
 
 impl Client {
     /// Returns a current state of `wallet` whose next nonce no batch has reserved. See [`crate::Wallet::sign_batch`].
+    /// If the history of the last minute is incomplete, this waits until any reservation in the missing part has expired.
     pub async fn wait_until_unreserved(&self, wallet: WalletId) -> Result<Response<WalletInfo>, ClientError> {
+        // A block takes at least one slot. The factor covers the error of an estimated expiry slot.
+        let block_count = 2 * BATCH_LIFETIME.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        // No reservation in these blocks is in force, and none comes into force again.
+        let mut checked_heights = 0..0;
         loop {
             // The quorum round excludes the state of a halted or lagging validator.
             let slot = self.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
             let state = self.read(&GetWallet { wallet }, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
-            if !self.is_next_nonce_reserved(&state).await? {
-                return Ok(state);
+            let min_height = state.context.height.saturating_sub(block_count).max(1);
+            if let Some(first_height) = self.find_unreserved_height(&state, min_height).await? {
+                let is_contiguous = checked_heights.contains(&(first_height - 1));
+                let start = if is_contiguous { checked_heights.start } else { first_height };
+                if start <= min_height {
+                    return Ok(state);
+                }
+                checked_heights = start..state.context.height + 1;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn is_next_nonce_reserved(&self, state: &Response<WalletInfo>) -> Result<bool, ClientError> {
+    /// Returns a low height from `min_height` on whose history up to `state` is available, or `None` if that history
+    /// reserves the next nonce.
+    async fn find_unreserved_height(
+        &self,
+        state: &Response<WalletInfo>,
+        min_height: u64,
+    ) -> Result<Option<u64>, ClientError> {
+        let mut first_height = min_height;
+        loop {
+            let block_count = state.context.height.saturating_sub(first_height);
+            match self.is_next_nonce_reserved(state, first_height).await {
+                Err(error) if can_narrow_search(&error, block_count) => first_height += block_count / 8,
+                result => return Ok((!result?).then_some(first_height)),
+            }
+        }
+    }
+
+    async fn is_next_nonce_reserved(
+        &self,
+        state: &Response<WalletInfo>,
+        first_height: u64,
+    ) -> Result<bool, ClientError> {
         let Response { context, value: wallet } = state;
-        // A block takes at least one slot. The factor covers the error of an estimated expiry slot.
-        let block_count = 2 * BATCH_LIFETIME.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
         for account in wallet.accounts.iter().filter(|_| wallet.nonce > 0) {
             let mut request = GetHistory {
                 account: account.id,
-                min_height: Some(context.height.saturating_sub(block_count).max(1)),
+                min_height: Some(first_height),
                 max_height: Some(context.height),
                 oldest_first: false,
                 cursor: None,
                 limit: Some(MAX_PAGE_ITEMS as u32),
             };
             'pages: loop {
-                let page =
-                    self.read(&request, ReadOptions::CONFIRMED.with_min_slot(context.slot)).await?.value;
+                let page = match self.read_once(&request, options).await {
+                    // Pruned history does not return, so a retry would only wait for its timeout.
+                    Err(error) if !can_narrow_search(&error, context.height.saturating_sub(first_height)) => {
+                        self.read(&request, options).await?.value
+                    }
+                    response => response?.value,
+                };
                 for record in page.items.into_iter().filter(|record| record.wallet == Some(wallet.id)) {
                     let bytes = record.transaction.0;
                     let (id, envelope) = peek_transaction(&self.get_genesis().chain_id, &bytes)
