@@ -20,6 +20,7 @@ A revocation without a nonce: every status and proof assumes that a transaction 
 
 **Cost.** Up to two `noop` fees for each nonce that the trade key consumed during the attempts. Leaders read each received entry's tag. No format changes; a leader of 0.3.0 gives no priority.
 
-**What remains.** Other main-key transactions, such as a withdrawal, are still superseded until the key stops or is revoked. So are drafts. A key that consumes over 16,384 nonces per confirmation outruns the retries, until its fee funds end.
+**What remains.** Other main-key transactions, such as a withdrawal, are still superseded until the key stops or is revoked. So are drafts. A key that consumes over 16,384 nonces per confirmation outruns the retries, until its fee funds end: `known_issue_a_trade_key_outruns_its_revocation`.
+A higher limit only moves that rate. The owner must be able to fill every skipped nonce before the expiry, in case the key stops just below, and an abandoned revocation stays valid for that long. Only a revocation without a nonce removes the race.
 
 **Tests.** `crates/mempool/tests/mempool/key_changes.rs`, all of which failed before; `crates/cli/tests/wallet_commands/trade_keys.rs`, which fails without the retries; `python/tests/test_trade_keys.py`, which fails with the earlier client.

@@ -21,6 +21,8 @@
 **Cost.** Against a busy key, one more round, and one more fee for a new key. A sponsor needs funds for twice the skipped nonces, even if the trade key would consume them.
 
 **What remains.** Until it expires, an abandoned revocation can remove a trade key that another machine sets, and supersede the transaction with its nonce. Only a ledger rule could bind it to one key. `test_known_issue_abandoned_revocation_keeps_a_later_trade_key` shows the removal.
+No client can prevent it: the other machine cannot see a transaction that has not arrived, and `set_trade_key` succeeds whatever the current key is. Consuming the 16,384 nonces first would cost that many fees for every new key.
+The rule would be an instruction that names the key to revoke, and fails for any other. It would still supersede one transaction.
 A program that drops `execute_instruction` and keeps using that `Wallet` completes the revocation, with its `noop`s.
 
 **Tests.** `trade_keys.rs` in the commands' tests and `python/tests/test_trade_keys.py`. The new cases fail with the previous binary and the previous Python client.

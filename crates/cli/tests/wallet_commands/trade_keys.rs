@@ -9,7 +9,7 @@ use std::time::Duration;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetWallet, Submit};
 use mesa_api::{Commitment, ReadOptions};
-use mesa_client::{Client, ClientError, ClientOptions, Wallet};
+use mesa_client::{Client, ClientError, ClientOptions, Outcome, Wallet};
 use mesa_crypto::SigningKey;
 use mesa_types::*;
 use tokio::runtime::Runtime;
@@ -242,4 +242,33 @@ fn interrupted_key_change_leaves_only_a_revocation_that_resolves_without_fees() 
     let key = SigningKey::from_seed([1; 32]).get_public_key();
     shell.run_text(&format!("wallet set-trade-key --key alice --public-key {key} --rpc {}", proxy.address));
     assert_eq!(shell.run_json("wallet show alice")["tradeKey"], key.to_string());
+}
+
+/// A revocation skips at most 16,384 nonces, because it must fill them if the trade key stops.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the trade key consumed the nonce of its revocation")]
+async fn known_issue_a_trade_key_outruns_its_revocation() {
+    const BURST_BATCH_COUNT: usize = 9;
+    let shell = Shell::start(1);
+    let client = connect_client(&shell.cluster.list_rpc_addresses()).await;
+    let trade_key = SigningKey::from_seed([1; 32]);
+    shell.run_text(&format!("wallet set-trade-key --key alice --public-key {}", trade_key.get_public_key()));
+    let main_key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
+    let owner = Wallet::open(client.clone(), ALICE, main_key).await.unwrap();
+    let trader = Wallet::open(client.clone(), ALICE, trade_key).await.unwrap();
+    // Each attempt arrives after 18,432 more nonces, which the doubled distance would exceed without the limit.
+    let submit_after_burst = async |attempt| {
+        for _ in 0..BURST_BATCH_COUNT {
+            let noops = trader.sign_instructions(vec![Instruction::Noop; 2048]).await.unwrap();
+            let outcomes = trader.submit_transactions(&noops, Commitment::Confirmed).await.unwrap();
+            assert!(outcomes.iter().all(|outcome| outcome.get_applied().is_some()));
+        }
+        owner.submit_transactions(&[attempt], Commitment::Confirmed).await.unwrap().remove(0)
+    };
+    let revocation = Instruction::SetTradeKey { key: PublicKey::ZERO };
+    let first = owner.sign_instructions([revocation]).await.unwrap().remove(0);
+    assert!(submit_after_burst(first.clone()).await.get_applied().is_none());
+    let retry = owner.sign_key_change_retry(&first, 1, false).await.unwrap().unwrap();
+    let outcome = submit_after_burst(retry).await;
+    assert!(outcome != Outcome::Superseded, "the trade key consumed the nonce of its revocation");
 }
