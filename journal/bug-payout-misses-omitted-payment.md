@@ -11,10 +11,9 @@ The time before `--since`, and the five days after which a list is no copy, are 
 A pruned nonce has no proof, and a liar can call any nonce pruned. The state directory therefore logs the heights that its commands proved. Otherwise validators with over 1/3 of the stake must confirm it, or the user passes `--first-nonce`.
 RPC does not authenticate a validator, so they count with the lowest stakes. Checking `held` against the listed holds was rejected: a closed hold of the same amount passes.
 
-**Not fixed.** A settlement or capture that another wallet sent consumes no nonce of the payer. Omitted with an equal credit, it leaves the payer's wallet and account records as they are in a chain without it, so no proof of them can show it.
-Only every receipt of every block would, and a day has 8.6M blocks. A fix needs a posting count in the account record, which changes the state's format, or several validators for every payout.
+Payments that consume no nonce of the search have [their own entry](bug-payout-misses-another-senders-payment.md).
 
 **Cost.** One lookup for each transaction of the payer that has no posting in the searched accounts, and one proof per block of those. `--since` downloads up to 513 blocks (65 with four validators), and an old match twice that.
 After 20,000 such transactions in 500 batches, a dry run of one row took 4.2, 3.9 and 4.1 s, against 0.3, 0.2 and 0.5 s before. The runs alternated on 4 validators over loopback, on a shared 32-core VM at a load average of 370 (the new binary in the optimized dev profile).
 
-**Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded. The reservation has no test. Open: `known_issue_validator_hides_another_senders_settlement_with_an_equal_credit`.
+**Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded. The reservation has `validator_cannot_hide_a_reservation`.

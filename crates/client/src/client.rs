@@ -99,6 +99,11 @@ impl Client {
         self.0.endpoints.get_address(self.0.endpoints.get_active_index())
     }
 
+    /// Returns the listed addresses.
+    pub fn list_addresses(&self) -> Vec<&str> {
+        (0..self.0.endpoints.get_count()).map(|index| self.0.endpoints.get_address(index)).collect()
+    }
+
     /// Returns the chain's parameters. The chain id does not cover `min_fee`, so use [`Self::read_min_fee`].
     pub fn get_genesis(&self) -> &GenesisInfo {
         &self.0.genesis

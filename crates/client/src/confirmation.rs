@@ -22,17 +22,22 @@ fn count_required_validators(mut stakes: Vec<u64>) -> usize {
 }
 
 impl Client {
+    /// Returns the lowest number of current validators that hold over 1/3 of the stake, whichever they are.
+    pub async fn count_required_validators(&self) -> Result<usize, ClientError> {
+        // The proof settles the set of its slot.
+        let slot = self.get_verified_catalog(ReadOptions::CONFIRMED).await?.context.slot;
+        let committee = self.get_set_history().get_committee(slot);
+        let stakes = committee.get_set().members.iter().map(|member| member.info.stake);
+        Ok(count_required_validators(stakes.collect()))
+    }
+
     /// Runs `confirm` on every listed validator, and returns once those for which it is true hold over 1/3 of the stake.
     /// RPC does not authenticate a validator, so they count with the lowest stakes of the set.
     pub async fn confirm_by_stake(
         &self,
         confirm: impl AsyncFn(Connection) -> Result<bool, ClientError>,
     ) -> Result<(), ClientError> {
-        // The proof settles the set of its slot.
-        let slot = self.get_verified_catalog(ReadOptions::CONFIRMED).await?.context.slot;
-        let committee = self.get_set_history().get_committee(slot);
-        let stakes = committee.get_set().members.iter().map(|member| member.info.stake);
-        let (expected, mut validators) = (count_required_validators(stakes.collect()), BTreeSet::new());
+        let (expected, mut validators) = (self.count_required_validators().await?, BTreeSet::new());
         let confirm = &confirm;
         let ask_validator = |connection: Connection| async move {
             let node = connection.call(&GetStatus {}).await?.value.node;

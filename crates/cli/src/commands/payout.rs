@@ -389,6 +389,17 @@ impl<'a> Payout<'a> {
         }
     }
 
+    fn build_search<'s>(
+        &'s self,
+        transfers: &'s [Transfer<'s>],
+        contents: &'s Contents,
+        first_height: u64,
+        options: ReadOptions,
+    ) -> Search<'s> {
+        let (sender, since_ms) = (&self.sender, self.arguments.since);
+        Search { sender, client: sender.get_client(), transfers, contents, first_height, since_ms, options }
+    }
+
     /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the payer's nonce before that.
     async fn check_ledger<'r>(
         &'r self,
@@ -420,11 +431,22 @@ impl<'a> Payout<'a> {
         {
             return Ok((build_plan(&[])?, payer.value.nonce));
         }
-        let search = Search { sender: &self.sender, transfers, contents, first_height, options };
+        let search = self.build_search(transfers, contents, first_height, options);
         // Proofs take most of a search's time, and a refusal needs none.
-        build_plan(&search.list_payments(false).await.context(SEARCH_ERROR)?)?;
+        build_plan(&search.list_unproven_payments().await.context(SEARCH_ERROR)?)?;
         let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
-        let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
+        // A confirmation covers the holds that were placed before it.
+        let is_confirmed = |cutoff: &Option<Cutoff>| matches!(cutoff, Some(Cutoff::Height(_)));
+        let first_hold_nonce = match first_height == 1 || cutoffs.iter().all(is_confirmed) {
+            true => payer.value.nonce,
+            false => self.arguments.first_nonce.unwrap_or(0),
+        };
+        let bounds = NonceBounds {
+            first_nonce,
+            first_hold_nonce,
+            end_nonce: payer.value.nonce,
+            slot: payer.context.slot,
+        };
         ensure!(
             first_nonce <= bounds.end_nonce,
             "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",
@@ -461,8 +483,8 @@ impl<'a> Payout<'a> {
         let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
         let cutoffs = Choices::new(&self.rows, contents, None, false)?.list_cutoffs(&transfers, contents, 0);
         let first_height = self.select_first_height(&cutoffs, options).await?;
-        let search = Search { sender: &self.sender, transfers: &transfers, contents, first_height, options };
-        let payments = search.list_payments(false).await?;
+        let search = self.build_search(&transfers, contents, first_height, options);
+        let payments = search.list_unproven_payments().await?;
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
         Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }

@@ -334,9 +334,17 @@ pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Resu
         return Ok(Action::Cancel);
     };
     let options = ReadOptions::CONFIRMED.with_min_slot(slot);
-    let search = Search { sender, transfers: &transfers, contents, first_height, options };
+    let search = Search {
+        sender,
+        client: sender.get_client(),
+        transfers: &transfers,
+        contents,
+        first_height,
+        since_ms: None,
+        options,
+    };
     let mut payments =
-        search.list_payments(true).await.context("cannot search the ledger for later payments")?;
+        search.list_proven_payments().await.context("cannot search the ledger for later payments")?;
     payments.retain(|earlier| !earlier.is_before(Cutoff::Height(first_height)));
     let has_match = match_payments(&transfers, &payments).iter().any(Option::is_some);
     Ok(if has_match { Action::Cancel } else { Action::Resend })

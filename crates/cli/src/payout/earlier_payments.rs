@@ -12,6 +12,7 @@ use mesa_storage::BlockTimeRule;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 
+use super::node_searches::NodeSearches;
 use super::own_transactions::{NonceBounds, OwnTransactions};
 use super::sheet::Payment;
 use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
@@ -44,7 +45,7 @@ pub struct PaymentRecord {
 /// A transfer, a leg of a settlement, a capture or a live hold.
 pub struct EarlierPayment {
     pub payment: Payment,
-    /// `None` for a live hold whose record is pruned or precedes a restore.
+    /// `None` for a live hold whose record is pruned, precedes a restore or has no proof.
     pub record: Option<PaymentRecord>,
     /// Whether it is such a hold, or the capture of one.
     pub has_unknown_reference: bool,
@@ -157,13 +158,24 @@ pub async fn verify_records(client: &Client, records: &[&TransactionRecord]) -> 
     blocks.map(verify_block).buffer_unordered(CONCURRENT_PROOFS).try_collect().await
 }
 
+/// What the payer's accounts show.
+pub struct History {
+    pub payments: Vec<EarlierPayment>,
+    /// Whether an account's proven held amount covers one of its rows. Otherwise no live hold matches a row.
+    pub may_have_hold: bool,
+}
+
 /// A search of the sender's history.
 pub struct Search<'a> {
     pub sender: &'a Sender,
+    /// The sender's client, or that of one listed node.
+    pub client: &'a Client,
     pub transfers: &'a [Transfer<'a>],
     /// The payments that this journal assigns to a row are omitted.
     pub contents: &'a Contents,
     pub first_height: u64,
+    /// The time of `--since`.
+    pub since_ms: Option<u64>,
     /// The oldest state at which the search may end.
     pub options: ReadOptions,
 }
@@ -171,7 +183,7 @@ pub struct Search<'a> {
 impl Search<'_> {
     /// Returns the record that consumed `nonce` of the payer, unless it may precede the search and is pruned.
     pub async fn read_nonce_record(&self, nonce: u64) -> anyhow::Result<Option<TransactionRecord>> {
-        let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
+        let (client, wallet) = (self.client, self.sender.wallet.get_id());
         let method = GetTransactionByNonce { wallet, nonce };
         // Pruned history does not return, so a retry would only wait for its timeout.
         let record = match client.read_once(&method, self.options).await {
@@ -187,38 +199,53 @@ impl Search<'_> {
         record.map(Some).with_context(|| format!("the validator shows no transaction with nonce {nonce}"))
     }
 
-    /// Lists the payments, oldest first. Without `verifies_records`, they are one validator's word, which suffices
-    /// to refuse a row, but not to send or skip one.
-    pub async fn list_payments(&self, verifies_records: bool) -> anyhow::Result<Vec<EarlierPayment>> {
-        let payments = self.search_history(verifies_records, |_| Ok(())).await?;
-        self.date_payments(payments, verifies_records).await
+    /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or
+    /// skip one.
+    pub async fn list_unproven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
+        let payments = self.search_history(false, |_| Ok(())).await?.payments;
+        self.date_payments(payments, false).await
     }
 
-    /// Like [`Self::list_payments`] with proofs, which also show that no transaction within `bounds` is omitted.
+    /// Lists the proven payments that any of several nodes shows, oldest first.
+    pub async fn list_proven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
+        let mut payments = self.search_history(true, |_| Ok(())).await?.payments;
+        NodeSearches::run_searches(self, &payments).await?.extend_payments(&mut payments);
+        self.date_payments(payments, true).await
+    }
+
+    /// Like [`Self::list_proven_payments`], and also proves that no transaction within `bounds` is omitted.
     pub async fn list_all_payments(&self, bounds: NonceBounds) -> anyhow::Result<Vec<EarlierPayment>> {
         let (mut own_transactions, rows) = (OwnTransactions::new(self, bounds), self.index_rows());
-        let mut payments = self.search_history(true, |record| own_transactions.insert_record(record)).await?;
-        for (hold, record) in own_transactions.verify_nonces().await? {
-            // The record of a listed hold has no proof.
+        let History { mut payments, may_have_hold } =
+            self.search_history(true, |record| own_transactions.insert_record(record)).await?;
+        own_transactions.verify_nonces().await?;
+        let node_searches = NodeSearches::run_searches(self, &payments).await?;
+        if may_have_hold && !node_searches.has_second_node {
+            own_transactions.verify_earlier_nonces().await?;
+        }
+        for (hold, record) in own_transactions.into_holds() {
+            // The list of holds has no proof.
             payments.retain(|payment| !payment.is_live_hold || payment.nonce != record.nonce);
             if !self.is_released(&hold, bounds.slot).await {
                 let row = rows[&(hold.to, hold.amount)];
                 payments.push(EarlierPayment::new(&record, row, self.sender.wallet.get_id(), true));
             }
         }
+        node_searches.extend_payments(&mut payments);
         self.date_payments(payments, true).await
     }
 
-    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided.
+    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided or that it closed before the search.
     async fn is_released(&self, hold: &HoldInfo, slot: Slot) -> bool {
-        let (client, HoldInfo { from, to, hold_id, amount, expiry_slot }) = (self.sender.get_client(), *hold);
+        let (client, HoldInfo { from, to, hold_id, amount, expiry_slot }) = (self.client, *hold);
         if expiry_slot <= slot {
             return true;
         }
         let state = client.read_once(&GetHold { from, hold_id }, self.options).await;
         let Some(ending) = state.ok().and_then(|state| state.value.ending) else { return false };
         let event = EventInfo::HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided };
-        ending.receipt.events.contains(&event) && check_against_proof(client, &ending).await.is_ok()
+        (ending.receipt.events.contains(&event) || ending.height < self.first_height)
+            && check_against_proof(client, &ending).await.is_ok()
     }
 
     /// Sorts `payments`, and marks the recent ones.
@@ -227,7 +254,7 @@ impl Search<'_> {
         mut payments: Vec<EarlierPayment>,
         verifies_times: bool,
     ) -> anyhow::Result<Vec<EarlierPayment>> {
-        let client = self.sender.get_client();
+        let client = self.client;
         let latest = client.read(&GetBlock { height: None }, ReadOptions::CONFIRMED).await?.value;
         payments.sort_by_key(|payment| payment.height);
         for payment in &mut payments {
@@ -258,12 +285,12 @@ impl Search<'_> {
     }
 
     /// Lists the payments in the accounts' histories and live holds. Passes each proven record to `visit_record`.
-    async fn search_history(
+    pub async fn search_history(
         &self,
         verifies_records: bool,
         mut visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Vec<EarlierPayment>> {
-        let (client, payer) = (self.sender.get_client(), self.sender.wallet.get_id());
+    ) -> anyhow::Result<History> {
+        let (client, payer) = (self.client, self.sender.wallet.get_id());
         let rows = self.index_rows();
         // A settlement pays several rows with one id.
         let mut assigned_counts = HashMap::<_, usize>::new();
@@ -272,18 +299,25 @@ impl Search<'_> {
             let key = (attempt.transaction.id, payment.wallet, payment.asset, payment.amount);
             *assigned_counts.entry(key).or_default() += 1;
         }
-        let mut payments = Vec::new();
+        let (mut payments, mut may_have_hold) = (Vec::new(), false);
         for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
-            for hold in holds.iter().filter(|hold| hold.from == account) {
+            let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
+            let held = latest.value.held;
+            may_have_hold |=
+                self.transfers.iter().any(|Transfer { leg, .. }| leg.from == account && leg.amount <= held);
+            for hold in holds.iter().filter(|hold| hold.from == account && hold.amount <= held) {
                 let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
                 payments.push(match self.read_nonce_record(hold.hold_id).await? {
-                    Some(record) => EarlierPayment::new(&record, row, payer, true),
-                    None => EarlierPayment::from_pruned_hold(hold, row),
+                    Some(record)
+                        if !verifies_records || check_against_proof(client, &record).await.is_ok() =>
+                    {
+                        EarlierPayment::new(&record, row, payer, true)
+                    }
+                    _ => EarlierPayment::from_pruned_hold(hold, row),
                 });
             }
-            let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });
             let opening_balance = match self.first_height {
                 1 => history.read_opening_balance(1).await?,
@@ -337,6 +371,6 @@ impl Search<'_> {
             let heights = self.first_height..history.get_end_height();
             history.visit_postings(heights, opening_balance, collect_payments).await?;
         }
-        Ok(payments)
+        Ok(History { payments, may_have_hold })
     }
 }

@@ -4,11 +4,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde_json::{Value, json};
 
-use super::write_list;
+use super::{interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
 const PAYMENT: &str = "transfer --key alice --to carol --amount 5 --asset EUR --reference hidden";
+const HOLD: &str =
+    "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
 
 fn remove_hidden_records(page: &mut Value) {
     page["items"].as_array_mut().unwrap().retain(|record| record["reference"] != "hidden")
@@ -115,8 +117,7 @@ fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
 #[test]
 fn live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
     let shell = Shell::start(1);
-    let hold = "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
-    let record = shell.run_json(hold)["record"].take();
+    let record = shell.run_json(HOLD)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
     let (proxy, command) = prepare_payout(&shell);
     let command = format!("{command} --dry-run --first-nonce 1 {since}");
@@ -136,8 +137,7 @@ fn live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
 #[test]
 fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
     let shell = Shell::start(1);
-    let hold = "hold place --key alice --to carol --amount 5 --asset EUR --reference hidden --expires-in 1h";
-    let record = shell.run_json(hold)["record"].take();
+    let record = shell.run_json(HOLD)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
     let (proxy, command) = prepare_payout(&shell);
     let command = format!("{command} --dry-run --first-nonce 1 {since}");
@@ -163,11 +163,8 @@ fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() 
     shell.assert_failure(&format!("{command} --pay-again=2"), "five days before its latest block");
 }
 
-/// Such a transaction consumes no nonce of the payer, so the state is the same without it.
-#[test]
-#[should_panic(expected = "the hidden leg was paid again")]
-fn known_issue_validator_hides_another_senders_settlement_with_an_equal_credit() {
-    let shell = Shell::start(1);
+/// Pays the row of [`PAYMENT`] by a settlement that Bob sends, which leaves Alice's balance and nonce unchanged.
+fn send_settlement(shell: &Shell) {
     for command in [
         "create deal.json --leg bob,alice,5,EUR --leg alice,carol,5,EUR --reference hidden",
         "sign deal.json --key alice --yes",
@@ -176,6 +173,113 @@ fn known_issue_validator_hides_another_senders_settlement_with_an_equal_credit()
     ] {
         shell.run_text(&format!("settle {command}"));
     }
+}
+
+#[test]
+fn another_listed_node_reveals_another_senders_settlement() {
+    let shell = Shell::start(4);
+    send_settlement(&shell);
+    let (proxy, command) = prepare_payout(&shell);
+    proxy.alter_values("getHistory", remove_hidden_records);
+    // Neither a second address of the lying validator nor an unreachable node ends the search.
+    let alias = Proxy::start(&proxy.address, None);
+    let closed_address = Proxy::start(&proxy.address, None).address;
+    let honest_address = shell.cluster.get_rpc_address(1);
+    let command = format!("{command} --rpc {},{closed_address},{honest_address}", alias.address);
+    shell.assert_failure(&command, "line 2: paid at");
+    assert_eq!(shell.run_json(&format!("{command} --skip-paid"))["already_paid"], 1);
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
+}
+
+#[test]
+fn another_listed_node_reveals_the_capture_of_a_hold_that_precedes_the_search() {
+    let shell = Shell::start(4);
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    shell.run_text("hold capture --key carol --from alice --id 0");
+    let (proxy, command) = prepare_payout(&shell);
+    // The balance before `--since` has no proof, so this omission needs no credit.
+    proxy.alter_values("getHistory", |page| page["items"] = json!([]));
+    let command = format!("{command} {since} --rpc {}", shell.cluster.get_rpc_address(1));
+    shell.assert_failure(&command, "line 2: paid at");
+}
+
+#[test]
+fn resumed_payout_asks_another_listed_node_before_it_resends() {
+    let shell = Shell::start(4);
+    let (proxy, command) = prepare_payout(&shell);
+    interrupt_payout(&shell, "pay.csv", false);
+    send_settlement(&shell);
+    proxy.alter_values("getHistory", remove_hidden_records);
+    shell.assert_failure(&format!("{command} --rpc {}", shell.cluster.get_rpc_address(1)), "line 2: paid at");
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
+}
+
+#[test]
+fn second_node_must_prove_its_payment_and_its_outage_stops_no_payout() {
+    let shell = Shell::start(4);
+    send_settlement(&shell);
+    let (proxy, command) = prepare_payout(&shell);
+    proxy.alter_values("getHistory", remove_hidden_records);
+    let second_proxy = Proxy::start(&shell.cluster.get_rpc_address(1), None);
+    second_proxy.alter_values("getReceiptProof", |proof| proof["block"]["results"] = json!([]));
+    let command = format!("{command} --skip-paid --rpc {}", second_proxy.address);
+    shell.assert_failure(&command, &format!("{} lists another payment", second_proxy.address));
+    write_list(&shell, "pay.csv", &["3,6,EUR,other"]);
+    drop(second_proxy);
+    let output = shell.build_command(&command).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && stderr.contains("no second node of --rpc"), "{stderr}");
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000011.00");
+}
+
+#[test]
+fn only_listed_validator_cannot_hide_a_hold_that_precedes_the_search() {
+    let shell = Shell::start(1);
+    shell.run_text(HOLD);
+    // This hold keeps the held amount above the row's.
+    let other_hold = "hold place --key alice --to bob --amount 5 --asset EUR --expires-in 1h";
+    let record = shell.run_json(other_hold)["record"].take();
+    let (proxy, command) = prepare_payout(&shell);
+    let build_command = |record: &Value| {
+        format!("{command} --dry-run {}", format_since(&send_later_transfer(&shell, record)))
+    };
+    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
+    shell.assert_failure(&build_command(&record), "line 2: held for capture");
+    // A void releases the row, and so does a capture that precedes the search.
+    shell.run_text("hold void --key carol --from alice --id 0");
+    shell.run_text(HOLD);
+    let record = shell.run_json("hold capture --key carol --from alice --id 2")["record"].take();
+    shell.run_text(&build_command(&record));
+}
+
+#[test]
+fn hold_with_a_pruned_nonce_needs_a_second_node_or_the_user() {
+    let shell = Shell::start(4);
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run {since}");
+    proxy.set_faults(Faults {
+        alteration: Some(("getHolds", |page| page["items"] = json!([]))),
+        response_alteration: Some(("getTransactionByNonce", report_pruned_history)),
+        ..Faults::default()
+    });
+    shell.assert_failure(&command, "pass --first-nonce 1");
+    let second_address = shell.cluster.get_rpc_address(1);
+    shell.assert_failure(&format!("{command} --rpc {second_address}"), "line 2: held for capture");
+    shell.run_text(&format!("{command} --first-nonce 1"));
+    // No hold can have this amount.
+    write_list(&shell, "pay.csv", &["3,6,EUR,hidden"]);
+    shell.run_text(&command);
+}
+
+/// Such a transaction consumes no nonce of the payer, so the state is the same without it, and no other node is listed.
+#[test]
+#[should_panic(expected = "the hidden leg was paid again")]
+fn known_issue_only_answering_node_hides_another_senders_settlement() {
+    let shell = Shell::start(1);
+    send_settlement(&shell);
     let (proxy, command) = prepare_payout(&shell);
     shell.assert_failure(&command, "line 2: paid at");
     proxy.alter_values("getHistory", remove_hidden_records);

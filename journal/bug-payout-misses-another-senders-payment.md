@@ -1,0 +1,28 @@
+# A validator could hide another sender's payment, or an earlier hold, from a payout
+
+**Found** by reading, as the remainder of [the proof of every nonce](bug-payout-misses-omitted-payment.md), and reproduced with a proxy.
+
+**Symptom.** A row was paid again if the active validator omitted a settlement or capture that another wallet sent, or a live hold that was placed before `--since`, even with honest validators in `--rpc`.
+The omission was thought to need an equal credit. With `--since` it needs none, because the opening balance has no proof.
+
+**Cause.** Such a payment consumes no nonce of the payer within the search, and the other listed validators served only as failover.
+
+**Fix.**
+
+- Each listed node repeats the search alone, until validators with over 1/3 of the stake, and at least two, have answered. A resumed payout does so before it resends.
+  The results are united, not compared: honest nodes differ in their height and in what they have pruned. A node that adds a payment must prove its history.
+  Each node finds the height of `--since` itself, since a false low one would exclude the nodes that prune.
+- Without a second node, the proven `held` amount shows whether a live hold can match a row. If so, the nonces before `--since` are proven too, for a hold's longest lifetime.
+  A pruned one stops the payout, because a liar can call any nonce pruned. Comparing `held` with the sum of the listed holds fails: a closed hold of the same amount passes.
+- The record of a listed hold is proven, so that a forged reference cannot mask the hold that another node lists.
+
+**Not fixed: only one node answers.** A settlement that credits and debits the payer equally leaves the payer's wallet and account records as they are in a chain without it, in every block. So no proof of them can show it.
+Only every receipt of every block would, and a day has 8.6M blocks. A fix needs a posting count in the account record, which changes the state's format.
+Refusing such a payout was rejected: it would end every payout through one address, such as a public endpoint, and one crash would stop a payout that lists two.
+
+**Cost.** Up to one more read of the history for each third of the stake's validators, concurrently and without proofs. With two listed nodes, a frozen one delays each payout by its timeout.
+Any listed node, not only the active one, can stop a payout with an invented payment; the error names it. Against a payer with live holds, it can also invent one with a pruned record, which needs `--pay-again=LINE`.
+With one node, `--since` does not shorten the proof of nonces for a payer with live holds.
+
+**Tests.** In `payouts/omissions.rs`: the three with `another_listed_node`, `second_node_must_prove_its_payment_and_its_outage_stops_no_payout`, `only_listed_validator_cannot_hide_a_hold_that_precedes_the_search` and `hold_with_a_pruned_nonce_needs_a_second_node_or_the_user`.
+With the previous binary, each payout succeeded. Open: `known_issue_only_answering_node_hides_another_senders_settlement`.
