@@ -7,9 +7,7 @@ Such a validator also released removed validators, which could exit with the las
 
 **Cause.** No backfill fetches the heights of a trimmed volume, so they were not missing. They were within the retention, so they were not pruned either, and the error lacked `prunedTimestampMs`.
 
-**Fix.** Trimmed heights count as pruned under any retention. While the retention includes them, the validator releases no removed validator, and each start warns.
-
-**Cost.** Without a retention, it releases none until the operator deletes that volume and the backfill ends.
+**Fix.** Trimmed heights count as pruned under any retention. At first the validator only released no removed validator while the retention included them; now it [backfills them](bug-ready-without-trimmed-blocks.md).
 
 **Test.** `trimming::a_new_retention_frees_the_expired_blocks_of_a_single_volume` exempted this case, and failed at `get_pruned_time` without the exemption.
-It also checks `has_retained_history`, which the handover reads. No test runs a handover with a trimmed volume.
+That check is now in `every_step_of_a_backfill_of_trimmed_heights_is_readable_and_survives_a_restart`.

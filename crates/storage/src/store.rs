@@ -252,15 +252,7 @@ impl ChainStore {
     pub fn is_pruned(&self, heights: &RangeInclusive<u64>) -> bool {
         let history = &self.shared.history;
         let first_retained_height = history.get_first_retained_height(self.shared.get_history_height());
-        *heights.start() == 1
-            && *heights.end() < first_retained_height.max(history.get_first_storable_height())
-    }
-
-    /// Whether every block that the retention keeps is stored, and none is known to be damaged. Unlike
-    /// [`StorageHealth::is_complete`], it is false for the heights of an earlier trim, which no backfill fetches.
-    pub fn has_retained_history(&self) -> bool {
-        self.get_health().is_complete()
-            && !self.shared.history.lacks_trimmed_blocks(self.shared.get_history_height())
+        *heights.start() == 1 && *heights.end() < first_retained_height.max(history.get_trim_height())
     }
 
     /// If the unavailable `heights` are the pruned history and this store once had all of them, returns the highest
@@ -308,20 +300,20 @@ impl ChainStore {
     }
 
     /// Returns the heights to fetch from peers for [`Self::backfill_blocks`], as disjoint ranges: the damaged
-    /// and the missing ones, ascending.
+    /// and the missing ones, ascending. Of trimmed heights, it returns only the highest.
     pub fn list_backfill_heights(&self) -> Vec<Range<u64>> {
         let mut ranges = self.shared.history.list_defects(self.shared.get_history_height()).concat();
         ranges.sort_unstable_by_key(|range| range.start);
         if let Some(first) = ranges.first_mut() {
             first.start = self.shared.history.find_repair_start(first);
         }
-        ranges
+        ranges.into_iter().flat_map(|range| self.shared.history.list_storable_heights(range)).collect()
     }
 
     /// Stores consecutive finalized blocks that the history lacks or has damaged. The caller has verified them.
     pub fn backfill_blocks(&self, blocks: &[StoredBlock]) -> Result<()> {
-        let _guard = self.shared.history.backfill_lock.lock();
-        self.shared.stop.check_signal()?;
+        let (history, stop) = (&self.shared.history, &self.shared.stop);
+        stop.check_signal()?;
         let heights = 1..=self.shared.get_history_height();
         let blocks = blocks.iter().filter(|stored| heights.contains(&stored.block.get_header().height));
         let parts: Vec<_> = blocks
@@ -332,10 +324,12 @@ impl ChainStore {
                 confirmation: confirmation.as_ref(),
             })
             .collect();
-        self.shared
-            .history
-            .store_blocks(&parts, None, &self.shared.stop)
-            .inspect_err(|error| self.shared.report_failure(error.clone()))?;
+        let result = history.store_trimmed_blocks(&parts, stop).and_then(|()| {
+            let _guard = history.backfill_lock.lock();
+            stop.check_signal()?;
+            history.store_blocks(&parts, None, stop)
+        });
+        result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
         // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.
         let snapshot_height = self.shared.older_snapshot_height.load(Ordering::Relaxed);
         let is_unreplayable =

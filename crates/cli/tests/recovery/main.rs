@@ -10,6 +10,7 @@ mod replacement;
 mod restart;
 mod second_process;
 mod support;
+mod trimming;
 mod upgrade;
 
 use std::path::Path;

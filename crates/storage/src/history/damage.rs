@@ -9,9 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::History;
 use super::block_file::BlockParts;
 use super::height_set::intersect_ranges;
+use super::manifest::Manifest;
 use super::query::describe_gap;
 use super::row::Row;
-use super::volume::Volume;
+use super::volume::{Volume, WriterState};
 use crate::error::{Result, StorageError};
 use crate::files::Metadata;
 use crate::{StorageHealth, StoredBlock};
@@ -117,36 +118,53 @@ impl Volume {
         Ok(None)
     }
 
+    /// Appends the data of the consecutive, verified `blocks`, and returns their new rows. It returns none if both
+    /// adjacent rows are damaged too. Those are then marked. The caller holds the writer's lock.
+    pub fn write_repaired_data(&self, blocks: &[BlockParts<'_>]) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        let Some(mut ordinal) = self.find_first_ordinal(blocks)? else { return Ok(rows) };
+        for parts in blocks {
+            // Wrong receipts may have had another count, so a valid row keeps its ordinal.
+            let stored_row = self.files.read_row(parts.block.get_header().height);
+            ordinal = stored_row.map_or(ordinal, |row| row.first_ordinal);
+            let row = self.files.write_data(*parts, ordinal, true)?;
+            ordinal += row.receipt_count;
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    /// Makes the data of `rows` durable with `manifest`, and then the rows.
+    pub fn commit_repaired_rows(
+        &self,
+        writer: &mut WriterState,
+        mut manifest: Manifest,
+        rows: &[Row],
+    ) -> Result<()> {
+        // A row must never name data that a restart would cut off.
+        self.files.sync_data(false)?;
+        manifest.data_length = self.files.get_data_length();
+        self.commit_manifest(writer, manifest)?;
+        rows.iter().try_for_each(|row| self.files.write_row(row))?;
+        self.files.sync_rows()
+    }
+
     /// Replaces the damaged ones of the consecutive, verified `blocks`, with one round of syncs.
     pub fn repair_blocks(&self, blocks: &[BlockParts<'_>]) -> Result<()> {
         let mut writer = self.writer.lock();
-        let mut rows: Vec<(u64, Row)> = Vec::new();
+        let mut rows = Vec::new();
         let is_damaged =
             |parts: &BlockParts<'_>| self.damaged_heights.lock().contains(parts.block.get_header().height);
         for blocks in blocks.split(|parts| !is_damaged(parts)).filter(|blocks| !blocks.is_empty()) {
-            // Otherwise both adjacent rows are damaged too. They are marked, and these blocks are repaired after one.
-            let Some(mut ordinal) = self.find_first_ordinal(blocks)? else { continue };
-            for parts in blocks {
-                // Wrong receipts may have had another count, so a valid row keeps its ordinal.
-                let stored_row = self.files.read_row(parts.block.get_header().height);
-                ordinal = stored_row.map_or(ordinal, |row| row.first_ordinal);
-                let row = self.files.write_data(*parts, ordinal, true)?;
-                ordinal += row.receipt_count;
-                rows.push((row.height, row));
-            }
+            rows.extend(self.write_repaired_data(blocks)?);
         }
         if rows.is_empty() {
             return Ok(());
         }
-        // A row must never name data that a restart would cut off.
-        self.files.sync_data(false)?;
-        let mut manifest = writer.manifest.clone();
-        manifest.data_length = self.files.get_data_length();
-        self.commit_manifest(&mut writer, manifest)?;
-        rows.iter().try_for_each(|(_, row)| self.files.write_row(row))?;
-        self.files.sync_rows()?;
+        let manifest = writer.manifest.clone();
+        self.commit_repaired_rows(&mut writer, manifest, &rows)?;
         let mut damaged_heights = self.damaged_heights.lock();
-        rows.iter().for_each(|(height, _)| damaged_heights.remove(*height));
+        rows.iter().for_each(|row| damaged_heights.remove(row.height));
         self.context.counters.repaired_block_count.fetch_add(rows.len() as u64, Ordering::Relaxed);
         Ok(())
     }

@@ -25,6 +25,7 @@ pub(crate) mod scrub;
 mod sort;
 #[cfg(test)]
 mod tests;
+mod trimmed_backfill;
 mod trimming;
 mod volume;
 
@@ -165,12 +166,6 @@ impl History {
         // On a full disk, any write of the replay would fail before the maintenance thread has freed space.
         history.prune_now(history.get_end_height().saturating_sub(1))?;
         history.check_structure()?;
-        if history.lacks_trimmed_blocks(history.get_end_height().saturating_sub(1)) {
-            tracing::warn!(
-                last_height = history.get_first_storable_height() - 1,
-                "the retention includes trimmed heights, which are backfilled only after their volume is deleted"
-            );
-        }
         history.start_index_check()?;
         Ok(history)
     }
@@ -183,10 +178,10 @@ impl History {
         self.volumes.read().last().map_or(0, |volume| volume.get_heights().end)
     }
 
-    /// Returns the lowest height that can be stored. A trimmed volume still occupies the heights below its first block.
-    pub fn get_first_storable_height(&self) -> u64 {
+    /// Returns the first block of the last trimmed volume, or 1 without one.
+    pub fn get_trim_height(&self) -> u64 {
         let volumes = self.volumes.read();
-        let trimmed = volumes.iter().rfind(|volume| volume.get_heights().start > volume.files.first_height);
+        let trimmed = volumes.iter().rfind(|volume| !volume.get_trimmed_heights().is_empty());
         trimmed.map_or(1, |volume| volume.get_heights().start)
     }
 
@@ -227,7 +222,8 @@ impl History {
     }
 
     /// Stores consecutive finalized blocks. A block that is already stored is only compared, or rewritten if it is
-    /// damaged. `index_entries` are those of a single block. Each missing height must have one writer at a time.
+    /// damaged, and a trimmed one is ignored. `index_entries` are those of a single block. Each missing height must
+    /// have one writer at a time.
     pub fn store_blocks(
         &self,
         mut blocks: &[BlockParts<'_>],
@@ -237,7 +233,7 @@ impl History {
         while let Some(first) = blocks.first() {
             let first_height = first.block.get_header().height;
             let Some(volume) = self.find_volume(first_height) else {
-                if first_height >= self.get_first_storable_height() {
+                if self.find_trimmed_volume(first_height).is_none() {
                     self.append_block(*first, index_entries, stop)?;
                 }
                 blocks = &blocks[1..];

@@ -68,16 +68,11 @@ impl History {
             + 1
     }
 
-    /// Whether a trim under a shorter retention has deleted blocks that the current one keeps.
-    pub fn lacks_trimmed_blocks(&self, finalized_height: u64) -> bool {
-        self.get_first_storable_height() > self.get_first_retained_height(finalized_height)
-    }
-
     /// Returns the lowest height that is repaired or backfilled.
     pub(super) fn get_first_required_height(&self, finalized_height: u64) -> u64 {
         let height = self.retention.get_archive_height().max(self.retention.pruned.load(Ordering::Relaxed));
-        let first_height = self.get_first_retained_height(finalized_height).min(height.saturating_add(1));
-        first_height.max(self.get_first_storable_height())
+        let first_unarchived_height = height.saturating_add(1).max(self.get_trim_height());
+        self.get_first_retained_height(finalized_height).min(first_unarchived_height)
     }
 
     /// Returns a height below which every stored block was read back from every archive.

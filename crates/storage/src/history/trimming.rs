@@ -9,6 +9,7 @@ use super::derivation::MAX_DEPENDENCY_DISTANCE;
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::volume::Volume;
 use crate::background::free_prefix_gradually;
+use crate::direct_io::ALIGNMENT;
 use crate::error::Result;
 use crate::files::{self, Metadata, NamedFile};
 
@@ -36,21 +37,48 @@ impl TrimRecord {
     }
 }
 
+/// Returns the number of leading rows that a trim at `first_height` turns into a hole, in a volume that begins at
+/// `start_height`.
+fn count_freed_rows(start_height: u64, first_height: u64) -> u64 {
+    let row_count = first_height.saturating_sub(start_height + MAX_DEPENDENCY_DISTANCE);
+    let byte_count = row_count * ROW_BYTES as u64;
+    (byte_count - byte_count % ALIGNMENT as u64) / ROW_BYTES as u64
+}
+
 /// Returns the height below which the volume at `volume_path`, which begins at `start_height`, is trimmed, or 0 without
-/// an intact record. Removes the record if a build that ignores it has repaired the volume's first block.
+/// an intact record. First it lowers the record below the blocks that were stored again without an update of it: by a
+/// build that ignores it, or by an interrupted backfill.
 pub(super) fn open_trim_record(volume_path: &Path, start_height: u64) -> Result<u64> {
-    let TrimRecord { first_height, data_offset } = TrimRecord::read_or_default(volume_path)?;
-    let (rows_path, mut bytes) = (volume_path.join(ROWS_FILE), [0; ROW_BYTES]);
-    let mut read_first_row = || {
-        NamedFile::open(&rows_path)?.read_into(&mut bytes, 0)?;
-        Row::decode(start_height, &bytes, &rows_path)
-    };
-    // A repair appends the block's data.
-    if data_offset > 0 && read_first_row().is_ok_and(|row| row.data_offset >= data_offset) {
-        files::remove_file(&volume_path.join(TRIM_FILE))?;
-        return files::sync_directory(volume_path).map(|()| 0);
+    let record = TrimRecord::read_or_default(volume_path)?;
+    let freed_end_height = start_height + count_freed_rows(start_height, record.first_height);
+    if record.data_offset == 0 || freed_end_height == start_height {
+        return Ok(record.first_height);
     }
-    Ok(first_height)
+    let rows = NamedFile::open_writable(&volume_path.join(ROWS_FILE))?;
+    // A repair appends the block's data, with its payload.
+    let is_repaired = |height: &u64| {
+        let mut bytes = [0; ROW_BYTES];
+        rows.read_into(&mut bytes, (height - start_height) * ROW_BYTES as u64)
+            .and_then(|()| Row::decode(*height, &bytes, &rows.path))
+            .is_ok_and(|row| {
+                row.data_offset >= record.data_offset && row.derivation.is_none() && !row.is_payload_in_log
+            })
+    };
+    let lowest_repaired_height = Some(start_height)
+        .filter(is_repaired)
+        .or_else(|| (start_height..freed_end_height).rev().take_while(is_repaired).last());
+    let Some(first_height) = lowest_repaired_height else { return Ok(record.first_height) };
+    lower_trim_record(volume_path, start_height, first_height).map(|()| first_height)
+}
+
+/// Makes the next open keep the blocks from `first_height` on, in the volume that begins at `start_height`.
+pub(super) fn lower_trim_record(volume_path: &Path, start_height: u64, first_height: u64) -> Result<()> {
+    let path = volume_path.join(TRIM_FILE);
+    if first_height > start_height {
+        return TrimRecord { first_height, ..TrimRecord::read_or_default(volume_path)? }.write_file(&path);
+    }
+    files::remove_file(&path)?;
+    files::sync_directory(volume_path)
 }
 
 impl Volume {
@@ -94,7 +122,8 @@ impl Volume {
         }
         self.hide_blocks_below(first_height);
         let row_count = self.get_first_needed_height(first_height) - self.files.first_height;
-        free_prefix_gradually(&self.path.join(DATA_FILE), data_offset)?;
-        free_prefix_gradually(&self.path.join(ROWS_FILE), row_count * ROW_BYTES as u64)
+        // While the rows exist, `open_trim_record` can take an earlier repair for a later one, so their data goes last.
+        free_prefix_gradually(&self.path.join(ROWS_FILE), row_count * ROW_BYTES as u64)?;
+        free_prefix_gradually(&self.path.join(DATA_FILE), data_offset)
     }
 }

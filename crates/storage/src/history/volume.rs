@@ -162,6 +162,13 @@ impl Volume {
         self.damaged_heights.lock().retain_range(&(first_height..u64::MAX));
     }
 
+    /// Makes the trimmed blocks from `first_height` on visible again, with the `run` that precedes the visible ones.
+    pub fn show_blocks_from(&self, first_height: u64, run: Option<Arc<Run>>) {
+        let mut visible = self.visible.write();
+        visible.first_height = first_height;
+        visible.runs.splice(..0, run);
+    }
+
     pub fn get_receipt_count(&self) -> u32 {
         self.visible.read().receipt_count
     }
@@ -223,7 +230,12 @@ impl Volume {
     }
 
     /// Writes the sorted `entries` as a run, unless there are none.
-    fn write_run(&self, heights: Range<u64>, entries: &[u64], stop: &StopSignal) -> Result<Option<Arc<Run>>> {
+    pub fn write_run(
+        &self,
+        heights: Range<u64>,
+        entries: &[u64],
+        stop: &StopSignal,
+    ) -> Result<Option<Arc<Run>>> {
         if entries.is_empty() {
             return Ok(None);
         }

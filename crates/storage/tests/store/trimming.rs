@@ -70,18 +70,125 @@ fn a_new_retention_frees_the_expired_blocks_of_a_single_volume() {
     let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
     let path = write_directory(&model);
     let byte_count = count_allocated_bytes(path.path());
-    // The later starts keep the trim, and a longer retention backfills nothing into the volume's holes.
-    for block_count in [40, 40, 1000] {
-        let mut node = Node::start(path.path(), &model, build_retention_config(block_count));
+    // The second start keeps the trim.
+    for _ in 0..2 {
+        let mut node = Node::start(path.path(), &model, build_retention_config(40));
         assert_pruned_below(&node.store, &model, 260);
         assert!(node.store.get_pruned_time(1..=259).is_some());
-        assert_eq!(node.store.has_retained_history(), block_count == 40);
         wait_until(|| count_allocated_bytes(path.path()) < byte_count / 2);
         assert!(!path.path().join("log/000000000000-0000000000000000.segment").exists());
         node.store.backfill_blocks(&[model.build_stored_block(1), model.build_stored_block(2)]).unwrap();
         node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
         assert_history_matches(&node.store, &model, 260..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
     }
+}
+
+/// Writes one volume, and trims it at height 260.
+fn write_trimmed_directory(model: &ChainModel) -> tempfile::TempDir {
+    let path = write_directory(model);
+    let node = Node::start(path.path(), model, build_retention_config(40));
+    wait_until(|| !has_run_below(path.path(), 260));
+    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..260)));
+    path
+}
+
+/// Stores what `list_backfill_heights` returns, ascending and in batches of 24 blocks, as a validator does.
+fn run_backfill_step(store: &ChainStore, model: &ChainModel) {
+    for heights in store.list_backfill_heights() {
+        let blocks: Vec<_> = heights.map(|height| model.build_stored_block(height)).collect();
+        blocks.chunks(24).for_each(|batch| store.backfill_blocks(batch).unwrap());
+    }
+}
+
+fn complete_backfill(store: &ChainStore, model: &ChainModel) {
+    while let count @ 1.. = store.get_health().missing_block_count {
+        run_backfill_step(store, model);
+        assert!(store.get_health().missing_block_count < count, "a step stored none of {count} blocks");
+    }
+}
+
+#[test]
+fn trimmed_heights_within_a_longer_retention_are_missing_until_they_are_backfilled() {
+    let idle_model = ChainModel::with_rules_version(3, 100, 20).with_idle_blocks(SNAPSHOT_HEIGHT - 90);
+    for model in [ChainModel::new(SNAPSHOT_HEIGHT + 10, 20), idle_model] {
+        let path = write_trimmed_directory(&model);
+        // Each retention is started twice, and the last ones trim the backfilled blocks.
+        for (block_count, missing_count, first_height) in [
+            (200, 159, 101),
+            (200, 0, 101),
+            (1000, 100, 1),
+            (1000, 0, 1),
+            (150, 0, 150),
+            (150, 0, 150),
+            (1000, 149, 1),
+        ] {
+            let node = Node::start(path.path(), &model, build_retention_config(block_count));
+            assert_eq!(node.store.get_health().missing_block_count, missing_count, "retention {block_count}");
+            complete_backfill(&node.store, &model);
+            let gaps = Vec::from_iter((first_height > 1).then_some(1..first_height));
+            assert_eq!(node.store.list_history_gaps(), gaps, "retention {block_count}");
+            assert_no_transaction_absent(&node.store, &model, "backfilled");
+            for height in first_height..=SNAPSHOT_HEIGHT {
+                let (actual, expected) = (node.store.read_block(height), model.get_block(height));
+                assert_eq!(actual.unwrap().unwrap().receipts, expected.receipts);
+            }
+            let pass_count = node.store.get_health().scrub_pass_count;
+            wait_until(|| node.store.get_health().scrub_pass_count >= pass_count + 2);
+            assert_eq!(node.store.get_health().detected_damage_count, 0, "retention {block_count}");
+        }
+    }
+}
+
+#[test]
+fn every_step_of_a_backfill_of_trimmed_heights_is_readable_and_survives_a_restart() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let (path, mut first_height) = (write_trimmed_directory(&model), 260);
+    while first_height > 1 {
+        let mut node = Node::start(path.path(), &model, build_config());
+        assert_eq!(node.store.get_health().missing_block_count, first_height - 1);
+        assert!(node.store.get_pruned_time(1..=first_height - 1).is_some());
+        (0..6).for_each(|_| run_backfill_step(&node.store, &model));
+        let previous_height =
+            std::mem::replace(&mut first_height, node.store.get_health().missing_block_count + 1);
+        assert!(first_height < previous_height);
+        assert_no_transaction_absent(&node.store, &model, "during the backfill");
+        node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+        assert_history_matches(&node.store, &model, first_height..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
+    }
+}
+
+/// A crash just before the record is lowered leaves this state, and so does 0.3.0 under a longer retention.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_outdated_trim_record_deletes_no_block_of_a_partial_backfill() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_trimmed_directory(&model);
+    let record_path = path.path().join(FIRST_VOLUME).join("trimmed");
+    let record_bytes = std::fs::read(&record_path).unwrap();
+    complete_backfill(&Node::start(path.path(), &model, build_retention_config(200)).store, &model);
+    std::fs::write(record_path, record_bytes).unwrap();
+    let mut node = Node::start(path.path(), &model, build_retention_config(200));
+    assert_pruned_below(&node.store, &model, 101);
+    node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+    assert_history_matches(&node.store, &model, 101..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
+}
+
+/// A trim of so few blocks frees no row.
+#[test]
+fn a_repair_before_a_trim_does_not_invalidate_its_record() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_directory(&model);
+    invert_bytes(&path.path().join(FIRST_VOLUME).join("rows"), [0]);
+    let node = Node::start(path.path(), &model, build_config());
+    assert!(node.store.read_block(1).is_err());
+    run_backfill(&node.store, &model);
+    drop(node);
+    // The first pass of the scrub has yet to clear the record of that damage.
+    let _ = std::fs::remove_file(path.path().join("history/scrub"));
+    drop(Node::start(path.path(), &model, build_retention_config(236)));
+    // No archive has served a block, so this start cannot trim again.
+    let config = StoreConfig { prunes_only_archived: true, ..build_retention_config(236) };
+    assert_pruned_below(&Node::start(path.path(), &model, config).store, &model, 64);
 }
 
 #[test]

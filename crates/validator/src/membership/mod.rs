@@ -245,7 +245,7 @@ impl Membership {
     /// Releases and disconnects removed validators, unless this validator may still need their history.
     fn update_handover(&self, server: &SetServer, store: &ChainStore) {
         let (sets, finalized) = (&self.identity.sets, store.get_position(ReadLevel::Finalized));
-        let is_complete = store.has_retained_history();
+        let is_complete = store.get_health().is_complete();
         let releases = is_complete
             && count_finalized_slots(store, &sets.get_committee(finalized.slot)) >= HANDOVER_SLOTS;
         server.set_confirmation(releases.then(|| store.find_finality(finalized.height)).flatten());
