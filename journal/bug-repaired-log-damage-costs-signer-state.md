@@ -9,7 +9,7 @@
 **Fix.** Once a read or the scrub finds a damaged record, the log writer starts a segment with the state from memory, whose header declares the earlier segments' damage as known.
 An archive does not, because `recover from-archive` must learn of the damage.
 
-Trusting any intact state that follows a defect would also cover damage that nobody has found. I did not choose that: the validator would sign without knowing which acked blocks it has lost.
+Trusting any intact state that follows a defect would also cover damage that nobody has found. I did not choose that: the validator would sign without knowing which acked blocks it has lost. It was [done later](bug-log-damage-found-at-start.md).
 
 **Cost.** One short segment per incident. The format is unchanged.
 

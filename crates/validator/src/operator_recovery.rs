@@ -68,6 +68,17 @@ struct Disk {
 impl Disk {
     /// Reads the snapshot and the log that a start would.
     fn read(directory: &DataDirectory, identity: &Identity) -> anyhow::Result<Self> {
+        match Self::read_files(directory, identity, true) {
+            // A damaged log can keep its state without a block that it has acked. It still contributes its other blocks.
+            Err(error) if matches!(error.downcast_ref(), Some(RestartError::MissingBlock { .. })) => {
+                Self::read_files(directory, identity, false)
+            }
+            result => result,
+        }
+    }
+
+    /// Unless `uses_state`, the signer state counts as lost.
+    fn read_files(directory: &DataDirectory, identity: &Identity, uses_state: bool) -> anyhow::Result<Self> {
         let (chain_id, snapshots) = (identity.chain_id, directory.list_snapshots()?);
         let base = snapshots.iter().find(|stored| verify_snapshot_file(&stored.path).is_ok());
         let ancestors = base.iter().flat_map(|stored| stored.sidecar.ancestors.iter().rev());
@@ -76,7 +87,7 @@ impl Disk {
             chain.set_highest_snapshot(stored.header.slot, stored.sidecar.finality.clone());
         }
         let (log, stored) = BlockLog::open(directory, base.map_or(0, |stored| stored.header.height))?;
-        let state = decode_safety_state(stored.safety_state, &chain_id)?;
+        let state = decode_safety_state(stored.safety_state, &chain_id)?.filter(|_| uses_state);
         for record in stored.records {
             match record? {
                 LogRecord::Proposal { bytes, .. } => chain.add_proposal(&Proposal::decode(&chain_id, bytes)?),
@@ -103,7 +114,7 @@ impl Disk {
 pub fn clear_halt(config: &Config) -> anyhow::Result<String> {
     let identity = Identity::load(config)?;
     let directory = lock_directory(config, &identity)?;
-    let (mut log, stored) = BlockLog::open(&directory, u64::MAX)?;
+    let (mut log, stored) = BlockLog::open_for_signer(&directory, u64::MAX)?;
     let state = decode_safety_state(stored.safety_state, &identity.chain_id)?;
     directory.bind_owner(DirectoryOwner::Validator(identity.validator))?;
     let mut state = state.context("the signer state is lost")?;

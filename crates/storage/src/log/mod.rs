@@ -184,6 +184,20 @@ impl BlockLog {
     /// Opens the log and reads the records above `above_height`. A torn tail is removed. An absent or damaged log
     /// continues in a new segment that records [`StoredSafetyState::Lost`].
     pub fn open(directory: &DataDirectory, above_height: u64) -> Result<(Self, RecoveredLog)> {
+        Self::open_log(directory, above_height, false)
+    }
+
+    /// Like [`Self::open`], but damage that provably precedes the latest safety state does not cost that state. The
+    /// caller does not learn of such damage, and must be able to fetch the blocks that the log lacks.
+    pub fn open_for_signer(directory: &DataDirectory, above_height: u64) -> Result<(Self, RecoveredLog)> {
+        Self::open_log(directory, above_height, true)
+    }
+
+    fn open_log(
+        directory: &DataDirectory,
+        above_height: u64,
+        keeps_latest_state: bool,
+    ) -> Result<(Self, RecoveredLog)> {
         let path = directory.get_log_path();
         let reader = LogReader::new(directory);
         let scan = LogScan::read(directory, above_height, &reader)?;
@@ -192,9 +206,15 @@ impl BlockLog {
             (None, Some((name, header, length)), Some(safety_state)) => {
                 (ActiveSegment::resume(&path, name, header, length, &mut buffer)?, safety_state.clone())
             }
-            (damage, ..) => {
+            (damage, _, stored_state) => {
                 let reason = damage.unwrap_or("the data directory has no block log").to_owned();
-                let state = StoredSafetyState::Lost { reason };
+                let state = match stored_state {
+                    Some(state) if keeps_latest_state && scan.is_safety_state_latest() => {
+                        tracing::warn!(reason, "the log is damaged and continues in a new segment");
+                        state.clone()
+                    }
+                    _ => StoredSafetyState::Lost { reason },
+                };
                 (
                     ActiveSegment::create_first(
                         directory,

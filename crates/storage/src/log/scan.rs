@@ -34,6 +34,11 @@ pub(super) struct LogScan {
     pub next_sequence: u64,
     /// Each defect, with the sequence of the segment that has it.
     defects: Vec<(u64, String)>,
+    /// The number of `defects` that precede `safety_state` in the log.
+    superseded_defect_count: usize,
+    /// The start of the last valid batch of `tail`, if only zeros follow that batch.
+    last_batch_offset: Option<u64>,
+    watermark: Option<Watermark>,
 }
 
 impl LogScan {
@@ -48,7 +53,7 @@ impl LogScan {
         if let Some(name) = names.last() {
             rewrite_unsynced_tail(&log_path, *name, watermark)?;
         }
-        let mut scan = Self::default();
+        let mut scan = Self { watermark, ..Self::default() };
         let first_index = names.iter().rposition(|name| name.prior_height <= above_height).unwrap_or(0);
         let mut expected_sequence = match names.get(first_index) {
             Some(name) if name.prior_height <= above_height => name.sequence,
@@ -72,7 +77,10 @@ impl LogScan {
             match scan.note_damage(*name, file.read_range(0, length))? {
                 Some(segment) => scan.read_segment(directory, *name, segment, above_height, reader)?,
                 None => {
-                    scan.read_segment(directory, *name, &file.read_readable_blocks()?, above_height, reader)?
+                    scan.read_segment(directory, *name, &file.read_readable_blocks()?, above_height, reader)?;
+                    // An unreadable block after the last batch has been scanned as zeros.
+                    let offset = scan.tail.map_or(0, |(_, _, end)| length.min(end as usize));
+                    scan.note_damage(*name, file.read_range(offset as u64, length - offset))?;
                 }
             }
             previous_file = Some(file);
@@ -95,6 +103,19 @@ impl LogScan {
             .map(|(_, text)| text.as_str())
     }
 
+    /// Whether no damage can have held a later state than `safety_state`. A damaged device may also have lost its last
+    /// batches, so the watermark must agree with the end of the log. A killed process leaves it one batch behind.
+    pub fn is_safety_state_latest(&self) -> bool {
+        let (Some((name, _, end)), Some(start), Some(watermark)) =
+            (self.tail, self.last_batch_offset, self.watermark)
+        else {
+            return false;
+        };
+        self.superseded_defect_count == self.defects.len()
+            && watermark.sequence == name.sequence
+            && [start, end].contains(&watermark.length)
+    }
+
     fn read_segment(
         &mut self,
         directory: &DataDirectory,
@@ -109,9 +130,6 @@ impl LogScan {
             return Ok(());
         };
         directory.check_chain_id(&path, header.chain_id)?;
-        if header.sequence != name.sequence {
-            self.report_defect(name, &path, format!("its header has sequence {}", header.sequence));
-        }
         if let Some((previous, _, length)) =
             self.tail.filter(|(_, _, length)| *length != header.previous_length)
         {
@@ -119,7 +137,7 @@ impl LogScan {
             self.defects
                 .push((sequence, format!("log segment {sequence} ends at {length}, expected {expected}")));
         }
-        let (mut offset, mut valid_length) = (SECTOR_BYTES, SECTOR_BYTES);
+        let [mut offset, mut valid_length, mut last_batch_offset] = [SECTOR_BYTES; 3];
         while offset < segment.len() {
             let Some(length) = header.decode_batch_length(segment, offset) else {
                 offset += SECTOR_BYTES;
@@ -128,10 +146,10 @@ impl LogScan {
             if offset != valid_length {
                 self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
             }
-            let records = decode_batch(segment, name, offset + FRAME_BYTES, length);
+            let (batch_offset, records) = (offset, decode_batch(segment, name, offset + FRAME_BYTES, length));
             offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
             if let Some(records) = records {
-                valid_length = offset;
+                (last_batch_offset, valid_length) = (batch_offset, offset);
                 records
                     .into_iter()
                     .for_each(|(record, location)| self.add_record(record, location, above_height, reader));
@@ -141,6 +159,12 @@ impl LogScan {
         if valid_length == SECTOR_BYTES || !is_unwritten_or_torn(&header, segment, valid_length) {
             self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
         }
+        // This defect follows the batches, because the states of another segment may be outdated.
+        if header.sequence != name.sequence {
+            self.report_defect(name, &path, format!("its header has sequence {}", header.sequence));
+        }
+        let has_zero_tail = segment.iter().skip(valid_length).all(|byte| *byte == 0);
+        self.last_batch_offset = has_zero_tail.then_some(last_batch_offset as u64);
         self.tail = Some((name, header, valid_length as u64));
         Ok(())
     }
@@ -200,7 +224,9 @@ impl LogScan {
         reader: &LogReader,
     ) {
         match record {
-            DecodedRecord::Safety(state) => self.safety_state = Some(state),
+            DecodedRecord::Safety(state) => {
+                (self.safety_state, self.superseded_defect_count) = (Some(state), self.defects.len())
+            }
             DecodedRecord::Chain(record) => {
                 self.max_height = self.max_height.max(record.get_height());
                 if record.get_height() > above_height {

@@ -66,12 +66,30 @@ impl Fixture {
         names.into_iter().map(|name| (name.clone(), fs::read(path.join(name)).unwrap())).collect()
     }
 
-    fn recover_from(&self, files: &Files) -> Recovered {
+    fn replace_files(&self, files: &Files) {
         let path = self.directory.get_log_path();
         fs::remove_dir_all(&path).unwrap();
         fs::create_dir(&path).unwrap();
         files.iter().for_each(|(name, bytes)| fs::write(path.join(name), bytes).unwrap());
+    }
+
+    fn recover_from(&self, files: &Files) -> Recovered {
+        self.replace_files(files);
         self.open(0).1
+    }
+
+    /// Returns the state with which a signer would start from `files`.
+    fn recover_signer_state(&self, files: &Files) -> Option<Bytes> {
+        self.replace_files(files);
+        self.open_signer_state()
+    }
+
+    fn open_signer_state(&self) -> Option<Bytes> {
+        match BlockLog::open_for_signer(&self.directory, 0).unwrap().1.safety_state {
+            StoredSafetyState::Intact(bytes) => Some(bytes),
+            StoredSafetyState::Lost { .. } => None,
+            StoredSafetyState::Genesis => panic!("the state of the genesis is outdated"),
+        }
     }
 }
 
@@ -497,15 +515,74 @@ fn a_batch_whose_sync_failed_is_durable_once_a_start_has_read_it() {
     }
 }
 
-/// A start cannot tell which acked blocks the damaged batch held, so it discards the intact state that follows.
 #[test]
-#[should_panic(expected = "damage in an earlier batch cost the safety state")]
-fn known_issue_damage_that_a_start_finds_first_costs_the_safety_state() {
+fn damage_before_the_latest_safety_state_does_not_cost_a_signer_that_state() {
     let fixture = Fixture::new();
-    let steps = fixture.write_batches(4, SEGMENT_BYTES);
-    let mut files = fixture.read_files();
-    get_last_segment(&mut files)[steps[1].1.start + SECTOR_BYTES] ^= 1;
-    let recovered = fixture.recover_from(&files);
-    assert_eq!(recovered.records, [1, 3, 4].map(|height| build_proposal(height, 1200)));
-    assert!(!is_lost(&recovered), "damage in an earlier batch cost the safety state");
+    let steps = fixture.write_batches(6, 4000);
+    let (files, last_batch) = &steps[5];
+    let last_name = files.keys().rfind(|name| name.ends_with(".segment")).unwrap();
+    for (name, segment) in files.iter().filter(|(name, _)| name.ends_with(".segment")) {
+        for offset in (0..last_batch.end).step_by(SECTOR_BYTES) {
+            let is_kept = name != last_name || (SECTOR_BYTES..last_batch.start).contains(&offset);
+            let (mut changed, mut zeroed) = (segment.clone(), segment.clone());
+            changed[offset + 9] ^= 1;
+            zeroed[offset..offset + SECTOR_BYTES].fill(0);
+            let truncated = (segment[..offset].to_vec(), name != last_name);
+            for (damaged, is_kept) in [(changed, is_kept), (zeroed, is_kept), truncated] {
+                // A killed process can leave the watermark of the preceding batch.
+                for (watermark_files, _) in &steps[4 + usize::from(!is_kept)..] {
+                    let mut files = files.clone();
+                    files.insert(name.clone(), damaged.clone());
+                    files.insert(WATERMARK_FILE.into(), watermark_files[WATERMARK_FILE].clone());
+                    let expected = is_kept.then(|| build_state(6));
+                    assert_eq!(fixture.recover_signer_state(&files), expected, "{name} at {offset}");
+                    assert_eq!(fixture.open_signer_state(), expected, "{name} at {offset}, second start");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_signer_loses_its_state_if_a_damaged_log_may_lack_a_later_one() {
+    let fixture = Fixture::new();
+    let steps = fixture.write_batches(5, SEGMENT_BYTES);
+    fixture.open(0).0.append_records(&[build_proposal(6, 1200)]).unwrap();
+    let (mut files_with_proposal, mut files) = (fixture.read_files(), steps[4].0.clone());
+    get_last_segment(&mut files_with_proposal)[steps[4].1.start + 9] ^= 1;
+    assert_eq!(fixture.recover_signer_state(&files_with_proposal), None, "a batch without a state follows");
+
+    get_last_segment(&mut files)[steps[0].1.start + 9] ^= 1;
+    assert_eq!(fixture.recover_signer_state(&files), Some(build_state(5)));
+    let (last_batch, get_watermark) = (&steps[4].1, |index: usize| steps[index].0[WATERMARK_FILE].clone());
+    for (case, zeroed_range, watermark) in [
+        ("a lost batch", last_batch.clone(), get_watermark(4)),
+        ("a lost batch and no watermark", last_batch.clone(), Vec::new()),
+        ("a lost batch and an old watermark", last_batch.clone(), get_watermark(1)),
+        ("a torn batch", last_batch.start..last_batch.start + SECTOR_BYTES, get_watermark(3)),
+    ] {
+        let mut files = files.clone();
+        get_last_segment(&mut files)[zeroed_range].fill(0);
+        files.insert(WATERMARK_FILE.into(), watermark);
+        assert_eq!(fixture.recover_signer_state(&files), None, "{case}");
+    }
+}
+
+#[test]
+fn a_signer_loses_its_state_if_an_older_segment_has_replaced_the_last_one() {
+    let fixture = Fixture::new();
+    let (mut files, _) = fixture.write_batches(6, 4000).pop().unwrap();
+    *get_last_segment(&mut files) = files.values().nth(1).unwrap().clone();
+    assert_eq!(fixture.recover_signer_state(&files), None);
+}
+
+#[test]
+fn an_unreadable_block_costs_a_signer_its_state_only_after_that_state() {
+    for (offset, expected) in [(4096, Some(build_state(8))), (12_288, None), (16_384, None)] {
+        let fixture = Fixture::new();
+        fixture.write_batches(8, SEGMENT_BYTES);
+        let path = SegmentName::default().get_path(&fixture.directory.get_log_path());
+        crate::direct_io::bad_sectors::add_bad_block(&path, offset);
+        assert_eq!(fixture.open_signer_state(), expected, "offset {offset}");
+    }
 }

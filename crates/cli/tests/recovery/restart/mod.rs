@@ -1,6 +1,7 @@
 //! The restart procedure (rule R4), and the chains that it abandons.
 
 mod conflicts;
+mod log_damage;
 mod procedure;
 mod random;
 mod validator_sets;
@@ -157,7 +158,9 @@ fn a_recovering_validator_does_not_count_toward_the_quorum() {
     network.cluster.kill_all().unwrap();
     network.cluster.wipe_validator(3).unwrap();
     assert_refused(network.try_recover(0, "apply", &network.export_validators(0..3)), "are a quorum");
+    // Without the watermark, a start cannot prove that the state after the damage is the latest.
     damage_log(&network, 2, 0.0);
+    std::fs::remove_file(network.get_data_path(2).join("log/watermark")).unwrap();
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_status(2, |status| status.confirmed_height > 0).unwrap();
     network.cluster.kill_all().unwrap();
