@@ -224,3 +224,23 @@ fn backfilled_blocks_below_verified_ones_are_pruned_only_once_every_archive_has_
     store.prune_history().unwrap();
     assert!(store.list_history_gaps()[0].end > 120);
 }
+
+/// Only whole segments are deleted, and a segment ends at 128 MiB. On a smaller disk the log's only segment stays.
+#[test]
+#[should_panic(expected = "pruning freed none of the log")]
+fn known_issue_pruning_frees_nothing_of_the_last_log_segment() {
+    use std::os::unix::fs::MetadataExt;
+
+    let model = ChainModel::new(100, 20);
+    let path = write_directory(&model);
+    let count_log_bytes = || {
+        let entries = std::fs::read_dir(path.path().join("log")).unwrap().map(Result::unwrap);
+        entries.map(|entry| entry.metadata().unwrap().blocks() * 512).sum::<u64>()
+    };
+    let byte_count = count_log_bytes();
+    let config = StoreConfig { history_retention_blocks: Some(10), ..build_config() };
+    let node = Node::start(path.path(), &model, config);
+    node.store.prune_history().unwrap();
+    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..80)));
+    assert!(count_log_bytes() < byte_count / 2, "pruning freed none of the log");
+}
