@@ -6,5 +6,5 @@
 - **Fix.** Receipts that lack their block's `receipts_hash` are damage: in block reads, in the scrub and in an index rebuild. Before a snapshot is published, the receipts since the last one are read back and hashed, and a mismatch discards the snapshot. So a restart replays the block, which replaces the stored receipts. An archive follows with `omitReceipts`, which reads no receipts.
 - **Rejected.** Hashing on the history thread before the write: it misses a bug in the write itself, and delays finalization. Stopping the store on a mismatch: a shared bug would halt a ledger whose votes are right.
 - **Costs.** Every receipt is read and hashed once more, at low priority before each snapshot, and in each read of a whole block. I did not measure it at high rates.
-- **What remains.** Wrong receipts that an earlier build left below the snapshots of all validators are refused but not recomputed there. An archive computes and serves the right ones.
+- **Later.** Wrong receipts that an earlier build left below all snapshots got [their own repair](bug-wrong-receipts-below-snapshots.md).
 - **Test.** `receipts_that_every_validator_stored_wrongly_are_never_sent_and_are_recomputed`.

@@ -310,6 +310,12 @@ impl ChainStore {
         ranges.into_iter().flat_map(|range| self.shared.history.list_storable_heights(range)).collect()
     }
 
+    /// Returns the damaged heights up to `last_height` whose receipts are readable but wrong, ascending. Peers may have
+    /// the same wrong receipts.
+    pub fn list_wrong_receipt_heights(&self, last_height: u64) -> Vec<Range<u64>> {
+        self.shared.history.list_wrong_receipt_heights(last_height)
+    }
+
     /// Stores consecutive finalized blocks that the history lacks or has damaged. The caller has verified them.
     pub fn backfill_blocks(&self, blocks: &[StoredBlock]) -> Result<()> {
         let (history, stop) = (&self.shared.history, &self.shared.stop);

@@ -17,7 +17,7 @@ use crate::Tuning;
 use crate::state_sync::LocalChain;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What an archive is known to store of this chain.
 #[derive(Clone, Default)]
@@ -181,7 +181,10 @@ impl<'a> ArchiveReader<'a> {
 }
 
 /// Returns at least one block.
-async fn fetch_blocks(connection: &Connection, method: GetRawBlocks) -> anyhow::Result<Vec<RawBlock>> {
+pub(crate) async fn fetch_blocks(
+    connection: &Connection,
+    method: GetRawBlocks,
+) -> anyhow::Result<Vec<RawBlock>> {
     let blocks = connection.read(&method, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS)).await?.value;
     ensure!(!blocks.is_empty(), "it served no block at height {}", method.first_height);
     Ok(blocks)

@@ -31,6 +31,7 @@ use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
 use crate::operator_recovery::AppliedPlan;
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
+use crate::receipt_repair::ReceiptRepair;
 use crate::restore::{RestoredState, restore_state};
 use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
@@ -227,6 +228,15 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         is_state_original,
     };
     state_sync.start(sync_queues, &supervisor)?;
+    let receipt_repair = ReceiptRepair {
+        store: store.clone(),
+        base_height: base_header.map_or(0, |header| header.height),
+        genesis: mesa_types::GenesisValidators::new(&identity.genesis),
+        genesis_snapshot_file: settings.genesis_snapshot_file.to_owned(),
+        archive_addresses: config.tuning.archive_addresses.clone(),
+        runtime: runtime.handle().clone(),
+    };
+    supervisor.spawn_thread("receipt-repair", || receipt_repair.run_repairs())?;
     let (membership_store, membership_inbox, health) = (store.clone(), inbox.clone(), node.health.clone());
     supervisor.spawn_thread("membership", move || {
         membership.follow_sets(discovery, &set_server, &membership_store, &membership_inbox, &health)

@@ -7,6 +7,7 @@ mod history_loss;
 mod restored_answers;
 mod retired_keys;
 mod validator_outage;
+mod wrong_receipts;
 
 use std::fs::File;
 use std::io::{Read, Write};

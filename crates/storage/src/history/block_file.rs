@@ -325,8 +325,9 @@ impl BlockFiles {
         let mut records = Vec::with_capacity(indexes.len());
         for indexes in indexes.chunk_by(|left, right| get_chunk_index(left) == get_chunk_index(right)) {
             let chunk_index = get_chunk_index(&indexes[0]);
-            let content =
-                cache.get_or_read((height, chunk_index), || self.read_chunk(height, row, chunk_index))?;
+            let content = cache.get_or_read((height, chunk_index, row.data_offset), || {
+                self.read_chunk(height, row, chunk_index)
+            })?;
             // The block receipt, which is the last, has an empty entry.
             let entries: Vec<_> = Entries::new(&content.entries).chain([&[][..]]).collect();
             let receipts: Vec<_> = iter_receipts(&content.receipts).collect();

@@ -16,8 +16,8 @@ pub(super) struct ChunkContent {
     pub entries: Vec<u8>,
 }
 
-/// A block's height and the index of one of its chunks.
-type ChunkKey = (u64, usize);
+/// A block's height, the index of one of its chunks, and its offset in `data`, which a repair changes.
+type ChunkKey = (u64, usize, u64);
 type Element = Option<(ChunkKey, Arc<ChunkContent>)>;
 
 /// A direct-mapped cache, in which the chunks of one block never displace each other.

@@ -161,6 +161,7 @@ impl Volume {
         if rows.is_empty() {
             return Ok(());
         }
+        rows.iter().for_each(|row| self.invalidate_index_of_wrong_receipts(row.height));
         let manifest = writer.manifest.clone();
         self.commit_repaired_rows(&mut writer, manifest, &rows)?;
         let mut damaged_heights = self.damaged_heights.lock();

@@ -41,6 +41,7 @@ use parking_lot::{Mutex, RwLock};
 use self::block_file::{BlockParts, DATA_FILE};
 use self::chunk_cache::ChunkCache;
 use self::damage::{HealthCounters, ScrubRecord};
+use self::height_set::HeightSet;
 use self::index_check::IndexCheck;
 use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
@@ -80,6 +81,8 @@ struct Context {
     compute_receipts_hash: Option<ReceiptsHasher>,
     /// A height at which wrong receipts were just found. The scrub reports it.
     wrong_receipts_height: Mutex<Option<u64>>,
+    /// Every height at which this process has found wrong receipts.
+    wrong_receipt_heights: Mutex<HeightSet>,
 }
 
 pub(crate) struct History {
@@ -138,6 +141,7 @@ impl History {
             backward_repair_blocks: AtomicU64::default(),
             compute_receipts_hash: config.compute_receipts_hash,
             wrong_receipts_height: Mutex::default(),
+            wrong_receipt_heights: Mutex::default(),
         });
         let (history_path, mut volumes) = (directory.get_history_path(), Vec::<Arc<Volume>>::new());
         for name in files::list_names(&history_path)? {

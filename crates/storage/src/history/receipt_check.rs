@@ -1,7 +1,7 @@
 //! Compares receipts with the `receipts_hash` of their result.
 //!
-//! Checksums do not show a bug that precedes them, and every validator can share such a bug. Only a replay recomputes
-//! receipts, and it starts at a snapshot, so no snapshot is published above wrong receipts.
+//! Checksums do not show a bug that precedes them, and every validator can share such a bug. A restart recomputes only the
+//! receipts above its snapshot, so no snapshot is published above wrong receipts.
 
 use std::ops::Range;
 
@@ -23,6 +23,7 @@ impl Context {
         match self.compute_receipts_hash.map(|compute_hash| compute_hash(receipts)) {
             Some(actual) if actual != expected => {
                 *self.wrong_receipts_height.lock() = Some(height);
+                self.wrong_receipt_heights.lock().insert(height);
                 Err(StorageError::from_corruption(
                     &self.directory.get_history_path(),
                     format!("the receipts of block {height} have hash {actual}, expected {expected}"),
@@ -52,6 +53,16 @@ impl Volume {
         Ok(self.note_damage(height, result).is_err())
     }
 
+    /// Marks the run of `height` for a rebuild if the receipts there were found wrong, since it may have indexed those.
+    pub(super) fn invalidate_index_of_wrong_receipts(&self, height: u64) {
+        if self.context.wrong_receipt_heights.lock().contains(height)
+            && let Some(run) = self.list_runs().iter().find(|run| run.info.heights.contains(&height))
+        {
+            let reason = format!("it may have indexed the wrong receipts of block {height}");
+            run.note_damage(StorageError::from_corruption(&self.path, reason));
+        }
+    }
+
     /// Marks the stored receipts of `parts` for repair if they differ from the recomputed ones and are wrong.
     pub(super) fn compare_receipts(&self, parts: &BlockParts<'_>) -> Result<()> {
         let height = parts.block.get_header().height;
@@ -72,6 +83,12 @@ impl History {
     /// Fails with damage unless `receipts` are those of `summary`.
     pub fn verify_receipts(&self, summary: &BlockSummary, receipts: &ReceiptList) -> Result<()> {
         self.context.verify_receipts(summary, receipts)
+    }
+
+    /// Returns the heights up to `last_height` whose stored receipts were found wrong and await a repair, ascending.
+    pub fn list_wrong_receipt_heights(&self, last_height: u64) -> Vec<Range<u64>> {
+        let ranges = self.context.wrong_receipt_heights.lock().list_ranges(&(0..last_height + 1));
+        ranges.iter().flat_map(|heights| self.list_damaged_heights(heights)).collect()
     }
 
     /// Reads the stored receipts of `heights`, and returns the first height whose receipts are wrong.

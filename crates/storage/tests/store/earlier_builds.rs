@@ -83,10 +83,9 @@ fn an_outdated_index_is_rebuilt_and_omits_no_fill_meanwhile() {
     }
 }
 
-/// Only a replay recomputes receipts, and it starts at a snapshot. Release 0.3.0 published snapshots above wrong ones.
+/// Release 0.3.0 published snapshots above wrong receipts.
 #[test]
-#[should_panic(expected = "no restart recomputed the wrong receipts")]
-fn known_issue_wrong_receipts_below_every_snapshot_are_not_recomputed() {
+fn wrong_receipts_below_every_snapshot_are_refused_and_listed_until_they_are_replaced() {
     // Every result of the model has the hash zero, and its receipts have no fill.
     fn compute_hash(receipts: &ReceiptList) -> Hash {
         let mut events = receipts.iter().flat_map(|receipt| receipt.iter_events());
@@ -96,23 +95,31 @@ fn known_issue_wrong_receipts_below_every_snapshot_are_not_recomputed() {
             Hash::ZERO
         }
     }
-    let (path, model) = (write_directory(&build_model_with_fill(1)), ChainModel::new(LAST_HEIGHT, 3));
-    let read_after_restart = || {
-        let config = StoreConfig { compute_receipts_hash: Some(compute_hash), ..build_config() };
-        let mut node = Node::start(path.path(), &model, config);
-        node.advance_to(&model, LAST_HEIGHT);
-        node.store.flush().unwrap();
-        assert_eq!(
-            node.store.read_block(FILL_HEIGHT + 1),
-            Ok(Some(model.build_stored_block(FILL_HEIGHT + 1)))
-        );
-        node.store.read_block(FILL_HEIGHT)
+    let path = write_directory(&build_model_with_fill(3));
+    let model = ChainModel::with_rules_version(3, LAST_HEIGHT, 3);
+    let config = StoreConfig { compute_receipts_hash: Some(compute_hash), ..build_config() };
+    let (node, expected) = (Node::start(path.path(), &model, config), model.build_stored_block(FILL_HEIGHT));
+    assert_eq!(node.store.read_block(FILL_HEIGHT + 1), Ok(Some(model.build_stored_block(FILL_HEIGHT + 1))));
+    assert!(node.store.read_block(FILL_HEIGHT).is_err(), "the wrong receipts were served");
+    let heights = node.store.list_wrong_receipt_heights(SNAPSHOT_HEIGHT);
+    assert_eq!(heights.as_slice(), std::slice::from_ref(&(FILL_HEIGHT..FILL_HEIGHT + 1)));
+    assert_eq!(node.store.list_wrong_receipt_heights(FILL_HEIGHT - 1), []);
+
+    // Neither the cache of receipts nor the index keeps the wrong ones.
+    let location = ReceiptLocation { height: FILL_HEIGHT, index: expected.receipts.len() as u32 - 1 };
+    node.store.read_record(location).unwrap();
+    node.store.backfill_blocks(std::slice::from_ref(&expected)).unwrap();
+    let actual = node.store.read_record(location).unwrap().unwrap();
+    assert_eq!(actual.get_receipt().as_bytes(), expected.receipts.iter().last().unwrap().as_bytes());
+    wait_until(|| node.store.get_health().is_complete());
+    let request = PageRequest {
+        level: ReadLevel::Finalized,
+        heights: 1..=SNAPSHOT_HEIGHT,
+        cursor: None,
+        is_descending: true,
+        limit: 10,
     };
-    let expected = Ok(Some(model.build_stored_block(FILL_HEIGHT)));
-    let is_recomputed = (0..3).any(|_| {
-        let actual = read_after_restart();
-        assert!(actual.is_err() || actual == expected, "the wrong receipts were served");
-        actual.is_ok()
-    });
-    assert!(is_recomputed, "no restart recomputed the wrong receipts");
+    assert_eq!(node.store.list_by_trader(MAKER, &request).map(|page| page.records.len()), Ok(0));
+    assert_eq!(node.store.read_block(FILL_HEIGHT), Ok(Some(expected)));
+    assert_eq!(node.store.list_wrong_receipt_heights(SNAPSHOT_HEIGHT), []);
 }
