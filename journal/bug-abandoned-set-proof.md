@@ -18,7 +18,7 @@ With a wrong set the chain may never get that far, so a stalled validator also d
 
 **Two more**, by a model tester of those:
 
-- During a replay the finalized state is still below the proof, so the driver's check passed it. The driver now drops every peer's proof until the replay ends. That is a race, which only the tester's script shows.
+- During a replay the finalized state is still below the proof, so the driver's check passed it. The driver now drops every peer's proof until the replay ends. `consensus_ignores_the_proof_of_an_abandoned_set_during_a_replay` sends it throughout a replay of 1,000 blocks, and fails without that condition.
 - `apply` compared a proof with the plan only if its confirmation was above the plan's slot, and so demanded an abandoned joiner in `--lost`. It now also drops a lower proof whose blocks the plan's headers exclude.
 
 **Cost.** One more query per round of a stalled validator that has an unfinalized set. A client that fetched such a proof refuses the real set's confirmations until it is created again.

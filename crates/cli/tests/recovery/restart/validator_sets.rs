@@ -1,15 +1,25 @@
 //! Restarts around a change of the validator set.
 
+use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::time::Duration;
+
+use mesa_consensus::Message;
+use mesa_crypto::KeyFile;
+use mesa_network::{Channel, NetworkHandle, RunningTransport, Transport, TransportConfig};
 use mesa_storage::{read_set_proofs, write_set_proofs};
 use mesa_testnet::ChainParameters;
+use mesa_types::ValidatorId;
 
 use super::*;
 use crate::replacement::wait_for_set;
 
 fn start_network(validator_count: usize) -> PaymentCluster {
+    start_tuned_network(validator_count, build_tuning())
+}
+
+fn start_tuned_network(validator_count: usize, tuning: Tuning) -> PaymentCluster {
     let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
-    let network =
-        TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(validator_count) };
+    let network = TestNetwork { parameters, tuning, ..TestNetwork::new_local(validator_count) };
     PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
 }
 
@@ -62,9 +72,8 @@ fn the_proof_of_an_abandoned_set_is_dropped() {
     assert!(has_no_proof());
 }
 
-#[test]
-fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
-    let mut network = start_network(VALIDATOR_COUNT);
+/// Resumes the chain without validator 1, whose disk keeps the proof of a set that the restart has abandoned.
+fn abandon_set_of_validator_1(mut network: PaymentCluster) -> PaymentCluster {
     network.cluster.kill_validator(0).unwrap();
     schedule_change(&network.cluster, "abandoned", "--stake 3=1", &[1, 2, 3]);
     let path = network.get_data_path(1);
@@ -80,6 +89,12 @@ fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
     for index in resumed {
         network.cluster.wait_until_status(index, |status| status.finalized_slot > start_slot).unwrap();
     }
+    network
+}
+
+#[test]
+fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
+    let mut network = abandon_set_of_validator_1(start_network(VALIDATOR_COUNT));
 
     // Validator 1 returns with the proof, and a stalled window makes its peers request the next set.
     network.cluster.restart_validator(1).unwrap();
@@ -91,6 +106,54 @@ fn consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer() {
         assert!(!log.contains("to drop validator set 1"), "validator {index} adopted the abandoned set");
         assert!(read_set_proofs(&network.get_data_path(index)).unwrap().is_empty());
     }
+}
+
+/// Connects to the other validators as the stopped validator `index`, and discards their frames.
+fn start_transport(network: &PaymentCluster, index: usize) -> (NetworkHandle, RunningTransport) {
+    let (cluster, genesis) = (&network.cluster, network.cluster.get_directory().read_genesis().unwrap());
+    let config = TransportConfig {
+        chain_id: genesis.compute_chain_id(),
+        own_id: ValidatorId(index as u16),
+        key_seed: KeyFile::read(&cluster.get_config(index).key_file).unwrap().key.get_seed(),
+        validator_keys: genesis.validators.iter().map(|validator| validator.key).collect(),
+        addresses: (0..VALIDATOR_COUNT)
+            .map(|peer| Some(cluster.get_config(peer).peer_listen.to_string()))
+            .collect(),
+        neighbors: None,
+        options: Default::default(),
+    };
+    let listener = std::net::TcpListener::bind(cluster.get_config(index).peer_listen).unwrap();
+    let transport = Transport::new(config, listener).unwrap();
+    (transport.get_handle(), transport.start(|_, _, _| {}).unwrap())
+}
+
+/// The replay starts at the genesis, so its finalized state does not contradict the proof for the first 1,000 blocks.
+#[test]
+fn consensus_ignores_the_proof_of_an_abandoned_set_during_a_replay() {
+    let mut network = start_tuned_network(VALIDATOR_COUNT, build_replay_tuning());
+    (0..5).for_each(|_| network.wait_for_blocks(0, 200));
+    let mut network = abandon_set_of_validator_1(network);
+    network.cluster.kill_all().unwrap();
+    let proof = read_set_proofs(&network.get_data_path(1)).unwrap().remove(0);
+    let (start_slot, frame) = (proof.set.start_slot, Message::encode_list(&[Message::SetProof(proof)]));
+    let ((peer, _transport), (stop_sender, stop_receiver)) =
+        (start_transport(&network, 1), sync_channel::<()>(0));
+    let sender = std::thread::spawn(move || {
+        while stop_receiver.recv_timeout(Duration::from_millis(1)) == Err(RecvTimeoutError::Timeout) {
+            peer.send_frame(ValidatorId(0), Channel::Consensus, frame.clone());
+        }
+    });
+    network.cluster.restart_validator(0).unwrap();
+    let (data_path, log_path) = (network.get_data_path(0), network.cluster.get_log_path(0));
+    let has_replayed = |status: &Status| {
+        let has_adopted = !read_set_proofs(&data_path).unwrap().is_empty()
+            || std::fs::read_to_string(&log_path).unwrap().contains("to drop validator set 1");
+        assert!(!has_adopted, "validator 0 adopted the abandoned set");
+        status.finalized_slot >= start_slot
+    };
+    network.cluster.wait_until_status(0, has_replayed).unwrap();
+    drop(stop_sender);
+    sender.join().unwrap();
 }
 
 #[test]
