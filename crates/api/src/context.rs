@@ -59,7 +59,7 @@ define_objects! {
         Halted,
         /// It knows of confirmed blocks that it has not executed.
         Behind,
-        /// It confirmed no block for a while, and no quorum has shown since that it is up to date.
+        /// It confirmed no block for a while or fell behind, and no quorum has shown since that it is up to date.
         Stalled,
         /// A value of a later release. No validator sends this name.
         #[serde(other)]
