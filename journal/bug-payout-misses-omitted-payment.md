@@ -16,4 +16,5 @@ Payments that consume no nonce of the search have [their own entry](bug-payout-m
 **Cost.** One lookup for each transaction of the payer that has no posting in the searched accounts, and one proof per block of those. `--since` downloads up to 513 blocks (65 with four validators), and an old match twice that.
 After 20,000 such transactions in 500 batches, a dry run of one row took 4.2, 3.9 and 4.1 s, against 0.3, 0.2 and 0.5 s before. The runs alternated on 4 validators over loopback, on a shared 32-core VM at a load average of 370 (the new binary in the optimized dev profile).
 
-**Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded. The reservation has `validator_cannot_hide_a_reservation`.
+**Tests.** `payouts/omissions.rs` and `validator_cannot_hide_a_live_hold_from_a_payout`; with the previous binary each payout succeeded.
+`validator_cannot_hide_a_reservation`, `validator_cannot_raise_the_height_of_a_confirmation` and `validator_cannot_move_the_start_of_a_search` each failed in a build with their check disabled: the payout succeeded.

@@ -27,7 +27,9 @@ fn match_payments<'a>(
 ) -> Vec<Option<&'a EarlierPayment>> {
     let mut payment_index = PaymentIndex::default();
     for (index, earlier) in payments.iter().enumerate() {
-        payment_index.insert_payment(&earlier.payment, index);
+        for payment in [&earlier.payment].into_iter().chain(&earlier.capture) {
+            payment_index.insert_payment(payment, index);
+        }
     }
     let matches =
         Vec::from_iter(transfers.iter().map(|transfer| payment_index.find_match(&transfer.row.payment)));
@@ -167,16 +169,22 @@ impl<'a> Choices<'a> {
         let import_cutoff = contents.attempts.first().filter(|_| contents.is_import());
         let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
         let mut equal_payments = HashMap::<_, Vec<_>>::new();
-        for earlier in payments
-            .iter()
-            .filter(|earlier| self.skips_paid && !earlier.is_live_hold && !earlier.has_unknown_reference)
-        {
-            equal_payments.entry(&earlier.payment).or_default().push(earlier);
+        for (index, earlier) in payments.iter().enumerate() {
+            for payment in earlier.list_known_payments().filter(|_| self.skips_paid && !earlier.is_live_hold)
+            {
+                equal_payments.entry(payment).or_default().push(index);
+            }
         }
+        // A capture with two references pays one row.
+        let mut assigned_indexes = HashSet::new();
         let take_payment = |(transfer, cutoff): (&Transfer<'_>, &Option<Cutoff>)| {
             let cutoff = cutoff.or(import_cutoff);
-            let payments = equal_payments.get_mut(&transfer.row.payment)?;
-            payments.pop_if(|earlier| !cutoff.is_some_and(|cutoff| earlier.is_before(cutoff)))
+            let indexes = equal_payments.get_mut(&transfer.row.payment)?;
+            while indexes.pop_if(|index| assigned_indexes.contains(index)).is_some() {}
+            let index =
+                indexes.pop_if(|index| !cutoff.is_some_and(|cutoff| payments[*index].is_before(cutoff)))?;
+            assigned_indexes.insert(index);
+            Some(&payments[index])
         };
         transfers.iter().zip(cutoffs).map(take_payment).collect()
     }
@@ -295,10 +303,14 @@ fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String 
         );
     };
     format!(
-        "{} at {} with reference \"{}\" by transaction {}{}",
+        "{} at {} with reference \"{}\"{} by transaction {}{}",
         if earlier.is_live_hold { "held for capture" } else { "paid" },
         format_time(record.timestamp_ms),
         escape_for_terminal(&earlier.payment.reference),
+        earlier.capture.as_ref().map_or(String::new(), |capture| format!(
+            " (captured as \"{}\")",
+            escape_for_terminal(&capture.reference)
+        )),
         record.id,
         if is_row_confirmed {
             ", after the --pay-again of an earlier run, whose repetition does not cover it"

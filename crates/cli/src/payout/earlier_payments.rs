@@ -44,7 +44,10 @@ pub struct PaymentRecord {
 
 /// A transfer, a leg of a settlement, a capture or a live hold.
 pub struct EarlierPayment {
+    /// With the reference that the payer gave it.
     pub payment: Payment,
+    /// The payment with another reference, which the recipient gave to its capture.
+    pub capture: Option<Payment>,
     /// `None` for a live hold whose record is pruned, precedes a restore or has no proof.
     pub record: Option<PaymentRecord>,
     /// Whether it is such a hold, or the capture of one.
@@ -62,6 +65,7 @@ impl EarlierPayment {
     fn new(record: &TransactionRecord, row: &Payment, payer: WalletId, is_live_hold: bool) -> Self {
         Self {
             payment: Payment { reference: record.reference.clone(), ..*row },
+            capture: None,
             record: Some(PaymentRecord {
                 id: record.receipt.id,
                 transaction: record.transaction.clone(),
@@ -80,6 +84,7 @@ impl EarlierPayment {
     fn from_pruned_hold(hold: &HoldInfo, row: &Payment) -> Self {
         Self {
             payment: Payment { reference: String::new(), ..*row },
+            capture: None,
             record: None,
             has_unknown_reference: true,
             is_recent: false,
@@ -87,6 +92,11 @@ impl EarlierPayment {
             height: 0,
             nonce: Some(hold.hold_id),
         }
+    }
+
+    /// Lists the payment with each reference that it is known to have.
+    pub fn list_known_payments(&self) -> impl Iterator<Item = &Payment> {
+        (!self.has_unknown_reference).then_some(&self.payment).into_iter().chain(&self.capture)
     }
 
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
@@ -199,6 +209,16 @@ impl Search<'_> {
         record.map(Some).with_context(|| format!("the validator shows no transaction with nonce {nonce}"))
     }
 
+    /// Returns the record that placed a hold, unless it is pruned, or `needs_proof` and has none.
+    async fn read_hold_record(
+        &self,
+        hold_id: u64,
+        needs_proof: bool,
+    ) -> anyhow::Result<Option<TransactionRecord>> {
+        let Some(record) = self.read_nonce_record(hold_id).await? else { return Ok(None) };
+        Ok((!needs_proof || check_against_proof(self.client, &record).await.is_ok()).then_some(record))
+    }
+
     /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or
     /// skip one.
     pub async fn list_unproven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
@@ -309,13 +329,9 @@ impl Search<'_> {
                 self.transfers.iter().any(|Transfer { leg, .. }| leg.from == account && leg.amount <= held);
             for hold in holds.iter().filter(|hold| hold.from == account && hold.amount <= held) {
                 let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
-                payments.push(match self.read_nonce_record(hold.hold_id).await? {
-                    Some(record)
-                        if !verifies_records || check_against_proof(client, &record).await.is_ok() =>
-                    {
-                        EarlierPayment::new(&record, row, payer, true)
-                    }
-                    _ => EarlierPayment::from_pruned_hold(hold, row),
+                payments.push(match self.read_hold_record(hold.hold_id, verifies_records).await? {
+                    Some(record) => EarlierPayment::new(&record, row, payer, true),
+                    None => EarlierPayment::from_pruned_hold(hold, row),
                 });
             }
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });
@@ -350,19 +366,18 @@ impl Search<'_> {
                         continue;
                     }
                     let mut payment = EarlierPayment::new(record, row, payer, false);
-                    // This capture does not repeat the reference of its hold.
+                    // The recipient chooses the reference of a capture.
                     if let Ok(transaction) = Transaction::decode(&record.transaction.0)
-                        && let Instruction::CaptureHold { hold_id, .. } = transaction.body.instruction
+                        && let Instruction::CaptureHold { hold_id, .. }
+                        | Instruction::CaptureHoldWithReference { hold_id, .. } =
+                            transaction.body.instruction
                     {
-                        match self.read_nonce_record(hold_id).await? {
-                            Some(hold_record) => {
-                                if verifies_records {
-                                    check_against_proof(client, &hold_record).await?;
-                                }
-                                payment.payment.reference = hold_record.reference;
-                            }
-                            None => payment.has_unknown_reference = true,
-                        }
+                        let hold_record = self.read_hold_record(hold_id, verifies_records).await?;
+                        payment.has_unknown_reference = hold_record.is_none();
+                        let reference = hold_record.map(|record| record.reference).unwrap_or_default();
+                        let is_distinct = !record.reference.is_empty() && record.reference != reference;
+                        payment.capture = is_distinct.then(|| payment.payment.clone());
+                        payment.payment.reference = reference;
                     }
                     payments.push(payment);
                 }

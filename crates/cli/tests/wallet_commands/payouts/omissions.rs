@@ -2,7 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use mesa_api::Commitment;
+use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_types::{AccountId, Instruction, Reference, WalletId};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use super::{interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
@@ -71,6 +75,16 @@ fn validator_cannot_move_the_start_of_a_search() {
     proxy.alter_values("findHeight", |height| *height = json!(FALSE_HEIGHT.load(Ordering::Relaxed)));
     shell.assert_failure(&format!("{command} {}", format_since(&record)), "but the preceding block is dated");
     assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
+}
+
+/// A confirmation covers the payments below that height.
+#[test]
+fn validator_cannot_raise_the_height_of_a_confirmation() {
+    let shell = Shell::start(1);
+    let (proxy, command) = prepare_payout(&shell);
+    let raise_height = |response: &mut Value| response["result"]["context"]["height"] = json!(1_000_000_000);
+    proxy.set_faults(Faults { response_alteration: Some(("getWallet", raise_height)), ..Faults::default() });
+    shell.assert_failure(&format!("{command} --pay-again"), "but proves only height");
 }
 
 #[test]
@@ -161,6 +175,49 @@ fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() 
     });
     let command = command.replace(&proxy.address, &outer_proxy.address);
     shell.assert_failure(&format!("{command} --pay-again=2"), "five days before its latest block");
+}
+
+/// Lets Carol capture hold 0 of [`HOLD`] with a reference of her own.
+fn capture_with_reference(shell: &Shell, reference: &str) {
+    let (from, to) = (AccountId(4), AccountId(10));
+    let reference = Reference::try_from_iter(reference.bytes()).unwrap();
+    let capture = Instruction::CaptureHoldWithReference { from, to, hold_id: 0, amount: 500, reference };
+    let key = shell.cluster.get_directory().read_wallet("carol").unwrap().key;
+    let outcome = Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&shell.cluster.list_rpc_addresses(), ClientOptions::default()).await?;
+        Wallet::open(client, WalletId(3), key)
+            .await?
+            .execute_instruction(capture, Commitment::Finalized)
+            .await
+    });
+    assert!(outcome.as_ref().is_ok_and(|outcome| outcome.get_applied().is_some()), "{outcome:?}");
+}
+
+#[test]
+fn capture_matches_the_reference_of_its_hold_and_its_own() {
+    let shell = Shell::start(1);
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    capture_with_reference(&shell, "order");
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run --first-nonce 1 {since}");
+    let count_skipped = || shell.run_json(&format!("{command} --skip-paid"))["already_paid"].take();
+    for row in ["3,5,EUR,hidden", "3,5,EUR,order"] {
+        write_list(&shell, "pay.csv", &[row]);
+        shell.assert_failure(&command, "line 2: paid at");
+        assert_eq!(count_skipped(), 1);
+    }
+    // One capture pays one row.
+    write_list(&shell, "pay.csv", &["3,5,EUR,hidden", "3,5,EUR,order"]);
+    shell.assert_failure(&format!("{command} --skip-paid"), "shows 1 of the 2 unpaid rows as paid");
+    write_list(&shell, "pay.csv", &["3,5,EUR,other"]);
+    assert_eq!(count_skipped(), 0);
+    // Without the hold's record, the payer's reference may be any.
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    shell.assert_failure(&format!("{command} --skip-paid"), "line 2: a hold that was captured");
+    write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
+    assert_eq!(count_skipped(), 1);
 }
 
 /// Pays the row of [`PAYMENT`] by a settlement that Bob sends, which leaves Alice's balance and nonce unchanged.
