@@ -20,8 +20,9 @@ The omission was thought to need an equal credit. With `--since` it needs none, 
 Only every receipt of every block would, and a day has 8.6M blocks. A fix needs a posting count in the account record, which changes the state's format.
 Refusing such a payout was rejected: it would end every payout through one address, such as a public endpoint, and one crash would stop a payout that lists two.
 
-**Cost.** Up to one more read of the history for each third of the stake's validators, concurrently and without proofs. With two listed nodes, a frozen one delays each payout by its timeout.
-Any listed node, not only the active one, can stop a payout with an invented payment; the error names it. Against a payer with live holds, it can also invent one with a pruned record, which needs `--pay-again=LINE`.
+**Cost.** One more read of the history on each node that is asked, concurrently and without proofs. With two listed nodes, a frozen one delayed a payout by 3 s.
+After 20,000 payments, a dry run of one row took 3.6, 3.0 and 2.5 s, against 3.1, 1.8 and 1.7 s before. The runs alternated on 4 validators over loopback, with the optimized dev profile, on a shared 32-core VM at a load average of 550.
+Any listed node, not only the active one, can stop a payout with an invented payment, and the error names it; if too few others answer, it can also stall the search. Against a payer with live holds, it can also invent one with a pruned record, which needs `--pay-again=LINE`.
 With one node, `--since` does not shorten the proof of nonces for a payer with live holds.
 
 **Tests.** In `payouts/omissions.rs`: the three with `another_listed_node`, `second_node_must_prove_its_payment_and_its_outage_stops_no_payout`, `only_listed_validator_cannot_hide_a_hold_that_precedes_the_search` and `hold_with_a_pruned_nonce_needs_a_second_node_or_the_user`.
