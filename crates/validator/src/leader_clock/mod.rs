@@ -49,7 +49,8 @@ const MAX_RECORDED_TIMESTAMPS: usize = 1024;
 struct Suspension {
     /// The system time at the outage's end.
     end_time_ms: u64,
-    /// The number of our blocks and of current system times so far. It is limited, so wrong clocks cannot stop payments.
+    /// The number of heights so far with a block of ours or a current system time. It is limited, so wrong clocks cannot
+    /// stop payments.
     block_count: u64,
     /// Whether an outage followed one of those blocks.
     has_recurred: bool,
@@ -83,6 +84,12 @@ pub(crate) struct LeaderClock {
     confirmed_height: u64,
     last_activity_ms: u64,
     built_block_count: u64,
+    /// The height and the timestamp of our last block, and the system time at which we built it.
+    last_built: Option<(u64, u64, u64)>,
+    /// The offset of the last confirmed child of one of our blocks from that time. No delay can have lowered it.
+    round_trip_offset_ms: i128,
+    /// The highest height that a suspension has counted. Proposals without a quorum repeat their heights.
+    counted_height: u64,
     suspension: Option<Suspension>,
     last_suspended_height: u64,
     /// When a withheld ACK was last logged.
@@ -102,6 +109,9 @@ impl LeaderClock {
             confirmed_height: 0,
             last_activity_ms: now_ms,
             built_block_count: 0,
+            last_built: None,
+            round_trip_offset_ms: 0,
+            counted_height: 0,
             suspension: Some(Suspension::new(now_ms, 0)),
             last_suspended_height: 0,
             warning_time: None,
@@ -113,6 +123,12 @@ impl LeaderClock {
     pub fn record_confirmed(&mut self, height: u64, timestamp_ms: u64) {
         self.record_timestamp(height, timestamp_ms);
         self.confirmed_height = height;
+        if let Some((built_height, built_timestamp_ms, build_time_ms)) = self.last_built
+            && built_height + 1 == height
+            && self.timestamps.get(&built_height) == Some(&built_timestamp_ms)
+        {
+            self.round_trip_offset_ms = i128::from(timestamp_ms) - i128::from(build_time_ms);
+        }
     }
 
     /// Records the header timestamp at `height` of the chain that we build on.
@@ -145,10 +161,9 @@ impl LeaderClock {
         }
         let Some(mut suspension) = self.suspension else { return };
         let status = self.offsets.compute_status(stakes);
-        let max_age_ms = self.get_min_outage_ms() + CLOCK_TOLERANCE_MS;
         let may_be_old = leader != self.validator
             && (status == ClockStatus::Disputed
-                || timestamp_ms.saturating_add(max_age_ms) < correct_time(now_ms, status));
+                || timestamp_ms.saturating_add(self.get_max_delay_ms()) < correct_time(now_ms, status));
         let has_passed =
             |tolerance_ms| !may_be_old && self.has_passed_outage(now_ms, status, height, tolerance_ms);
         if has_passed(self.get_tolerance_ms()) {
@@ -171,8 +186,11 @@ impl LeaderClock {
         if may_be_old {
             // The block may precede an outage that has yet to end.
             suspension.end_time_ms = now_ms;
-        } else if is_paced && timestamp_ms.is_multiple_of(2) || leader == self.validator {
+        } else if height > self.counted_height
+            && (is_paced && timestamp_ms.is_multiple_of(2) || leader == self.validator)
+        {
             suspension.block_count += 1;
+            self.counted_height = height;
         }
         // No suspension starts for as long as one that reached its limit has lasted.
         self.suspension = (suspension.block_count < 2 * self.get_suspension_limit()).then_some(suspension);
@@ -209,10 +227,39 @@ impl LeaderClock {
             (_, ClockStatus::Disputed) => now_ms & !1,
         };
         self.record_timestamp(height, timestamp_ms);
-        let block_count = self.suspension.as_ref().map(|suspension| suspension.block_count);
-        let is_suspended = block_count.is_some_and(|count| count < self.get_suspension_limit())
-            && !self.has_passed_outage(now_ms, status, height, self.get_tolerance_ms());
-        BlockTiming { timestamp_ms, is_suspended }
+        self.last_built = Some((height, timestamp_ms, now_ms));
+        if !self.is_suspended(now_ms, status, height) && self.has_timestamp_gap(clock_ms, height) {
+            self.start_suspension(now_ms);
+        }
+        // A backlog that arrives at its original pace looks like clocks that are behind ours, and hides an outage.
+        let min_correction_ms = self.round_trip_offset_ms - i128::from(self.get_max_delay_ms());
+        let may_lag =
+            matches!(status, ClockStatus::Wrong(correction_ms) if correction_ms < min_correction_ms);
+        BlockTiming { timestamp_ms, is_suspended: may_lag || self.is_suspended(now_ms, status, height) }
+    }
+
+    fn is_suspended(&self, now_ms: u64, status: ClockStatus, height: u64) -> bool {
+        self.suspension.is_some_and(|suspension| suspension.block_count < self.get_suspension_limit())
+            && !self.has_passed_outage(now_ms, status, height, self.get_tolerance_ms())
+    }
+
+    /// Whether the headers show an outage between the time of the block at `height` and `clock_ms`. We saw no pause then
+    /// if a backlog or proposals without a quorum kept arriving. The estimates are sorted, so a forger adds no gap.
+    fn has_timestamp_gap(&self, clock_ms: u64, height: u64) -> bool {
+        let max_gap_ms = self.get_max_delay_ms().max(self.get_tolerance_ms());
+        let Some(time_ms) =
+            self.compute_block_time(height).filter(|time_ms| clock_ms.saturating_sub(*time_ms) > max_gap_ms)
+        else {
+            return false;
+        };
+        let timestamps = self.iter_timestamps_descending(1..height + 1).zip(0..self.rule.window);
+        let estimates = timestamps
+            .map(|(timestamp_ms, age)| timestamp_ms.saturating_add(age * self.rule.slot_duration_ms));
+        let mut estimates = Vec::from_iter(
+            estimates.chain([time_ms, clock_ms]).map(|estimate_ms| estimate_ms.clamp(time_ms, clock_ms)),
+        );
+        estimates.sort_unstable();
+        estimates.windows(2).any(|pair| pair[1] - pair[0] > max_gap_ms)
     }
 
     /// Whether the leader of the latest window may have had to pack nothing.
@@ -227,6 +274,11 @@ impl LeaderClock {
         let BlockTimeRule { window, slot_duration_ms } = self.rule;
         let suspension_ms = if self.is_overlay { window / 2 * slot_duration_ms } else { 0 };
         CLOCK_TOLERANCE_MS.max(suspension_ms) + 2 * slot_duration_ms
+    }
+
+    /// A longer difference between two leaders' timestamps is no skew of their clocks.
+    fn get_max_delay_ms(&self) -> u64 {
+        self.get_min_outage_ms() + CLOCK_TOLERANCE_MS
     }
 
     fn get_recurrence_limit(&self) -> u64 {
@@ -256,9 +308,13 @@ impl LeaderClock {
             if now_ms < last_activity_ms {
                 self.offsets.clear_samples();
             }
-            let block_count = self.suspension.as_ref().map_or(0, |suspension| suspension.block_count);
-            self.suspension = Some(Suspension::new(now_ms, block_count));
+            self.start_suspension(now_ms);
         }
+    }
+
+    fn start_suspension(&mut self, now_ms: u64) {
+        let block_count = self.suspension.map_or(0, |suspension| suspension.block_count);
+        self.suspension = Some(Suspension::new(now_ms, block_count));
     }
 
     /// Whether the time of the block at `height` is between the end of the last outage and the present.

@@ -648,6 +648,85 @@ fn a_short_gap_misdates_no_payment_by_more_than_clocks_may_differ() {
     }
 }
 
+/// The ledger stops until a lagging validator has caught up, so that validator sees no pause.
+#[test]
+fn an_outage_that_ends_with_a_catch_up_misdates_no_payment() {
+    for seed in 0..SEED_COUNT / 2 {
+        let mut chain = TestChain::new(seed, &[1, 33, 129]);
+        let Some(&index) = chain.choose_minority().first() else { continue };
+        let first_index = chain.run_start();
+        chain.validators[index].is_paused = true;
+        chain.run_blocks(1_200, &[]);
+        // The first half of the backlog arrives ever later, and the second at this percentage of its original intervals.
+        let (percentage, validator) =
+            (*[50, 100, 100, 300].choose(&mut chain.random).unwrap(), &mut chain.validators[index]);
+        let mut arrival_ms = chain.blocks[first_index].build_time_ms;
+        for (position, pair) in chain.blocks[first_index - 1..].windows(2).enumerate() {
+            let (block, interval_ms) = (&pair[1], pair[1].build_time_ms - pair[0].build_time_ms);
+            arrival_ms += interval_ms * if position < 600 { 400 } else { percentage } / 100;
+            let now_ms = arrival_ms.saturating_add_signed(validator.offset_ms);
+            validator.clock.record_proposal(now_ms, &chain.stakes, block.leader, &block.header);
+            validator.clock.record_confirmed(block.header.height, block.header.timestamp_ms);
+        }
+        (validator.is_paused, validator.received_count, chain.now_ms) =
+            (false, chain.blocks.len(), arrival_ms);
+        for _ in 0..4 {
+            chain.run_blocks(seed % 4 * Slot::PER_WINDOW, &[index]);
+            chain.run_window(index);
+        }
+        chain.run_blocks(300, &[]);
+        chain.assert_payments_are_dated(first_index);
+        chain.assert_times_ascend(first_index);
+    }
+}
+
+/// A validator that is catching up signs TIMEOUTs but no ACKs, so leaders keep proposing.
+#[test]
+fn an_outage_with_proposals_misdates_no_payment() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut chain = TestChain::new(seed, &[33, 129]);
+        let first_index = chain.run_start();
+        let header = chain.blocks.last().unwrap().header;
+        for (_, index) in (0..100 + 10 * seed).zip((0..chain.stakes.len()).cycle()) {
+            let (validator, height) = (&mut chain.validators[index], header.height + 1);
+            let now_ms = chain.now_ms.saturating_add_signed(validator.offset_ms);
+            let timestamp_ms =
+                validator.clock.plan_block(now_ms, &chain.stakes, header.slot, height).timestamp_ms;
+            chain.abandon_window(index, &BlockHeader { height, timestamp_ms, ..header });
+            chain.now_ms += seed % 2 * 3_000;
+        }
+        chain.run_blocks(300, &[]);
+        chain.assert_payments_are_dated(first_index);
+    }
+}
+
+#[test]
+fn steadily_slow_blocks_and_a_forger_suspend_no_packing() {
+    for seed in 0..10 {
+        let mut chain = TestChain::new(seed, &[129]);
+        let first_index = chain.run_start();
+        chain.block_interval_ms = 60;
+        for index in chain.choose_minority() {
+            chain.validators[index].forged_offset_ms = if seed % 2 == 0 { HOUR_MS } else { -HOUR_MS };
+        }
+        chain.run_rotations(20);
+        assert!(chain.blocks[first_index..].iter().all(|block| !block.is_suspended), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_packs_after_one_window() {
+    for seed in 0..20 {
+        let mut chain = TestChain::new(seed, &[1, 33]);
+        let Some(&index) = chain.choose_minority().first() else { continue };
+        chain.validators[index].offset_ms = HOUR_MS;
+        chain.restart_validator(index);
+        let first_index = chain.run_start();
+        chain.run_rotations(5);
+        assert!(chain.blocks[first_index..].iter().all(|block| !block.is_suspended), "seed {seed}");
+    }
+}
+
 /// It cannot be told from the timeouts of dead leaders, which recur for as long as those are dead.
 #[test]
 #[should_panic(expected = "a gap in an overlay misdates a payment")]
