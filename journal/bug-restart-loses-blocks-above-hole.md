@@ -12,4 +12,4 @@ Putting those blocks into the export would need no change to the replay, but a l
 **Cost.** Restart point format 5. The blocks above a hole are logged twice. The other survivor must reach the hole, and to within 16,384 blocks of the damaged log's end.
 
 **Tests.** `a_plan_joins_a_damaged_log_with_the_survivor_that_has_its_missing_block`, an expected failure before, and `a_lagging_survivor_fills_the_hole_of_the_only_log_with_the_later_blocks`, in which the earlier build's `apply` asks to empty the directory.
-`known_issue_a_log_must_be_emptied_if_no_other_export_reaches_its_hole` shows what remains: no plan keeps even the intact blocks below that hole.
+If no export reaches the hole, the log [is truncated](bug-restart-empties-log-with-hole.md).

@@ -24,6 +24,7 @@ mod snapshot;
 mod state;
 mod store;
 mod time_descents;
+mod truncation;
 mod workers;
 
 pub use block_time::BlockTimeRule;
@@ -44,3 +45,4 @@ pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;
 pub use store::ChainStore;
+pub use truncation::truncate_chain;

@@ -63,8 +63,12 @@ pub(crate) struct TimeDescents {
 }
 
 impl TimeDescents {
+    pub fn get_path(directory: &DataDirectory) -> PathBuf {
+        directory.get_history_path().join("time-descents")
+    }
+
     pub fn open(directory: &DataDirectory, rule: BlockTimeRule) -> Result<Self> {
-        let path = directory.get_history_path().join("time-descents");
+        let path = Self::get_path(directory);
         let record = match Record::read_file(&path) {
             Err(error @ StorageError::Version { .. }) => return Err(error),
             result => result.unwrap_or_default(),

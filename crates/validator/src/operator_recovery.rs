@@ -7,7 +7,9 @@ mod admission;
 mod applied_exports;
 mod export;
 mod merge;
+mod truncation;
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
@@ -24,6 +26,7 @@ pub(crate) use self::admission::{AdmissionRequest, AppliedPlan};
 use self::applied_exports::AppliedExports;
 pub use self::export::RestartExport;
 use self::merge::{MergedExports, merge_exports};
+pub use self::truncation::truncate_log;
 use crate::Config;
 use crate::identity::Identity;
 use crate::restore::{decode_safety_state, verify_snapshot_file};
@@ -63,6 +66,8 @@ struct Disk {
     state: Option<SafetyState>,
     point: RestartPoint,
     has_blocks: bool,
+    /// See [`StoredChain::get_replayed_heights`].
+    replayed_heights: RangeInclusive<u64>,
 }
 
 impl Disk {
@@ -96,12 +101,13 @@ impl Disk {
             }
         }
         let (reader, has_blocks) = (log.get_reader(), chain.has_blocks());
+        let replayed_heights = chain.get_replayed_heights();
         let read_proposal =
             |block_id| Proposal::decode(&chain_id, reader.read_proposal(&block_id).ok()??).ok();
         let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
         let point =
             chain.build_point(&identity.build_protocol(), &authenticator, state.as_ref(), read_proposal)?;
-        Ok(Self { log, state, point, has_blocks })
+        Ok(Self { log, state, point, has_blocks, replayed_heights })
     }
 
     /// Returns the signer state, unless it is lost or only marks a recovery (rule R3).

@@ -7,7 +7,7 @@ use mesa_archive::{ArchiveConfig, write_successor_genesis};
 use mesa_types::{Slot, ValidatorId};
 use mesa_validator::Config;
 use mesa_validator::operator_recovery::{
-    RestartOptions, apply_restart_points, clear_halt, export_restart_point,
+    RestartOptions, apply_restart_points, clear_halt, export_restart_point, truncate_log,
 };
 
 use crate::output::OutputFormat;
@@ -25,6 +25,9 @@ enum Step {
         /// The validator's TOML configuration.
         #[arg(long)]
         config: PathBuf,
+        /// If the log lacks a block, first gives up the later ones and the signer state. Pass it only if `apply` asks for it.
+        #[arg(long = "truncate-log")]
+        truncates_log: bool,
         /// The file to write.
         file: PathBuf,
     },
@@ -98,14 +101,20 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 )
             })
         }
-        Step::Export { config, file } => {
-            let export = export_restart_point(&Config::load(&config)?)?;
+        Step::Export { config, truncates_log, file } => {
+            let config = Config::load(&config)?;
+            let last_height = if truncates_log { truncate_log(&config)? } else { None };
+            let export = export_restart_point(&config)?;
             std::fs::write(&file, serde_json::to_vec_pretty(&export)?)
                 .with_context(|| format!("cannot write {}", file.display()))?;
             output.print_result(&export, || {
+                let truncation =
+                    last_height.map(|height| format!("; its log is truncated to height {height}"));
                 format!(
-                    "validator {} holds the certified blocks up to slot {}",
-                    export.validator, export.certified_slot
+                    "validator {} holds the certified blocks up to slot {}{}",
+                    export.validator,
+                    export.certified_slot,
+                    truncation.unwrap_or_default()
                 )
             })
         }

@@ -1,5 +1,6 @@
 //! Finds out what a start would replay from one disk, without executing it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mesa_types::{BlockHeader, BlockId, ChainId, Confirmation, Slot};
@@ -85,6 +86,12 @@ impl StoredChain {
     /// Whether the disk has a snapshot or a logged block that descends from genesis.
     pub fn has_blocks(&self) -> bool {
         self.tip.slot > Slot::GENESIS
+    }
+
+    /// Returns the heights of the base and of the last logged block that descends from it.
+    pub fn get_replayed_heights(&self) -> RangeInclusive<u64> {
+        let get_height = |block: Ack| self.headers.get(&block.block_id).map_or(0, |header| header.height);
+        get_height(self.base)..=get_height(self.tip)
     }
 
     /// Whether `block_id` is the base or descends from it.

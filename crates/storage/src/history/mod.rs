@@ -27,6 +27,7 @@ mod sort;
 mod tests;
 mod trimmed_backfill;
 mod trimming;
+mod truncation;
 mod volume;
 
 use std::ops::Range;

@@ -10,6 +10,7 @@ mod scan;
 #[cfg(test)]
 mod tests;
 mod thinning;
+mod truncation;
 mod unsynced_tail;
 
 use std::path::{Path, PathBuf};

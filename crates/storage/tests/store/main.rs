@@ -11,3 +11,4 @@ mod snapshots;
 mod state;
 mod time_descents;
 mod trimming;
+mod truncation;

@@ -130,8 +130,9 @@ fn describe_plan_error(export: &RestartExport, error: RestartError) -> anyhow::E
         ),
         RestartError::AheadOfPlan { .. } => anyhow!(
             "validator {validator} cannot resume: {error}, because no export holds all the blocks between them. Add any \
-             missing export, or empty the data directory of validator {validator} and list it as lost. If it has \
-             just downloaded a snapshot, move that out of its snapshots directory and export it again instead"
+             missing export. If it has just downloaded a snapshot, move that out of its snapshots directory and export \
+             it again. Otherwise export it with --truncate-log, which keeps its blocks below the missing one. If this \
+             error remains, empty the data directory of validator {validator} and list it as lost"
         ),
         RestartError::ConflictingChain { .. } => anyhow!(
             "validator {validator} cannot resume: {error}. One of the two chains missed an earlier restart; empty the data \

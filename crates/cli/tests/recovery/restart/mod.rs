@@ -4,6 +4,7 @@ mod conflicts;
 mod log_damage;
 mod procedure;
 mod random;
+mod truncation;
 mod validator_sets;
 
 use std::path::Path;

@@ -1,6 +1,6 @@
 //! Runs the restart procedure of `docs/storage.md` as operators would, and follows each remedy that it names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use mesa_types::Slot;
@@ -47,7 +47,8 @@ impl PaymentCluster {
     /// Exports every stopped validator and applies the exports. Returns the slot from which the chain resumes.
     pub fn restart_from_exports(&mut self) -> Slot {
         let (indexes, mut accepted_slot) = (0..self.cluster.get_validator_count(), String::new());
-        for _ in 0..2 * indexes.len() {
+        let mut truncated_indexes = BTreeSet::new();
+        for _ in 0..3 * indexes.len() {
             let arguments = self.export_validators(indexes.clone()) + &accepted_slot;
             let files = self.read_applied_files(0);
             let message = match self.try_recover(0, "apply", &arguments) {
@@ -65,7 +66,13 @@ impl PaymentCluster {
                 accepted_slot = format!(" --accept-slot {slot}");
             } else {
                 let index = parse_number_after(&message, "empty the data directory of validator ");
-                self.cluster.wipe_validator(index.expect(&message)).unwrap();
+                let index = index.expect(&message);
+                if message.contains("--truncate-log") && truncated_indexes.insert(index) {
+                    let result = self.try_recover(index, "export", &format!("--truncate-log {index}.json"));
+                    println!("export --truncate-log: {result:?}");
+                } else {
+                    self.cluster.wipe_validator(index).unwrap();
+                }
             }
         }
         panic!("the remedies of apply do not end");
