@@ -53,6 +53,18 @@ pub(crate) fn check_chain(
     Ok(())
 }
 
+/// Orders the errors of several nodes: a contradiction precedes an RPC error, and that a transport error. Callers act on
+/// pruned or missing history, so a node that only lags must not hide it.
+fn rank_error(error: &ClientError) -> [bool; 5] {
+    [
+        error.is_contradiction(),
+        !matches!(error, ClientError::Transport { .. }),
+        error.is_retryable(),
+        matches!(error, ClientError::Rpc(error) if error.data.pruned_timestamp_ms.is_some()),
+        error.get_code() == Some(ErrorCode::HistoryUnavailable),
+    ]
+}
+
 impl Endpoints {
     pub(crate) fn new(addresses: &[impl AsRef<str>], request_timeout: Duration) -> Result<Self, ClientError> {
         if addresses.is_empty() {
@@ -218,13 +230,7 @@ impl Endpoints {
                     }
                 },
                 () = self.wait_until_unresponsive(latest_index), if has_next => {}
-                // A contradiction takes precedence over an RPC error, and that over a transport error.
-                else => return Err(errors
-                    .into_iter()
-                    .max_by_key(|error| {
-                        (error.is_contradiction(), !matches!(error, ClientError::Transport { .. }), error.is_retryable())
-                    })
-                    .expect("each attempt has failed")),
+                else => return Err(errors.into_iter().max_by_key(rank_error).expect("each attempt has failed")),
             }
             latest_index = next_index;
             attempts.push(start_attempt(next_index));

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .connection import Connection, Socket, convert_transport_errors
-from .errors import MesaError, TransportError
+from .errors import MesaError, RpcError, TransportError
 from .models import Response, Status
 
 T = TypeVar("T")
@@ -34,6 +34,17 @@ class ClientOptions:
     """The approximate time from signing a transaction to its expiry slot."""
     trusted_set: str | None = None
     """The hash of a recent validator set. Proofs that an earlier set signed are then refused."""
+
+
+def _rank_error(error: MesaError) -> tuple[bool, ...]:
+    """A node's answer says more than another's dead socket, and pruned history more than another's lag."""
+    return (
+        error.is_contradiction,
+        not isinstance(error, TransportError),
+        error.is_retryable,
+        isinstance(error, RpcError) and error.details.pruned_timestamp_ms is not None,
+        isinstance(error, RpcError) and error.name == "history_unavailable",
+    )
 
 
 class Endpoints:
@@ -155,15 +166,7 @@ class Endpoints:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-        # A validator's own answer says more than another one's dead socket.
-        raise max(
-            errors,
-            key=lambda error: (
-                error.is_contradiction,
-                not isinstance(error, TransportError),
-                error.is_retryable,
-            ),
-        )
+        raise max(errors, key=_rank_error)
 
     async def retry_attempt(
         self,
