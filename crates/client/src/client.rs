@@ -212,11 +212,11 @@ impl Client {
             }
             let read_slot = async {
                 self.refresh_fees_if_due().await?;
-                self.read(&GetSlot {}, ReadOptions::CONFIRMED).await
+                self.read_bounded_slot().await
             };
-            let response =
+            let slot =
                 read_slot.await.inspect_err(|error| *failure = Some((Instant::now(), error.clone())))?;
-            *self.0.slot_reading.lock() = Some((Instant::now(), response.context.slot));
+            *self.0.slot_reading.lock() = Some((Instant::now(), slot));
         }
         Ok(self.extrapolate_slot(duration).expect("the slot has been read"))
     }

@@ -129,7 +129,7 @@ impl Draft {
             Ok(())
         };
         let (index, ()) = client.retry_race(check_keys).await?;
-        // No proof covers a wallet's keys.
+        // No proof shows that a wallet's keys are current.
         if let Some((_, connection)) = client.find_second_validator(index).await
             && let Err(error @ ClientError::InvalidInput(_)) = check_keys(connection).await
         {

@@ -27,6 +27,7 @@ mod proof;
 mod read_pipeline;
 mod refusal;
 mod searches;
+mod slot_bound;
 mod socket;
 mod stream;
 mod submission;
@@ -34,6 +35,7 @@ mod subscription;
 mod validator_change;
 mod validator_sets;
 mod wallet;
+mod wallet_keys;
 
 pub use book::LocalBook;
 pub use catalog::VerifiedCatalog;

@@ -180,21 +180,38 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<u64>, ClientError> {
         self.retry_call(|connection| async move {
-            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
-            let context =
-                self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.context;
-            let wallets =
-                decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").wallets;
-            let nonce = proof.owner.and_then(|owner| {
-                let record: Wallet = bytemuck::try_pod_read_unaligned(&owner.record.0).ok()?;
-                let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
-                (owner.path.compute_root(wallet.0, leaf) == wallets.root).then_some(record.nonce)
-            });
-            let error = || ClientError::InvalidProof("the wallet is not part of the block's state".into());
-            Ok(Response { context, value: nonce.ok_or_else(error)? })
+            let Response { context, value } =
+                self.read_proven_wallet(&connection, wallet, account, options).await?;
+            Ok(Response { context, value: value.nonce })
         })
         .await
+    }
+
+    /// Returns the record of `wallet`, which owns `account`, in a proven state that satisfies `options`.
+    pub(crate) async fn read_proven_wallet(
+        &self,
+        connection: &Connection,
+        wallet: WalletId,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<Wallet>, ClientError> {
+        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+        let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
+        let wallets =
+            decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").wallets;
+        let error = || {
+            ClientError::InvalidProof(
+                "owner is missing, as on release 0.3.0; ask an upgraded validator".into(),
+            )
+        };
+        let owner = proof.owner.ok_or_else(error)?;
+        let record = bytemuck::try_pod_read_unaligned::<Wallet>(&owner.record.0).ok().filter(|_| {
+            let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
+            owner.path.compute_root(wallet.0, leaf) == wallets.root
+        });
+        let error = || ClientError::InvalidProof("the wallet is not part of the block's state".into());
+        Ok(Response { context, value: record.ok_or_else(error)? })
     }
 
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
@@ -258,13 +275,14 @@ impl Client {
         &self,
         connection: &Connection,
         options: ReadOptions,
-    ) -> Result<Global, ClientError> {
+    ) -> Result<Response<Global>, ClientError> {
         // Every chain has an account, and each account proof holds the global record.
         let account = AccountId(0);
         let proof = connection.read(&GetAccountProof { account }, options).await?.value;
         let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
-        self.get_known_sets().verify_proof(connection, &proof.block, verify).await?;
-        Ok(decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").global)
+        let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
+        let value = decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").global;
+        Ok(Response { context, value })
     }
 
     pub(crate) async fn read_proven_receipt(

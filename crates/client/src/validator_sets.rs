@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mesa_api::methods::GetSetProofs;
-use mesa_api::{ErrorCode, GenesisInfo, ReadOptions, ResultProof};
+use mesa_api::{ErrorCode, GenesisInfo, ResultProof};
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{Hash, SetProof, Slot};
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub(crate) struct KnownSets {
     poll_time: Mutex<Option<Instant>>,
     /// The minimum fee of a proven state. Neither the chain id nor the hash of set 0 covers that set's fee.
     proven_fee: OnceLock<u64>,
+    /// The slot of the latest proven state, and when it was proven.
+    pub proven_slot: Mutex<Option<(Instant, Slot)>>,
 }
 
 impl KnownSets {
@@ -81,6 +83,7 @@ impl KnownSets {
             settled_number,
             poll_time: None.into(),
             proven_fee: OnceLock::new(),
+            proven_slot: None.into(),
         })
     }
 
@@ -143,11 +146,8 @@ impl Client {
         if sets.proven_fee.get().is_none()
             || sets.history.get_latest().get_set().number > *sets.settled_number.lock()
         {
-            let read_global = |connection| async move {
-                self.read_proven_global(&connection, ReadOptions::CONFIRMED).await
-            };
-            let global = self.retry_call(read_global).await?;
-            sets.proven_fee.get_or_init(|| global.min_fee);
+            let min_fee = self.prove_current_state().await?.value.min_fee;
+            sets.proven_fee.get_or_init(|| min_fee);
         }
         self.refresh_sets().await.map(drop)
     }

@@ -27,6 +27,10 @@ __all__ = ["Client", "ClientOptions", "ReadOptions"]
 T = TypeVar("T")
 U = TypeVar("U")
 _SLOT_CACHE_SECONDS = 1
+_SLOT_TOLERANCE_SECONDS = 2
+"""How far a reported slot may exceed the proven slot plus the time since its proof."""
+_SLOT_PROOF_SECONDS = 300
+"""The age at which that proof is replaced, because a chain with late slots falls behind the bound."""
 _SET_POLL_SECONDS = 30
 """A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
 _HISTORY_UNAVAILABLE_CODE = 2005
@@ -72,6 +76,7 @@ class Client:
         self._extra_timeout = verifier.extra_timeout
         self._slot_lock = asyncio.Lock()
         self._slot_reading = (-math.inf, 0)
+        self._proven_slot = (-math.inf, 0)
         # The latest failure to read the slot, with its time, for the callers that waited for the lock.
         self._slot_failure: tuple[float, MesaError] | None = None
         _connected_endpoints.add(endpoints)
@@ -144,8 +149,23 @@ class Client:
     async def _fetch_set_proofs(self, index: int) -> None:
         await self.verifier.fetch_set_proofs(await self.endpoints.get_connection(index))
 
-    async def _fetch_min_fee(self, index: int) -> int:
+    async def _fetch_min_fee(self, index: int) -> Response[int]:
         return await self.verifier.read_min_fee(await self.endpoints.get_connection(index))
+
+    async def _prove_current_state(self) -> Response[int]:
+        """Returns the minimum fee of a proven confirmed state, whose slot bounds the reported slots."""
+        _, fee = await self.endpoints.retry_attempt(self._fetch_min_fee, self.endpoints.options.retry_timeout)
+        self._proven_slot = (time.monotonic(), fee.context.slot)
+        return fee
+
+    async def _read_bounded_slot(self) -> int:
+        """A node can understate the confirmed slot, but cannot overstate it beyond a recent proof's bound."""
+        slot = await self.get_slot(commitment="confirmed")
+        proof_age = time.monotonic() - self._proven_slot[0]
+        lead_seconds = (slot - self._proven_slot[1]) * self.genesis.genesis.slot_duration_ms / 1000
+        if proof_age < _SLOT_PROOF_SECONDS and lead_seconds <= proof_age + _SLOT_TOLERANCE_SECONDS:
+            return slot
+        return (await self._prove_current_state()).context.slot
 
     async def refresh_sets(self) -> ValidatorSet:
         """Fetches and verifies the validator sets that the client lacks, and returns the latest."""
@@ -158,9 +178,7 @@ class Client:
             return
         # The proof also settles a set that has started, or drops an abandoned one with its fee.
         if self._proven_fee is None or self._committee.sets[-1].number > self._committee.settled_number:
-            _, self._proven_fee = await self.endpoints.retry_attempt(
-                self._fetch_min_fee, self.endpoints.options.retry_timeout
-            )
+            self._proven_fee = (await self._prove_current_state()).value
         await self.refresh_sets()
 
     async def read_min_fee(self) -> int:
@@ -483,7 +501,7 @@ class Client:
                     raise self._slot_failure[1].with_traceback(None)
                 try:
                     await self._refresh_fees_if_due()
-                    slot = await self.get_slot(commitment="confirmed")
+                    slot = await self._read_bounded_slot()
                 except MesaError as error:
                     self._slot_failure = (time.monotonic(), error)
                     raise

@@ -90,7 +90,7 @@ class Draft:
             await check_keys(await client.endpoints.get_connection(index))
 
         index, _ = await client.endpoints.retry_attempt(attempt, client.endpoints.options.retry_timeout)
-        # No proof covers a wallet's keys.
+        # No proof shows that a wallet's keys are current.
         if second := await client.endpoints.find_second_validator(index):
             with contextlib.suppress(MesaError):
                 await check_keys(second[1])

@@ -75,18 +75,18 @@ class Verifier:
         self.committee.adopt_sets(candidate)
         return value
 
-    async def read_min_fee(self, connection: Connection, min_slot: int | None = None) -> int:
+    async def read_min_fee(self, connection: Connection, min_slot: int | None = None) -> Response[int]:
         """Returns the minimum fee of a proven state at `min_slot` or later."""
         # Every chain has an account, and each account proof holds the global record.
         params = {"account": 0, "commitment": "confirmed", "minContextSlot": min_slot}
         response = await connection.call_method(
             "getAccountProof", params, Response[AccountProof], self.extra_timeout
         )
-        await self.verify_proof(
+        account = await self.verify_proof(
             connection,
             lambda committee: verify_account_proof(committee, 0, response.value, "confirmed", min_slot or 0),
         )
-        return get_state_min_fee(response.value.state)
+        return Response(account.context, get_state_min_fee(response.value.state))
 
     async def _read_receipt(self, connection: Connection, transaction_id: str, context: Context) -> Receipt:
         params = {"id": transaction_id, "commitment": context.commitment, "minContextSlot": context.slot}

@@ -178,7 +178,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let client = network.connect_client().await?;
                 let wallet = client.resolve_wallet(wallet)?;
                 let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
-                let info = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
+                let info = client.get_wallet_with_guardians(wallet).await?;
                 let trusted_guardians =
                     try_join_all(trusted_names.iter().map(|name| name.resolve_wallet(&client))).await?;
                 if is_trade_key {
@@ -288,7 +288,7 @@ async fn show_wallets(
     let client = network.connect_client().await?;
     let (catalog, mut infos) = (Catalog::read(&client).await?, Vec::new());
     for wallet in client.find_wallets(key, ReadOptions::FINALIZED).await? {
-        infos.push(client.call(&GetWallet { wallet }).await?.value);
+        infos.push(client.get_verified_wallet(wallet).await?);
     }
     infos.retain(|info| info.key == key);
     ensure!(!infos.is_empty(), "no wallet has key {key}");

@@ -4,9 +4,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
-use mesa_api::ReadOptions;
 use mesa_api::encoding::decode_symbol;
-use mesa_api::methods::GetSlot;
 use mesa_client::{Client, Draft};
 use mesa_types::{AssetId, Envelope, Instruction, Leg, Slot};
 use serde_json::json;
@@ -45,7 +43,7 @@ async fn describe_terms_with(
     draft: &Draft,
 ) -> anyhow::Result<(serde_json::Value, String)> {
     let (id, body) = (draft.compute_id(), draft.get_body());
-    let slot = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value;
+    let slot = client.read_bounded_slot().await?;
     let action = describe_instruction(client, catalog, &body.instruction, slot).await?;
     let legs = list_legs(&body.instruction);
     let accounts =

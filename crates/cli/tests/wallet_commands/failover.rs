@@ -1,5 +1,6 @@
 //! The Rust client leaves a frozen validator, stays with a slow one, and connects through TLS.
 
+mod degraded_nodes;
 mod fees;
 mod nonces;
 mod outcomes;

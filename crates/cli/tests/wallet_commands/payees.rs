@@ -76,3 +76,53 @@ fn forged_account_redirects_no_payment() {
     assert_refused("settle sign carol.json --key alice --yes");
     assert_eq!(shell.read_balance("carol", "USD"), "1000000.00");
 }
+
+/// Opens wallet 4 for `dave.json`, with a guardian.
+fn open_guarded_wallet(shell: &Shell) {
+    shell.run_text("keygen dave.json");
+    shell.run_text("wallet open --key carol --new-key dave.json");
+    shell.run_text("wallet set-guardians bob --key dave.json --sponsor carol");
+}
+
+fn remove_policy(wallet: &mut serde_json::Value) {
+    wallet.as_object_mut().unwrap().remove("policy");
+}
+
+#[test]
+#[should_panic(expected = "a wallet with a hidden guardian is linked")]
+fn known_issue_the_only_listed_validator_hides_a_guardian() {
+    let shell = Shell::start(1);
+    open_guarded_wallet(&shell);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getWallet", remove_policy);
+    let mut command = shell.build_command(&format!("wallet link dave.json 4 --rpc {}", proxy.address));
+    assert!(!command.output().unwrap().status.success(), "a wallet with a hidden guardian is linked");
+}
+
+#[test]
+fn forged_keys_and_guardians_link_no_wallet() {
+    static ERIN_KEY: std::sync::OnceLock<serde_json::Value> = std::sync::OnceLock::new();
+    let shell = Shell::start(1);
+    ERIN_KEY.get_or_init(|| shell.run_json("keygen erin.json")["key"].take());
+    open_guarded_wallet(&shell);
+    let address = shell.cluster.get_rpc_address(0);
+    let proxy = Proxy::start(&address, None);
+    let assert_refused = |command: &str, expected| {
+        shell.assert_failure(&format!("{command} --rpc {},{address}", proxy.address), expected)
+    };
+
+    proxy.alter_values("getWallet", remove_policy);
+    assert_refused("wallet link dave.json 4", "different guardians");
+    proxy.alter_values("getWallet", |wallet| wallet["policy"]["guardians"] = json!([3]));
+    assert_refused("wallet link dave.json 4 --guardian 3", "different guardians");
+
+    proxy.alter_values("getWallet", |wallet| {
+        if wallet["id"] == 3 {
+            wallet["key"] = ERIN_KEY.get().unwrap().clone();
+        }
+    });
+    assert_refused("wallet link erin.json 3", "wallet 3 has key");
+
+    shell.run_text("wallet remove-guardians --key dave.json --sponsor carol");
+    shell.run_text(&format!("wallet link dave.json 4 --rpc {},{address}", proxy.address));
+}
