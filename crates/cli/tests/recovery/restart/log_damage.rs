@@ -26,6 +26,22 @@ fn earlier_log_damage_and_one_lost_disk_do_not_halt_the_ledger() {
 }
 
 #[test]
+fn three_logs_with_different_holes_and_one_lost_disk_resume_without_the_restart_procedure() {
+    let mut network = PaymentCluster::start(build_replay_tuning());
+    let payments = [0, 1, 2].map(|index| {
+        network.confirm_payments(index);
+        (0..3).for_each(|index| network.wait_for_blocks(index, 50));
+        network.get_last_transaction()
+    });
+    network.cluster.kill_all().unwrap();
+    (0..3).for_each(|index| damage_record(&network, index, &payments[index]));
+    network.cluster.wipe_validator(3).unwrap();
+    network.cluster.start_stopped().unwrap();
+    (0..VALIDATOR_COUNT).for_each(|index| wait_for_history(&mut network, index));
+    network.assert_votes(0);
+}
+
+#[test]
 fn a_sole_validator_does_not_continue_below_a_hole_in_its_log() {
     let cluster = TestNetwork { tuning: build_replay_tuning(), ..TestNetwork::new_local(1) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, cluster).unwrap(), Vec::new());

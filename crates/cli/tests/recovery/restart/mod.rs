@@ -65,6 +65,11 @@ fn damage_log(network: &PaymentCluster, index: usize, fraction: f64) {
     });
 }
 
+/// Keeps a start of validator `index` from proving that the signer state after damage is the latest.
+fn remove_watermark(network: &PaymentCluster, index: usize) {
+    std::fs::remove_file(network.get_data_path(index).join("log/watermark")).unwrap();
+}
+
 /// Stops validator 0, lets the others finalize payments and `block_count` further blocks, and stops them too.
 fn stop_with_lagging_validator(network: &mut PaymentCluster, block_count: u64) {
     network.cluster.kill_validator(0).unwrap();
@@ -159,9 +164,8 @@ fn a_recovering_validator_does_not_count_toward_the_quorum() {
     network.cluster.kill_all().unwrap();
     network.cluster.wipe_validator(3).unwrap();
     assert_refused(network.try_recover(0, "apply", &network.export_validators(0..3)), "are a quorum");
-    // Without the watermark, a start cannot prove that the state after the damage is the latest.
     damage_log(&network, 2, 0.0);
-    std::fs::remove_file(network.get_data_path(2).join("log/watermark")).unwrap();
+    remove_watermark(&network, 2);
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_status(2, |status| status.confirmed_height > 0).unwrap();
     network.cluster.kill_all().unwrap();

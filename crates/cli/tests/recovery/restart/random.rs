@@ -31,7 +31,7 @@ enum DiskFault {
     CatchingUp,
     Wiped,
     Damaged,
-    /// It is damaged, and its validator has started since.
+    /// It is damaged, and its validator has started since and lost its signer state.
     Recovering,
 }
 
@@ -64,6 +64,7 @@ fn lose_disks(network: &mut PaymentCluster, faults: &[DiskFault], random: &mut R
         damage_log(network, index, random.choose_below(90) as f64 / 100.0);
     }
     for index in list_indexes(&[DiskFault::Recovering]) {
+        remove_watermark(network, index);
         network.cluster.restart_validator(index).unwrap();
         get_status(network, index);
         network.cluster.kill_validator(index).unwrap();
