@@ -8,6 +8,8 @@
 
 **Fix.** Every capture matches its hold's reference, or any if that record is pruned or has no proof. It still matches its own too, since a hold often has none and the capture names the invoice. `--skip-paid` counts it for one row, by either reference.
 
+The same tester showed that a hold before `--trusted-set` failed the whole search once it was captured, even with `--pay-again=LINE`, because its record has no proof. That now stops only its row.
+
 **Cost.** One lookup and one proof for each capture with a row's recipient and amount. If its hold is pruned, that row needs `--pay-again=LINE` or an archive, even if the capture has another reference.
 
 **Test.** `capture_matches_the_reference_of_its_hold_and_its_own`. Without the fix, the dry run accepted the row.

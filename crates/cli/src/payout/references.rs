@@ -33,6 +33,10 @@ type Reading = (Key, Option<String>);
 fn list_text_readings(text: &str) -> Vec<Reading> {
     let normalize = |text: &str| Vec::from_iter(text.to_lowercase().split_whitespace()).join(" ");
     let mut readings = vec![(Key::Text(normalize(text)), None)];
+    // An export or an editor may drop, or decompose, the accents.
+    if !text.is_ascii() {
+        readings.push((Key::Text(normalize(&deunicode::deunicode(text))), None));
+    }
     let (bytes, _, has_errors) = encoding_rs::WINDOWS_1252.encode(text);
     if let Some(original) = str::from_utf8(&bytes).ok().filter(|_| !has_errors && !text.is_ascii()) {
         readings.push((Key::Text(normalize(original)), None));
@@ -164,6 +168,9 @@ mod tests {
             &["1234567890123456789", "1234567890123450000"],
             &["001234567890123456789", "1234567890123456789"],
             &["Gebühr 7", "Geb?hr 7", "GebÃ¼hr 7", "Geb\u{fffd}hr 7"],
+            &["Gebühr März", "Gebuhr Marz", "Gebühr Marz", "GEBUHR MARZ"],
+            &["Płace styczeń", "Place styczen"],
+            &["Café 7", "Cafe\u{301} 7", "Cafe 7"],
             &["INV 7", "inv  7", "INV\u{a0}7"],
             &["=A1", "'=A1"],
             &["2027-01-31", "31.01.2027", "1/31/27", "01/31/2027", "Jan 31, 2027", "31-Jan-27", "46418"],
@@ -184,6 +191,8 @@ mod tests {
             ("January salary", "February salary"),
             ("January 2027", "February 2027"),
             ("Зарплата январь", "Зарплата март"),
+            ("Płace styczeń", "Place luty"),
+            ("一月工资", "二月工资"),
             ("Rent 2027-1-11", "Rent 2027-11-1"),
             ("2027-01-08", "2027-08-01"),
             ("1/11/2027", "11/1/2027"),

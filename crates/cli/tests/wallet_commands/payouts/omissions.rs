@@ -212,6 +212,9 @@ fn capture_matches_the_reference_of_its_hold_and_its_own() {
     shell.assert_failure(&format!("{command} --skip-paid"), "shows 1 of the 2 unpaid rows as paid");
     write_list(&shell, "pay.csv", &["3,5,EUR,other"]);
     assert_eq!(count_skipped(), 0);
+    // A hold before `--trusted-set` has no proof either.
+    proxy.alter_values("getTransactionByNonce", |record| record["height"] = json!(1));
+    shell.assert_failure(&format!("{command} --skip-paid"), "line 2: a hold that was captured");
     // Without the hold's record, the payer's reference may be any.
     let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
