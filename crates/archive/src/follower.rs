@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use crossbeam_channel::Sender;
 use mesa_storage::{ChainPosition, ChainStore};
-use mesa_validator::node_parts::{LinkedIds, LocalChain, check_adjacent_blocks, derive_block_id};
+use mesa_validator::node_parts::{LinkKind, LinkedIds, LocalChain, check_adjacent_blocks};
 use tokio::runtime::Handle;
 
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
@@ -156,9 +156,11 @@ pub(crate) fn repair_history(
         } else if freshness.get_halt_reason().is_none() {
             runtime.block_on(compare_chains(data_directory, store, freshness, &mut sources))?;
         }
-        let ranges = store.list_backfill_heights();
+        let (ranges, kind) =
+            (store.list_backfill_heights(), LinkKind::select_for_history(&sources.sets.history));
+        ids.set_kind(kind);
         for (index, mut heights) in ranges.iter().cloned().enumerate() {
-            ids.insert_next_stored_id(&ranges[index..], |height| derive_block_id(store, height));
+            ids.insert_next_stored_id(&ranges[index..], |height| kind.derive_id(store, height));
             while !heights.is_empty()
                 && let Some(VerifiedPage { mut blocks, .. }) =
                     runtime.block_on(sources.fetch_blocks(heights.start, LinkTarget::Stored(&mut ids)))

@@ -5,7 +5,8 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use mesa_api::methods::GetRawBlocks;
 use mesa_api::{RawBlock, ReadOptions};
-use mesa_types::{BlockHeader, ChainId, Slot};
+use mesa_storage::BlockSummary;
+use mesa_types::{ChainId, Slot};
 use mesa_validator::node_parts::LinkedIds;
 
 use crate::header_links::{HeaderSources, find_last_linked_index};
@@ -113,7 +114,10 @@ impl ForkCheck {
         first_height: u64,
         page: &[RawBlock],
     ) -> anyhow::Result<usize> {
-        let page_ids = Vec::from_iter(page.iter().map(|block| block.header.compute_id(&self.chain_id)));
+        let page_ids = Vec::from_iter(
+            page.iter()
+                .map(|block| ids.get_kind().compute_link(&self.chain_id, &block.header, &block.result).id),
+        );
         let search =
             find_last_linked_index(ids, &self.chain_id, (first_height, &page_ids), &mut self.header_sources);
         let index = search
@@ -133,7 +137,7 @@ impl HeaderSources for HeaderEndpoints {
         self.endpoints.len()
     }
 
-    async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockHeader>> {
+    async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockSummary>> {
         let (mut headers, count) = (Vec::new(), (heights.end - heights.start) as usize);
         while headers.len() < count {
             let limit = Some((count - headers.len()).min(mesa_api::limits::MAX_PAGE_ITEMS) as u32);
@@ -147,7 +151,8 @@ impl HeaderSources for HeaderEndpoints {
             if page.is_empty() {
                 return None;
             }
-            headers.extend(page.iter().map(|block| block.header));
+            headers
+                .extend(page.iter().map(|block| BlockSummary { header: block.header, result: block.result }));
         }
         headers.truncate(count);
         Some(headers)

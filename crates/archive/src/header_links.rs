@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use mesa_types::{BlockHeader, BlockId, ChainId};
+use mesa_storage::BlockSummary;
+use mesa_types::{BlockId, ChainId};
 use mesa_validator::node_parts::LinkedIds;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -15,7 +16,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) trait HeaderSources {
     fn count_sources(&self) -> usize;
     /// Returns the current source's headers of `heights`, or `None` if it lacks one.
-    async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockHeader>>;
+    async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockSummary>>;
     fn select_next_source(&mut self);
 }
 
@@ -56,9 +57,12 @@ async fn add_parent_ids(
 ) -> Option<()> {
     while !heights.is_empty() {
         for _ in 0..sources.count_sources() {
-            if let Some(mut headers) = sources.fetch_headers(heights.clone()).await {
-                headers.reverse();
-                if ids.add_headers(chain_id, needed, &heights, &headers) > 0 {
+            if let Some(headers) = sources.fetch_headers(heights.clone()).await {
+                let compute_link = |block: &BlockSummary| {
+                    ids.get_kind().compute_link(chain_id, &block.header, &block.result)
+                };
+                let links = Vec::from_iter(headers.iter().rev().map(compute_link));
+                if ids.add_headers(needed, &heights, &links) > 0 {
                     return Some(());
                 }
             }
@@ -72,7 +76,7 @@ async fn add_parent_ids(
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use mesa_types::{Hash, Slot};
+    use mesa_types::{BlockHeader, BlockResult, Hash, Slot};
 
     use super::*;
 
@@ -104,9 +108,15 @@ mod tests {
             self.len()
         }
 
-        async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockHeader>> {
+        async fn fetch_headers(&mut self, heights: Range<u64>) -> Option<Vec<BlockSummary>> {
+            let build_summary = |&header: &BlockHeader| {
+                let (block_id, zero) = (header.compute_id(&CHAIN_ID), Hash::ZERO);
+                let result =
+                    BlockResult { parent_result_hash: zero, block_id, state_hash: zero, receipts_hash: zero };
+                BlockSummary { header, result }
+            };
             heights
-                .map(|height| self[0].get(height.checked_sub(self[0][0].height)? as usize).copied())
+                .map(|height| self[0].get(height.checked_sub(self[0][0].height)? as usize).map(build_summary))
                 .collect()
         }
 

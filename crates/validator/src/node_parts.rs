@@ -15,7 +15,7 @@ pub use crate::restore::{
 };
 pub use crate::served_check::ServedCheck;
 pub use crate::state_sync::{
-    BatchBlock, LinkedIds, LocalChain, check_adjacent_blocks, derive_block_id, verify_batch,
+    BatchBlock, Link, LinkKind, LinkedIds, LocalChain, check_adjacent_blocks, verify_batch,
     verify_batch_without_receipts,
 };
 pub use crate::status::collect_process_status;

@@ -7,7 +7,7 @@ use mesa_api::methods::{GetBlock, GetSlot};
 use mesa_api::{ErrorCode, RawBlock, ReadOptions};
 use mesa_client::ClientError;
 use mesa_types::Slot;
-use mesa_validator::node_parts::LinkedIds;
+use mesa_validator::node_parts::{LinkKind, LinkedIds};
 
 use super::{Sources, verify_blocks};
 
@@ -63,7 +63,12 @@ impl Sources {
         self.poll_sets(slot, None).await?;
         let blocks = verify_blocks(&self.sets.history, height, page, self.omits_receipts)?;
         let mut ids = LinkedIds::default();
-        ids.insert_id(height, blocks[0].block.get_id());
+        ids.set_kind(LinkKind::Result);
+        let chain_id = self.sets.history.get_latest().get_chain_id();
+        ids.insert_id(
+            height,
+            ids.get_kind().compute_link(&chain_id, blocks[0].block.get_header(), &blocks[0].result).id,
+        );
         Ok(ids)
     }
 }

@@ -18,10 +18,11 @@ use self::denials::Denials;
 use self::restarts::{RESTART_SLOT_RULES_VERSION, query_restart_slot};
 use self::throttle::{MAX_TRANSFER_COUNT, Throttle};
 use self::verification::verify_batch;
-use super::chain_conflict::{LocalChain, check_adjacent_blocks, derive_block_id};
+use super::chain_conflict::{LocalChain, check_adjacent_blocks};
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::{Completion, Transfers};
 use super::header_walk::HeaderWalk;
+use super::linked_ids::LinkKind;
 use super::protocol::{BlockBatch, Object};
 use super::server::{MAX_BATCH_BLOCKS, TARGET_BATCH_BYTES};
 use crate::health::Health;
@@ -46,8 +47,8 @@ const THROTTLED_OVERDUE_TIMEOUTS: u32 = 2;
 pub(super) trait BackfillTarget {
     /// Returns the heights to fetch, as ascending disjoint ranges.
     fn list_heights(&self) -> Vec<Range<u64>>;
-    /// Returns the id that the stored chain has or names at `height`.
-    fn find_block_id(&self, height: u64) -> Option<BlockId>;
+    /// Returns the id of `kind` that the stored chain has or names at `height`.
+    fn find_block_id(&self, kind: LinkKind, height: u64) -> Option<BlockId>;
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()>;
     /// Reports that no holder of `heights` remains. Returns whether they count as pruned from now on.
     fn record_unavailable_heights(&self, heights: Range<u64>) -> bool;
@@ -72,8 +73,8 @@ impl BackfillTarget for LocalHistory<'_> {
         self.store.list_backfill_heights()
     }
 
-    fn find_block_id(&self, height: u64) -> Option<BlockId> {
-        derive_block_id(self.store, height)
+    fn find_block_id(&self, kind: LinkKind, height: u64) -> Option<BlockId> {
+        kind.derive_id(self.store, height)
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
@@ -305,13 +306,17 @@ impl Backfill {
         };
         let (end_height, deadline) =
             (last.end_height, Instant::now() + MAX_STEP_TIMEOUTS * fetcher.get_timeout());
+        let kind = LinkKind::select_for_history(sets);
+        self.walk.ids.set_kind(kind);
         self.walk.ids.discard_ids_below(first_height);
         for (index, range) in ranges.iter().enumerate() {
             let needed = range.start.max(first_height)..range.end.min(end_height);
             if needed.is_empty() {
                 continue;
             }
-            self.walk.ids.insert_next_stored_id(&ranges[index..], |height| target.find_block_id(height));
+            self.walk
+                .ids
+                .insert_next_stored_id(&ranges[index..], |height| target.find_block_id(kind, height));
             let is_interrupted = || Instant::now() >= deadline || target.is_catching_up();
             if !self.walk.link_heights(fetcher, sets, peers, &needed, is_interrupted) {
                 return tasks.retain(|height, _| *height < needed.start);
@@ -403,9 +408,14 @@ impl Backfill {
             BlockBatch::Blocks { blocks, results, confirmation } => {
                 let blocks = verify_batch(sets, &heights, blocks, &results, &confirmation)?;
                 // The blocks are a hash chain, so the last one decides for all.
-                let last = &blocks[blocks.len() - 1].block;
-                let (actual, height) = (last.get_id(), last.get_header().height);
-                let committee = sets.get_latest();
+                let (StoredBlock { block: last, result, .. }, committee) =
+                    (&blocks[blocks.len() - 1], sets.get_latest());
+                let link = self.walk.ids.get_kind().compute_link(
+                    &committee.get_chain_id(),
+                    last.get_header(),
+                    result,
+                );
+                let (actual, height) = (link.id, last.get_header().height);
                 let holding_stake = task.holding_stakes.entry(actual).or_default();
                 *holding_stake += committee.get_stake(peer);
                 let is_exempt = self.lost_header.is_some_and(|header| {

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::time::Instant;
 
 use mesa_crypto::SetHistory;
-use mesa_types::{BlockHeader, ValidatorId};
+use mesa_types::{BlockHeader, BlockResult, ChainId, ValidatorId};
 use rand::seq::SliceRandom;
 
 use super::fetcher::Fetcher;
 use super::fetcher::transfer::Transfers;
-use super::linked_ids::LinkedIds;
-use super::protocol::{BlockBatch, Object};
+use super::linked_ids::{Link, LinkKind, LinkedIds};
+use super::protocol::{BatchBlock, BlockBatch, Object};
 
 /// Another peer is asked after this fraction of the timeout.
 const OVERDUE_TIMEOUT_DIVISOR: u32 = 8;
@@ -23,6 +23,34 @@ enum Source {
     Headers(ValidatorId),
     /// Release 0.3.0 does not answer [`Object::Headers`].
     Blocks(ValidatorId),
+}
+
+/// How links are requested and decoded.
+#[derive(Clone, Copy)]
+struct LinkFormat {
+    kind: LinkKind,
+    chain_id: ChainId,
+}
+
+impl LinkFormat {
+    fn build_object(self, heights: Range<u64>) -> Object {
+        match self.kind {
+            LinkKind::Header => Object::Headers { heights },
+            LinkKind::Result => Object::Results { heights },
+        }
+    }
+
+    fn decode_links(self, bytes: &[u8]) -> std::io::Result<Vec<Link>> {
+        let convert_header = |header: &BlockHeader| Link::from_header(&self.chain_id, header);
+        Ok(match self.kind {
+            LinkKind::Header => {
+                borsh::from_slice::<Vec<BlockHeader>>(bytes)?.iter().map(convert_header).collect()
+            }
+            LinkKind::Result => {
+                borsh::from_slice::<Vec<BlockResult>>(bytes)?.iter().map(Link::from_result).collect()
+            }
+        })
+    }
 }
 
 #[derive(Default)]
@@ -42,14 +70,13 @@ impl HeaderWalk {
         needed: &Range<u64>,
         is_interrupted: impl Fn() -> bool,
     ) -> bool {
-        let chain_id = sets.get_latest().get_chain_id();
+        let format = LinkFormat { kind: self.ids.get_kind(), chain_id: sets.get_latest().get_chain_id() };
         while let Some(heights) = self.ids.find_header_heights(needed) {
             if is_interrupted() {
                 return false;
             }
-            let mut add_headers =
-                |headers: &[BlockHeader]| self.ids.add_headers(&chain_id, needed, &heights, headers);
-            if !fetch_page(fetcher, peers, &heights, &mut self.source, &mut add_headers) {
+            let mut add_headers = |headers: &[Link]| self.ids.add_headers(needed, &heights, headers);
+            if !fetch_page(fetcher, format, peers, &heights, &mut self.source, &mut add_headers) {
                 break;
             }
         }
@@ -60,16 +87,19 @@ impl HeaderWalk {
 /// Passes each peer's headers to `add_headers`, until it has linked any. Returns whether it has.
 fn fetch_page(
     fetcher: &mut Fetcher,
+    format: LinkFormat,
     peers: &[ValidatorId],
     heights: &Range<u64>,
     source: &mut Option<Source>,
-    add_headers: &mut impl FnMut(&[BlockHeader]) -> u64,
+    add_headers: &mut impl FnMut(&[Link]) -> u64,
 ) -> bool {
     let mut unasked_peers = peers.to_vec();
     unasked_peers.shuffle(&mut rand::rng());
     match source.take() {
         Some(Source::Headers(peer)) => unasked_peers.sort_by_key(|other| *other == peer),
-        Some(Source::Blocks(peer)) if add_headers(&fetch_block_headers(fetcher, peer, heights)) > 0 => {
+        Some(Source::Blocks(peer))
+            if add_headers(&fetch_block_headers(fetcher, format, peer, heights)) > 0 =>
+        {
             *source = Some(Source::Blocks(peer));
             return true;
         }
@@ -79,7 +109,7 @@ fn fetch_page(
     let (mut transfers, mut silent_peers) = (Transfers::new(fetcher), Vec::new());
     while !unasked_peers.is_empty() || !transfers.active.is_empty() {
         if let Some(peer) = unasked_peers.pop() {
-            transfers.start_transfer(peer, Object::Headers { heights: heights.clone() });
+            transfers.start_transfer(peer, format.build_object(heights.clone()));
         }
         let Some(completion) = transfers.wait_for_completion(Some(Instant::now() + overdue_delay)) else {
             continue;
@@ -88,20 +118,26 @@ fn fetch_page(
             silent_peers.push(completion.peer);
             continue;
         };
-        let linked_count = add_headers(&borsh::from_slice::<Vec<_>>(&bytes).unwrap_or_default());
+        let linked_count = add_headers(&format.decode_links(&bytes).unwrap_or_default());
         if linked_count > 0 {
             *source =
                 (linked_count == heights.end - heights.start).then_some(Source::Headers(completion.peer));
             return true;
         }
     }
-    let has_headers = |peer: &ValidatorId| add_headers(&fetch_block_headers(fetcher, *peer, heights)) > 0;
+    let has_headers =
+        |peer: &ValidatorId| add_headers(&fetch_block_headers(fetcher, format, *peer, heights)) > 0;
     *source = silent_peers.into_iter().find(has_headers).map(Source::Blocks);
     source.is_some()
 }
 
 /// Downloads the last blocks of `heights` from `peer`, and returns their unverified headers, newest first.
-fn fetch_block_headers(fetcher: &mut Fetcher, peer: ValidatorId, heights: &Range<u64>) -> Vec<BlockHeader> {
+fn fetch_block_headers(
+    fetcher: &mut Fetcher,
+    format: LinkFormat,
+    peer: ValidatorId,
+    heights: &Range<u64>,
+) -> Vec<Link> {
     let (mut transfers, mut headers) = (Transfers::new(fetcher), Vec::new());
     let mut height = heights.end.saturating_sub(MAX_BLOCK_COUNT).max(heights.start);
     while height < heights.end {
@@ -110,7 +146,9 @@ fn fetch_block_headers(fetcher: &mut Fetcher, peer: ValidatorId, heights: &Range
         match bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()) {
             Some(BlockBatch::Blocks { blocks, .. }) if !blocks.is_empty() => {
                 height += blocks.len() as u64;
-                headers.extend(blocks.iter().map(|block| block.summary.header));
+                headers.extend(blocks.iter().map(|BatchBlock { summary, .. }| {
+                    format.kind.compute_link(&format.chain_id, &summary.header, &summary.result)
+                }));
             }
             Some(BlockBatch::Gap { next_height } | BlockBatch::GapWhileRepairing { next_height }) => {
                 height = next_height.max(height + 1);

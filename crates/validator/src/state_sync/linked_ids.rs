@@ -5,18 +5,87 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use mesa_types::{BlockHeader, BlockId, ChainId};
+use mesa_crypto::SetHistory;
+use mesa_types::{BlockHeader, BlockId, BlockResult, ChainId};
+
+use super::chain_conflict::{LocalChain, derive_block_id};
 
 /// The limit on the headers of one request. Far above the needed heights, one id per this many is kept.
 pub const MAX_HEADER_COUNT: u64 = 1_024;
 /// Every id is kept for this many heights from the lowest needed one.
 const DENSE_HEIGHT_COUNT: u64 = 32 * MAX_HEADER_COUNT;
 
-/// Proven block ids, by height.
+/// What identifies a block and its parent.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum LinkKind {
+    /// The block's id. Its result then rests on a confirmation alone.
+    #[default]
+    Header,
+    /// The hash of the block's result, which covers its id. Retired keys can confirm any result for a genuine block.
+    Result,
+}
+
+/// The id of a block and that of its parent, both of one [`LinkKind`].
+#[derive(Clone, Copy)]
+pub struct Link {
+    /// The block's.
+    pub id: BlockId,
+    parent_id: BlockId,
+}
+
+impl Link {
+    pub(super) fn from_header(chain_id: &ChainId, header: &BlockHeader) -> Self {
+        Self { id: header.compute_id(chain_id), parent_id: header.parent_id }
+    }
+
+    pub(super) fn from_result(result: &BlockResult) -> Self {
+        Self { id: BlockId(result.compute_hash().0), parent_id: BlockId(result.parent_result_hash.0) }
+    }
+}
+
+impl LinkKind {
+    /// Selects headers while no set can have retired, because the log has a second copy of those.
+    pub fn select_for_history(sets: &SetHistory) -> Self {
+        if sets.get_latest().get_set().number == 0 { Self::Header } else { Self::Result }
+    }
+
+    /// Computes the link of the block that has `header` and `result`.
+    pub fn compute_link(self, chain_id: &ChainId, header: &BlockHeader, result: &BlockResult) -> Link {
+        match self {
+            Self::Header => Link::from_header(chain_id, header),
+            Self::Result => Link::from_result(result),
+        }
+    }
+
+    /// Returns the id of the block at `height` of `chain`, from that block or from its child.
+    pub fn derive_id(self, chain: &dyn LocalChain, height: u64) -> Option<BlockId> {
+        let find_link = |height| Some(Link::from_result(&chain.find_summary(height)?.result));
+        match self {
+            Self::Header => derive_block_id(chain, height),
+            Self::Result => {
+                find_link(height).map(|link| link.id).or_else(|| Some(find_link(height + 1)?.parent_id))
+            }
+        }
+    }
+}
+
+/// Proven ids of one [`LinkKind`], by height.
 #[derive(Default)]
-pub struct LinkedIds(BTreeMap<u64, BlockId>);
+pub struct LinkedIds(BTreeMap<u64, BlockId>, LinkKind);
 
 impl LinkedIds {
+    /// Returns the kind of the ids.
+    pub fn get_kind(&self) -> LinkKind {
+        self.1
+    }
+
+    /// Discards the ids unless they are of `kind`.
+    pub fn set_kind(&mut self, kind: LinkKind) {
+        if self.1 != kind {
+            *self = Self(BTreeMap::new(), kind);
+        }
+    }
+
     /// Adds a block that is known to be on the chain.
     pub fn insert_id(&mut self, height: u64, block_id: BlockId) {
         self.0.insert(height, block_id);
@@ -55,16 +124,10 @@ impl LinkedIds {
 
     /// Adds the parents of `headers`, newest first, which a peer has sent for the result `heights` of
     /// [`Self::find_header_heights`]. Returns the number of leading ones that are on the chain.
-    pub fn add_headers(
-        &mut self,
-        chain_id: &ChainId,
-        needed: &Range<u64>,
-        heights: &Range<u64>,
-        headers: &[BlockHeader],
-    ) -> u64 {
+    pub fn add_headers(&mut self, needed: &Range<u64>, heights: &Range<u64>, headers: &[Link]) -> u64 {
         let mut linked_count = 0;
         for (height, header) in heights.clone().rev().zip(headers) {
-            if self.get_id(height) != Some(header.compute_id(chain_id)) {
+            if self.get_id(height) != Some(header.id) {
                 break;
             }
             if height >= needed.end.max(needed.start + DENSE_HEIGHT_COUNT)

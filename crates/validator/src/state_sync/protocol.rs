@@ -30,6 +30,8 @@ pub(super) enum Object {
     Admission(AdmissionRequest),
     /// The lowest slot from which a restart plan of the server has resumed, as an `Option<Slot>`.
     RestartSlot,
+    /// Like `Headers`, for the blocks' results.
+    Results { heights: Range<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -141,6 +141,12 @@ impl SyncServer {
                 let heights = heights.clone().rev().take(MAX_HEADER_COUNT as usize);
                 encode(&Vec::from_iter(heights.map_while(|height| self.read_header(height))))
             }
+            Object::Results { heights } => {
+                let heights = heights.clone().rev().take(MAX_HEADER_COUNT as usize);
+                encode(&Vec::from_iter(
+                    heights.map_while(|height| Some(self.store.find_summary(height)?.result)),
+                ))
+            }
             Object::Admission(request) => encode(&self.applied_plan.admit_validator(peer, *request)?),
             Object::RestartSlot => encode(&self.applied_plan.get_lowest_slot()),
             Object::Offers => {

@@ -1,6 +1,7 @@
 //! The client side of state sync against scripted peers that send wrong data or none.
 
 mod abandoned_chains;
+mod retired_keys;
 mod shared_link;
 
 use std::sync::Arc;
@@ -17,9 +18,10 @@ use super::SyncHandle;
 use super::backfill::verification::verify_batch;
 use super::backfill::{Backfill, BackfillTarget};
 use super::chain_conflict::{
-    ChainConflict, LocalChain, Witnesses, check_adjacent_blocks, check_snapshot_chain, derive_block_id,
+    ChainConflict, LocalChain, Witnesses, check_adjacent_blocks, check_snapshot_chain,
 };
 use super::fetcher::Fetcher;
+use super::linked_ids::LinkKind;
 use super::protocol::*;
 use super::snapshot_download::{SnapshotDownload, collect_offers, plan_attempts};
 
@@ -459,15 +461,17 @@ impl BackfillTarget for MissingHeights {
         self.0.lock().clone()
     }
 
-    fn find_block_id(&self, height: u64) -> Option<BlockId> {
+    fn find_block_id(&self, kind: LinkKind, height: u64) -> Option<BlockId> {
         let is_child_missing = self.0.lock().iter().any(|range| range.contains(&(height + 1)));
-        derive_block_id(&*self.1, height).filter(|_| !is_child_missing)
+        kind.derive_id(&*self.1, height).filter(|_| !is_child_missing)
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
-        for StoredBlock { block, .. } in blocks {
+        for StoredBlock { block, result, .. } in blocks {
             let expected = self.1.find_block_id(block.get_header().height);
             assert_eq!(Some(block.get_id()), expected, "abandoned blocks were accepted");
+            let expected = self.1.find_summary(block.get_header().height).map(|summary| summary.result);
+            assert_eq!(Some(*result), expected, "forged results were accepted");
         }
         let mut ranges = self.0.lock();
         for height in blocks.iter().map(|stored| stored.block.get_header().height) {
@@ -559,8 +563,8 @@ impl BackfillTarget for MissingBlock {
         self.0.lock().is_none().then_some(1..2).into_iter().collect()
     }
 
-    fn find_block_id(&self, height: u64) -> Option<BlockId> {
-        Chain::with_height(1).find_block_id(height)
+    fn find_block_id(&self, kind: LinkKind, height: u64) -> Option<BlockId> {
+        kind.derive_id(&Chain::with_height(1), height)
     }
 
     fn store_blocks(&self, _: &[StoredBlock]) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use super::*;
 use crate::state_sync::linked_ids::MAX_HEADER_COUNT;
 
 /// Builds the chain of [`Chain::with_fork`] without the blocks at `missing_heights`.
-fn build_history(last_height: u64, fork_height: u64, missing_heights: Range<u64>) -> Chain {
+pub(super) fn build_history(last_height: u64, fork_height: u64, missing_heights: Range<u64>) -> Chain {
     let mut chain = Chain::with_fork(last_height, fork_height);
     chain.blocks.retain(|block| !missing_heights.contains(&block.summary.header.height));
     chain
@@ -24,7 +24,7 @@ fn read_batch(chain: &Chain, heights: Range<u64>) -> Option<BlockBatch> {
 }
 
 /// Connects to one peer per history. Without `has_headers`, they ignore requests for headers like release 0.3.0.
-fn connect_peers(histories: Vec<Chain>, has_headers: bool) -> (Fetcher, Vec<ValidatorId>) {
+pub(super) fn connect_peers(histories: Vec<Chain>, has_headers: bool) -> (Fetcher, Vec<ValidatorId>) {
     connect_restarted_peers(histories, has_headers, Some(None))
 }
 
@@ -45,6 +45,10 @@ fn connect_restarted_peers(
         match request.object.clone() {
             Object::Blocks { heights } => send_reply(read_batch(chain, heights).map(|batch| encode(&batch))),
             Object::RestartSlot => send_reply(reported_slot.as_ref().map(encode)),
+            Object::Results { heights } if has_headers => {
+                let results = heights.rev().map_while(|height| Some(chain.find_summary(height)?.result));
+                send_reply(Some(encode(&Vec::from_iter(results))))
+            }
             _ if has_headers => assert!(answer_header_request(chain, &handle, peer, &frame)),
             _ => {}
         }

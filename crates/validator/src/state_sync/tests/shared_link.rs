@@ -19,8 +19,8 @@ impl BackfillTarget for SharedLink {
         self.heights.list_heights()
     }
 
-    fn find_block_id(&self, height: u64) -> Option<BlockId> {
-        self.heights.find_block_id(height)
+    fn find_block_id(&self, kind: LinkKind, height: u64) -> Option<BlockId> {
+        self.heights.find_block_id(kind, height)
     }
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
