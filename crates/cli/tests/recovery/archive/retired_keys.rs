@@ -62,4 +62,14 @@ fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
     let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
     let account = archive.read_value(&genuine, &GetBalance { account: BOB_USD }, options).unwrap();
     assert_eq!(account.balance, INITIAL_BALANCE);
+
+    // Nor does a repair, which follows result hashes.
+    let snapshot_path = archive.get_path("data/snapshots");
+    archive.wait_until_status(&genuine, |_| !list_files(&snapshot_path, "snapshot").is_empty());
+    archive.kill_process();
+    std::fs::remove_dir_all(archive.get_path("data/history")).unwrap();
+    archive.start_process(&genuine.cluster, &sources);
+    archive.wait_until_status(&genuine, |status| {
+        !status.is_repairing && std::fs::read_to_string(&log_path).unwrap().contains("history repaired")
+    });
 }
