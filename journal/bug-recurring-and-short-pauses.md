@@ -24,9 +24,13 @@ so a long outage still has its full wait. A pause counts from 1 s, which is the 
 
 **Cost.** A pause of 1 to 2 s now costs half a window of empty blocks. With the default timeout, that includes a leader's crash if slots are longer than about 125 ms.
 Recurring pauses misdate payments by up to 10 s from block 81 of a window of 129 on, instead of without a bound from block 259 on.
-In the reproduction, the longest wait fell from 38.4 to 13.2 s, and no other payment waited longer than its pause. Dates were at most 5.2 s early, as before (one run each, on an overloaded machine).
+In the reproduction, the longest wait fell from 38.4 to 13.2 s, and no other payment waited longer than its pause. Dates were at most 5.2 s early, as before (two runs, and one before, on an overloaded machine).
+With 7 validators, whose window is 225, the first wait is 20.7 s: 128 blocks and three pauses.
 
 **What remains.** Pauses under 1 s and slow blocks add up in the dates, by the argument above. In an overlay, so do pauses under 130 slots: `known_issue_a_short_gap_misdates_a_payment_in_an_overlay`.
+Each restart of all validators begins a new count, because a start cannot tell a suspension's empty blocks from an idle chain's. An overloaded overlay that was restarted every 55 s had only empty blocks for 205 s:
+`known_issue_recurring_restarts_of_all_validators_keep_blocks_empty`. Storing the count was not tried.
 
 **Tests,** with their failures on the earlier code: `recurring_outages_prolong_a_suspension_by_a_bounded_number_of_blocks` (258 blocks), `a_long_outage_among_recurring_ones_misdates_no_payment_by_its_length` (an hour)
 and `a_short_gap_misdates_no_payment_by_more_than_clocks_may_differ` (2,051 ms).
+The seeded chains spent most of their time on computing the same median for each validator. Sharing it lowered one test's CPU time from 14.4 to 15.1 s to 9.7 to 11.2 s, in three runs each.

@@ -76,7 +76,6 @@ pub(crate) struct BlockTiming {
 pub(crate) struct LeaderClock {
     rule: BlockTimeRule,
     is_overlay: bool,
-    validator: ValidatorId,
     offsets: ClockOffsets,
     /// The header timestamps of the latest blocks, by height.
     timestamps: BTreeMap<u64, u64>,
@@ -103,7 +102,6 @@ impl LeaderClock {
         Self {
             rule,
             is_overlay,
-            validator,
             offsets: ClockOffsets::new(validator),
             timestamps: BTreeMap::new(),
             confirmed_height: 0,
@@ -161,7 +159,9 @@ impl LeaderClock {
         }
         let Some(mut suspension) = self.suspension else { return };
         let status = self.offsets.compute_status(stakes);
-        let may_be_old = leader != self.validator
+        // After a disk loss, the backlog has blocks of ours too.
+        let is_just_built = self.last_built.is_some_and(|built| (built.0, built.1) == (height, timestamp_ms));
+        let may_be_old = !is_just_built
             && (status == ClockStatus::Disputed
                 || timestamp_ms.saturating_add(self.get_max_delay_ms()) < correct_time(now_ms, status));
         let has_passed =
@@ -187,7 +187,7 @@ impl LeaderClock {
             // The block may precede an outage that has yet to end.
             suspension.end_time_ms = now_ms;
         } else if height > self.counted_height
-            && (is_paced && timestamp_ms.is_multiple_of(2) || leader == self.validator)
+            && (is_paced && timestamp_ms.is_multiple_of(2) || is_just_built)
         {
             suspension.block_count += 1;
             self.counted_height = height;

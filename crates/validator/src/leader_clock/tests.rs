@@ -680,6 +680,37 @@ fn an_outage_that_ends_with_a_catch_up_misdates_no_payment() {
     }
 }
 
+#[test]
+fn a_disk_that_is_replaced_during_an_outage_misdates_no_payment() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut chain = TestChain::new(seed, &[33]);
+        let first_index = chain.run_start();
+        chain.run_rotations(seed as usize);
+        chain.now_ms += 20_000;
+        chain.validators[0].received_count = 0;
+        chain.restart_validator(0);
+        chain.deliver_blocks();
+        chain.run_window(0);
+        chain.run_blocks(200, &[]);
+        chain.assert_payments_are_dated(first_index);
+    }
+}
+
+/// A start cannot tell the empty blocks of an earlier suspension from those of an idle chain.
+#[test]
+#[should_panic(expected = "recurring restarts suspend packing")]
+fn known_issue_recurring_restarts_of_all_validators_keep_blocks_empty() {
+    let mut chain = TestChain::new(0, &[257]);
+    let first_index = chain.run_start();
+    for _ in 0..8 {
+        chain.now_ms += 5_000;
+        (0..chain.stakes.len()).for_each(|index| chain.restart_validator(index));
+        chain.run_blocks(100, &[]);
+    }
+    let has_packed = chain.blocks[first_index..].iter().any(|block| !block.is_suspended);
+    assert!(has_packed, "recurring restarts suspend packing for 800 blocks");
+}
+
 /// A validator that is catching up signs TIMEOUTs but no ACKs, so leaders keep proposing.
 #[test]
 fn an_outage_with_proposals_misdates_no_payment() {
