@@ -39,6 +39,24 @@ pub fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexe
     }
 }
 
+/// Runs the removed validator 0 without a peer, until it has told the service manager that its start has ended.
+fn assert_start_ends_as_leaving(cluster: &LocalCluster) {
+    let socket_path = cluster.get_directory().get_path().join("notify.sock");
+    let socket = std::os::unix::net::UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["validator", "--config"]).arg(cluster.get_directory().get_config_path(0));
+    command.env("NOTIFY_SOCKET", socket_path).stderr(std::process::Stdio::null());
+    let (mut child, mut buffer) = (mesa_testnet::spawn_child(command).unwrap(), [0; 1024]);
+    let receive_message = || {
+        let length = socket.recv(&mut buffer).ok()?;
+        Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+    };
+    let message = std::iter::from_fn(receive_message).find(|message| message.contains("STATUS=leaving"));
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert!(message.as_ref().is_some_and(|message| message.contains("READY=1")), "{message:?}");
+}
+
 #[test]
 fn a_network_outlives_its_only_genesis_validator() {
     let parameters = ChainParameters {
@@ -70,6 +88,7 @@ fn a_network_outlives_its_only_genesis_validator() {
     network.confirm_payments(index);
 
     network.cluster.kill_all().unwrap();
+    assert_start_ends_as_leaving(&network.cluster);
     network.cluster.start_stopped().unwrap();
     network.cluster.restart_validator(0).unwrap();
     assert_retires(&mut network.cluster);

@@ -46,6 +46,12 @@ impl State {
         Self::Leaving,
     ];
 
+    /// Whether `systemctl start` returns in this state. A halt lasts until an operator acts, a repair may take hours, and
+    /// a leaving validator never becomes ready.
+    fn ends_start(self) -> bool {
+        matches!(self, Self::Ready | Self::Repairing | Self::Halted | Self::Leaving)
+    }
+
     pub(super) fn get_name(self) -> &'static str {
         match self {
             Self::Starting => "starting",
@@ -208,8 +214,7 @@ pub(super) fn report_condition(Condition { state, reason }: &Condition) {
     }
     let text = format!("{name}: {reason}").replace('\n', " ");
     let mut notifications = vec![NotifyState::Status(&text)];
-    // A halt lasts until an operator acts and a repair may take hours, so `systemctl start` must not wait for their end.
-    if matches!(state, State::Ready | State::Repairing | State::Halted) {
+    if state.ends_start() {
         notifications.push(NotifyState::Ready);
     }
     if let Err(error) = sd_notify::notify(&notifications) {
