@@ -48,7 +48,7 @@ use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
 use self::pruned_time::PrunedRange;
 use self::retention::RetentionHeights;
-use self::row::Row;
+use self::row::{ROW_BYTES, ROWS_FILE, Row};
 use self::volume::Volume;
 use crate::background::StopSignal;
 use crate::config::ReceiptsHasher;
@@ -173,6 +173,21 @@ impl History {
         history.check_structure()?;
         history.start_index_check()?;
         Ok(history)
+    }
+
+    /// Returns a height above which the history in `directory` has no row. It reads only file lengths.
+    pub fn read_height_bound(directory: &DataDirectory) -> Result<u64> {
+        let (history_path, mut height) = (directory.get_history_path(), 0);
+        for name in files::list_names(&history_path)? {
+            let Ok(first_height) = name.parse::<u64>() else { continue };
+            let path = history_path.join(name).join(ROWS_FILE);
+            let row_count = match path.metadata() {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                result => result.add_context("stat", &path)?.len() / ROW_BYTES as u64,
+            };
+            height = height.max((first_height + row_count).saturating_sub(1));
+        }
+        Ok(height)
     }
 
     fn list_volumes(&self) -> Vec<Arc<Volume>> {

@@ -27,6 +27,7 @@ use crate::DataDirectory;
 use crate::direct_io::{AppendBuffer, reset_unreadable_blocks};
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
+use crate::history::History;
 
 const WATERMARK_FILE: &str = "watermark";
 pub(crate) const SEGMENT_BYTES: u64 = 128 << 20;
@@ -201,7 +202,11 @@ impl BlockLog {
     ) -> Result<(Self, RecoveredLog)> {
         let path = directory.get_log_path();
         let reader = LogReader::new(directory);
-        let scan = LogScan::read(directory, above_height, &reader)?;
+        let mut scan = LogScan::read(directory, above_height, &reader)?;
+        if scan.find_new_damage().is_some() {
+            // The history still reads the intact payloads of a batch or segment that the scan has skipped.
+            scan.max_height = scan.max_height.max(History::read_height_bound(directory)?);
+        }
         let mut buffer = AppendBuffer::default();
         let (segment, safety_state) = match (scan.find_new_damage(), scan.tail, &scan.safety_state) {
             (None, Some((name, header, length)), Some(safety_state)) => {

@@ -244,3 +244,19 @@ fn known_issue_pruning_frees_nothing_of_the_last_log_segment() {
     assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..80)));
     assert!(count_log_bytes() < byte_count / 2, "pruning freed none of the log");
 }
+
+#[test]
+fn pruning_keeps_a_segment_with_a_damaged_start_while_the_history_reads_its_payloads() {
+    let model = ChainModel::new(100, 6);
+    let path = write_directory(&model);
+    let segment_path = path.path().join("log/000000000000-0000000000000000.segment");
+    let file = std::fs::File::options().write(true).open(&segment_path).unwrap();
+    file.write_all_at(&[0; 4096], 0).unwrap();
+    let config = StoreConfig { history_retention_blocks: Some(1000), ..build_config() };
+    let node = Node::start(path.path(), &model, config);
+    node.store.prune_history().unwrap();
+    assert!(segment_path.exists(), "pruning has deleted a segment within the retention");
+    for height in 20..=90 {
+        assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
+    }
+}
