@@ -11,8 +11,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use mesa_api::methods::{GetBlock, GetSignedHeight, GetSlot};
-use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, Response, SignedHeight, compute_height_digest};
-use mesa_client::ClientError;
+use mesa_api::{
+    Commitment, Context, ErrorCode, ReadOptions, Response, ServedResponse, SignedHeight,
+    compute_height_digest,
+};
+use mesa_client::{ClientError, Connection};
 use mesa_crypto::{Committee, SetHistory};
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
@@ -86,8 +89,16 @@ async fn fetch_unsigned_report(
         is_authenticated(address),
         "{address} has no method getSignedHeight; upgrade that validator, or reach it through TLS or a loopback address"
     );
-    // Without a minimum slot, a validator that is stale answers only after a quorum round.
-    let height = endpoint.read(&GetSlot {}, commitment.into()).await?.context.height;
+    // Without a minimum slot, a validator that is stale answers only after a quorum round, which covers finalized blocks.
+    let read_slot = |connection: Connection| async move {
+        connection.read_with_staleness(&GetSlot {}, commitment.into()).await
+    };
+    let ServedResponse { context: Context { height, .. }, stale, .. } =
+        endpoint.run_request(read_slot).await?;
+    ensure!(
+        stale.is_none() || commitment == Commitment::Finalized,
+        "{address} is stale, so it may lack confirmed blocks"
+    );
     if height == 0 {
         return Ok((0, BlockId::default()));
     }

@@ -237,7 +237,8 @@ impl Route<'_> {
                 backend.wait_until_readable(false, method.commitment.into()).await?;
                 let answer = move |backend: &Backend| {
                     let staleness = backend.get_staleness();
-                    Ok(responder.encode_response(signed_height::sign_height(backend, &method), staleness))
+                    let result = signed_height::sign_height(backend, &method, staleness.is_some());
+                    Ok(responder.encode_response(result, staleness))
                 };
                 backend.run_read(client, answer).await
             }

@@ -97,6 +97,14 @@ fn wait_until_halted(network: &mut PaymentCluster, index: usize) -> Status {
     network.cluster.wait_until_status(index, |status| status.node.readiness == Readiness::Halted).unwrap()
 }
 
+/// Halts every validator at a payment.
+pub fn halt_validators(network: &mut PaymentCluster) {
+    let payment = sign_payment(network);
+    inject_fault(network, "lost-write", 0..VALIDATOR_COUNT);
+    assert!(submit_payment(network, 0, &payment).contains("pending"));
+    (0..VALIDATOR_COUNT).for_each(|index| drop(wait_until_halted(network, index)));
+}
+
 /// Halts every validator at a payment, and resumes them. Returns whether the vetoed block is in the chain.
 fn halt_and_resume(network: &mut PaymentCluster) -> bool {
     let payment = sign_payment(network);

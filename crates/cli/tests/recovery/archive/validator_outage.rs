@@ -48,3 +48,27 @@ fn validators_with_empty_disks_do_not_stop_the_exchange_between_archives() {
     archive.start_process(&network.cluster, &[source.get_address()]);
     archive.wait_until_status(&network, |status| status.confirmed_height >= height);
 }
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn reports_of_stale_validators_do_not_make_an_archive_current() {
+    use mesa_client::api::StaleCause;
+    use mesa_client::api::methods::GetSlot;
+
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    crate::guard::halt_validators(&mut network);
+    archive.start_process(&network.cluster, &[]);
+    archive.wait_until_status(&network, |_| true);
+    let connection = network.runtime.block_on(Connection::connect(&archive.get_address())).unwrap();
+    let (options, start_time) = (ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS), Instant::now());
+    loop {
+        let response =
+            network.runtime.block_on(connection.read_with_staleness(&GetSlot {}, options)).unwrap();
+        let stale = response.stale.expect("the archive marks its answers while every validator is stale");
+        if stale.cause == StaleCause::Stalled {
+            break;
+        }
+        assert!(start_time.elapsed() < WAIT_TIMEOUT, "{stale:?}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
