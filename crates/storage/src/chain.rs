@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use mesa_types::{BlockHeader, BlockId, Confirmation, ExecutedBlock};
 
+use crate::history::block_file::BlockParts;
 use crate::history::keys::compute_index_entries;
 use crate::history::memory::MemoryIndex;
 
@@ -30,6 +31,11 @@ impl ChainEntry {
 
     pub fn get_summary(&self) -> BlockSummary {
         BlockSummary { header: *self.executed.block.get_header(), result: self.executed.result }
+    }
+
+    pub fn get_parts<'a>(&'a self, confirmation: Option<&'a Confirmation>) -> BlockParts<'a> {
+        let ExecutedBlock { block, result, receipts, .. } = &*self.executed;
+        BlockParts { block, result, receipts, confirmation }
     }
 
     pub fn get_index(&self) -> &MemoryIndex {

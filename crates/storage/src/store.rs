@@ -218,6 +218,25 @@ impl ChainStore {
             .inspect_err(|error| self.shared.report_failure(error.clone()))
     }
 
+    /// Makes the confirmed blocks up to `snapshot_height` durable in the history. Call it before a peer's snapshot at that
+    /// height is published: it finalizes them, and no later start replays them.
+    pub fn flush_below_snapshot(&self, snapshot_height: u64) -> Result<()> {
+        let (queues, Shared { history, stop, .. }) = (self.queues.lock(), &*self.shared);
+        // The history thread is idle from here on, because the lock excludes `finalize_block`.
+        wait_for_queue(&queues.as_ref().ok_or(StorageError::Closed)?.history);
+        stop.check_signal()?;
+        let chain = self.shared.load_chain();
+        let unfinalized =
+            chain.get_entries(chain.finalized_height, chain.get_position(ReadLevel::Confirmed).height);
+        let parts: Vec<_> = unfinalized
+            .iter()
+            .take_while(|entry| entry.get_position().height <= snapshot_height)
+            .map(|entry| entry.get_parts(entry.confirmation.get()))
+            .collect();
+        let result = history.store_blocks(&parts, None, stop).and_then(|()| history.write_checkpoint(stop));
+        result.inspect_err(|error| self.shared.report_failure(error.clone()))
+    }
+
     /// Stops and joins the background threads. Unfinished work is discarded, as in a crash.
     pub fn close(&self) {
         self.shared.stop.raise_signal(StorageError::Closed);
@@ -333,7 +352,9 @@ impl ChainStore {
         let result = history.store_trimmed_blocks(&parts, stop).and_then(|()| {
             let _guard = history.backfill_lock.lock();
             stop.check_signal()?;
-            history.store_blocks(&parts, None, stop)
+            history.store_blocks(&parts, None, stop)?;
+            // Peers delete their copies once this node is complete, and no later volume may exist to mark the gap's end.
+            if self.get_health().is_complete() { history.write_checkpoint(stop) } else { Ok(()) }
         });
         result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
         // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.

@@ -10,7 +10,6 @@ use crate::background::{PacedWriter, StopSignal, run_at_low_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
-use crate::history::block_file::BlockParts;
 use crate::history::{FIRST_COMPACT_RULES_VERSION, History};
 use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::schedule::SnapshotSchedule;
@@ -149,14 +148,8 @@ impl Shared {
             if confirmation.is_some() {
                 next_confirmation_height = height + empty_confirmation_interval;
             }
-            let parts = BlockParts {
-                block: &executed.block,
-                result: &executed.result,
-                receipts: &executed.receipts,
-                confirmation,
-            };
             self.history.store_blocks(
-                &[parts],
+                &[entry.get_parts(confirmation)],
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;

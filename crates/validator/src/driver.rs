@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     pub start: Instant,
     /// The log records that the replica has yet to replay, or `None` once it has.
     pub stored_records: Option<LogReplay>,
+    /// The core's confirmed tip after the last record that it has replayed.
+    pub replayed_height: u64,
     pub detached_blocks: DetachedBlocks,
     pub inbox: Inbox,
     pub peer_sender: PeerSender,
@@ -154,6 +156,7 @@ impl Driver {
                 self.detached_blocks.record_block(self.replica.get_core(), &proposal.block);
             }
             self.replica.handle_stored_entry(self.start.elapsed(), entry);
+            self.replayed_height = self.replica.get_core().get_confirmed_tip_height();
         }
         Ok(())
     }
@@ -167,6 +170,7 @@ impl Driver {
             let batch = LogBatch { entries: vec![LogEntry::Proposal(proposal.clone())], sequence: None };
             self.run_effect(Effect::AppendLog(batch))?;
             self.replica.handle_event(self.start.elapsed(), Event::Input(Input::StoredProposal(proposal)));
+            self.replayed_height = self.replica.get_core().get_confirmed_tip_height();
             // It ends the wait for events, so the next block follows at once.
             self.inbox.post_local(Input::Tick);
         }
@@ -222,6 +226,9 @@ impl Driver {
                 self.membership.adopt_set(proof.clone())?;
                 self.peer_sender.route_set_proof(&proof);
             }
+            // A snapshot would skip logged blocks that no peer may have. The core repeats its request.
+            Effect::CompareSnapshots
+                if self.store.get_position(ReadLevel::Confirmed).height < self.replayed_height => {}
             Effect::CompareSnapshots => self.sync.report_lag(),
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),

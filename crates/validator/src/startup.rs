@@ -195,6 +195,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         validator,
         start: Instant::now(),
         stored_records: Some(records),
+        replayed_height: 0,
         detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),
         peer_sender: peer_sender.clone(),

@@ -4,11 +4,11 @@ use std::process::Command;
 
 use mesa_client::Connection;
 use mesa_client::api::ReadOptions;
-use mesa_client::api::methods::GetRawBlocks;
+use mesa_client::api::methods::{GetRawBlocks, GetTransaction};
 use mesa_storage::Snapshot;
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::Hash;
-use mesa_validator::Tuning;
+use mesa_validator::{Config, Tuning};
 
 use crate::support::*;
 
@@ -58,6 +58,36 @@ fn catch_up_with_one_peer(seed: u64) {
 #[test]
 fn a_validator_at_any_height_reaches_the_tip_of_a_stalled_ledger_from_one_peer() {
     (2..6).for_each(catch_up_with_one_peer);
+}
+
+#[test]
+fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
+    let tuning =
+        Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
+    let cluster =
+        LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) });
+    let cluster = cluster.unwrap();
+    // Validator 3 neither prunes nor writes a snapshot, so only its log is durable.
+    let tuning = Tuning { core_count: Some(1), ..Tuning::default() };
+    Config { tuning, ..cluster.get_config(3).clone() }
+        .save(&cluster.get_directory().get_config_path(3))
+        .unwrap();
+    let mut network = PaymentCluster::resume(cluster, Vec::new());
+    network.confirm_payments(3);
+    network.wait_for_blocks(3, 1);
+    network.cluster.kill_validator(3).unwrap();
+    network.wait_for_blocks(0, 700);
+    network.cluster.restart_validator(3).unwrap();
+    network.wait_for_log_line(3, "a restart is required");
+    network.cluster.wait_until_ready().unwrap();
+    network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(3)).await.unwrap();
+        for (id, expected) in &network.payments {
+            let options = ReadOptions::CONFIRMED.with_min_slot(expected.slot);
+            let record = connection.read(&GetTransaction { id: *id }, options).await.unwrap().value;
+            assert_eq!(record.map(|record| record.height), Some(expected.height));
+        }
+    });
 }
 
 /// Damages a new payment in the log of validator 0, and returns whether a read of its block fails.

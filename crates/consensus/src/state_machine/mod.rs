@@ -219,6 +219,11 @@ impl Core {
         self.tree.get_base().height
     }
 
+    /// Returns the height of the highest known block that a quorum has confirmed, executed or not.
+    pub fn get_confirmed_tip_height(&self) -> u64 {
+        self.tree.get_confirmed_tip().height
+    }
+
     /// Whether `block_id` is the last finalized block or a known descendant of it.
     pub fn has_block(&self, block_id: BlockId) -> bool {
         self.tree.get(block_id).is_some()

@@ -9,6 +9,7 @@ mod retention;
 mod serving;
 mod snapshots;
 mod state;
+mod state_sync;
 mod time_descents;
 mod trimming;
 mod truncation;

@@ -94,6 +94,18 @@ impl std::fmt::Display for RestartRequired {
 
 impl std::error::Error for RestartRequired {}
 
+/// The reason to discard a downloaded snapshot.
+#[derive(Debug)]
+struct ReplayIsFaster;
+
+impl std::fmt::Display for ReplayIsFaster {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("replay will reach the downloaded snapshot before a restart would")
+    }
+}
+
+impl std::error::Error for ReplayIsFaster {}
+
 pub(crate) struct StateSync {
     pub directory: DataDirectory,
     pub store: Arc<ChainStore>,
@@ -244,6 +256,11 @@ impl StateSync {
             offers = collect_offers(fetcher, &self.list_peers());
         }
         let (directory, sets, protocol) = (&self.directory, &self.sets, &*self.protocol);
+        // Every start after the publication skips the blocks below the snapshot, also those that replay adds meanwhile.
+        let prepare_publication = |height| {
+            anyhow::ensure!(sample_replay().is_restart_faster(height), ReplayIsFaster);
+            Ok(self.store.flush_below_snapshot(height)?)
+        };
         let mut download = SnapshotDownload {
             fetcher,
             directory,
@@ -259,15 +276,12 @@ impl StateSync {
             sets,
             protocol,
             verify_file: &verify_snapshot_file,
+            prepare_publication: &prepare_publication,
         };
-        match download.install_snapshot(offers)? {
-            Some(height) if sample_replay().is_restart_faster(height) => {
-                return Err(RestartRequired::Snapshot { height }.into());
-            }
-            Some(height) => {
-                tracing::info!(height, "replay will reach the downloaded snapshot before a restart would")
-            }
-            None => fetcher.raise_timeouts(),
+        match download.install_snapshot(offers) {
+            Ok(Some(height)) => return Err(RestartRequired::Snapshot { height }.into()),
+            Ok(None) => fetcher.raise_timeouts(),
+            Err(error) => tracing::info!("{}", error.downcast::<ReplayIsFaster>()?),
         }
         Ok(())
     }

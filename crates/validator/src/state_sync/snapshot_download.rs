@@ -76,11 +76,13 @@ pub(super) struct SnapshotDownload<'a> {
     pub sets: &'a SetHistory,
     pub protocol: &'a Protocol,
     pub verify_file: &'a dyn Fn(&Path) -> Result<(), String>,
+    /// Is called with the height of the verified snapshot. An error prevents its publication, and ends the attempts.
+    pub prepare_publication: &'a dyn Fn(u64) -> anyhow::Result<()>,
 }
 
 impl SnapshotDownload<'_> {
     /// Tries `offers`, and returns the height of the one that it has published. The only errors are those of the local
-    /// disk, and a [`ChainConflict`].
+    /// disk, those of `prepare_publication`, and a [`ChainConflict`].
     pub fn install_snapshot(&mut self, offers: Offers) -> anyhow::Result<Option<u64>> {
         let mut attempts = plan_attempts(&offers);
         for min_bytes_per_second in MIN_BYTES_PER_SECOND {
@@ -89,7 +91,7 @@ impl SnapshotDownload<'_> {
                 let result = self.try_offer(offer, &sources, min_bytes_per_second);
                 let _ = std::fs::remove_file(self.directory.get_download_path());
                 let Err(error) = result else { return Ok(Some(offer.height)) };
-                if error.is::<LocalDiskError>() || error.is::<ChainConflict>() {
+                if error.is::<LocalDiskError>() || error.is::<ChainConflict>() || error.is::<Unprepared>() {
                     return Err(error);
                 }
                 tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error:#}");
@@ -125,6 +127,7 @@ impl SnapshotDownload<'_> {
         (self.verify_file)(&path).map_err(|reason| anyhow!("the auditor refuses the snapshot: {reason}"))?;
         // Replay continues during the download, so this comes last.
         check_snapshot_chain(self.chain, self.fetcher, self.sets, sources, &self.witnesses, &sidecar)?;
+        (self.prepare_publication)(offer.height).context(Unprepared)?;
         // Publishing checks that the file's header, whose `state_hash` is now verified, is the finalized one.
         match self.directory.publish_snapshot(&path, sidecar) {
             Err(error @ StorageError::Io { .. }) => Err(error).context(LocalDiskError),
@@ -167,6 +170,16 @@ fn verify_sidecar(
         headers.len()
     );
     Ok(sidecar)
+}
+
+/// Marks an error of `prepare_publication`.
+#[derive(Debug)]
+struct Unprepared;
+
+impl std::fmt::Display for Unprepared {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the downloaded snapshot is not published")
+    }
 }
 
 /// Marks an error that another peer cannot prevent.

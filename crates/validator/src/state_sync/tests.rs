@@ -143,6 +143,14 @@ fn download_from(behaviors: &[Behavior]) -> (bool, Vec<Behavior>) {
 }
 
 fn download_onto_chain(local_chain: &Chain, behaviors: &[Behavior]) -> (anyhow::Result<bool>, Vec<Behavior>) {
+    download_with_preparation(local_chain, behaviors, &|| Ok(()))
+}
+
+fn download_with_preparation(
+    local_chain: &Chain,
+    behaviors: &[Behavior],
+    prepare_publication: &dyn Fn() -> anyhow::Result<()>,
+) -> (anyhow::Result<bool>, Vec<Behavior>) {
     let (chain, temporary) = (Chain::new(), tempfile::tempdir().unwrap());
     let directory = DataDirectory::open(temporary.path(), chain.committee.get_chain_id()).unwrap();
     let last = chain.blocks.last().unwrap().summary;
@@ -218,6 +226,14 @@ fn download_onto_chain(local_chain: &Chain, behaviors: &[Behavior]) -> (anyhow::
         sets,
         protocol,
         verify_file: &verify_file,
+        prepare_publication: &|_| {
+            assert_eq!(
+                directory.list_snapshots().unwrap(),
+                [],
+                "the snapshot is published before its preparation"
+            );
+            prepare_publication()
+        },
     };
     let result = download.install_snapshot(offers).map(|height| height == Some(HEIGHT));
     let is_published = matches!(result, Ok(true));
@@ -230,6 +246,14 @@ fn download_onto_chain(local_chain: &Chain, behaviors: &[Behavior]) -> (anyhow::
     assert!(published == if is_published { vec![file.to_vec()] } else { vec![] });
     assert!(!directory.get_download_path().exists());
     (result, sources.lock().clone())
+}
+
+#[test]
+fn a_snapshot_is_not_published_if_its_preparation_fails() {
+    let refuse_snapshot = || Err(super::ReplayIsFaster.into());
+    let (result, _) =
+        download_with_preparation(&Chain::with_height(1), &[Behavior::Honest; 2], &refuse_snapshot);
+    assert!(result.unwrap_err().downcast::<super::ReplayIsFaster>().is_ok());
 }
 
 #[test]
