@@ -208,6 +208,10 @@ impl Backend {
             }
             Ok(response) if M::is_absent(&response.value) => {}
             Err(error) if error.get_name() == ErrorCode::NotFound => {}
+            // On a restored chain, these lookups report an absence as a permanent gap.
+            Err(error)
+                if error.data.is_permanent == Some(true)
+                    && [GetTransaction::NAME, FindTransactions::NAME, GetFills::NAME].contains(&M::NAME) => {}
             _ => return result,
         }
         let (name, state) = match cause {

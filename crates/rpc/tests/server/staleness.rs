@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::oneshot;
 
-use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH};
+use crate::chain::{INITIAL_BALANCE, ROOT_DEPTH, TestChain};
 use crate::support::*;
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -75,6 +75,21 @@ async fn stale_validator_denies_no_existence_and_marks_old_state() {
         let response = fixture.call_json(method, params).await;
         assert!(matches!(get_error_name(&response), None | Some("not_found")), "{method}: {response}");
         assert_eq!(response["result"].get("stale"), None);
+    }
+}
+
+#[tokio::test]
+async fn stale_validator_of_a_restored_chain_denies_no_transaction() {
+    let name = format!("second, after height 9 of chain {0} with result {0}", "1".repeat(64));
+    let fixture = Fixture::start_on(TestChain::with_first_nonce(&name, 4, 5), build_config()).await;
+    fixture.chain.controls.lock().unavailable = Some(Unavailable::CatchingUp);
+    for (method, mut params) in [
+        ("getTransaction", json!({ "id": "00".repeat(32) })),
+        ("findTransactions", json!({ "reference": "absent" })),
+        ("getFills", json!({ "wallet": 1 })),
+    ] {
+        params["minContextSlot"] = json!(0);
+        assert_eq!(get_error_name(&fixture.call_json(method, params).await), Some("catching_up"), "{method}");
     }
 }
 
