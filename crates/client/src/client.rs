@@ -189,7 +189,7 @@ impl Client {
             .map(|(_, response)| response)
     }
 
-    async fn read_checked<M: ReadMethod>(
+    pub(crate) async fn read_checked<M: ReadMethod>(
         &self,
         connection: Connection,
         method: &M,

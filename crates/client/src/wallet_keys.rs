@@ -4,10 +4,11 @@ use mesa_api::methods::GetWallet;
 use mesa_api::{ReadOptions, WalletInfo};
 use mesa_types::{PublicKey, WalletId};
 
+use crate::proof::require_condition;
 use crate::{Client, ClientError, Connection};
 
 impl Client {
-    /// Reads `wallet`, and proves its key, its trade key and its nonce.
+    /// Reads `wallet`, and proves its key and its trade key.
     pub async fn get_verified_wallet(&self, wallet: WalletId) -> Result<WalletInfo, ClientError> {
         Ok(self.retry_call(|connection| self.read_proven_keys(connection, wallet)).await?.0)
     }
@@ -19,10 +20,11 @@ impl Client {
             self.retry_race(|connection| self.read_proven_keys(connection, wallet)).await?;
         if has_had_policy
             && let Some((_, connection)) = self.find_second_validator(index).await
-            && let Ok(second) = connection.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await
-            && second.value.policy != info.policy
+            && let Ok(second) =
+                self.read_checked(connection, &GetWallet { wallet }, ReadOptions::CONFIRMED).await
+            && (second.value.key, &second.value.policy) != (info.key, &info.policy)
         {
-            let message = format!("two validators report different guardians of wallet {wallet}");
+            let message = format!("two validators report different guardians or keys of wallet {wallet}");
             return Err(ClientError::InvalidResponse(message));
         }
         Ok(info)
@@ -34,13 +36,18 @@ impl Client {
         connection: Connection,
         wallet: WalletId,
     ) -> Result<(WalletInfo, bool), ClientError> {
-        let state = connection.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+        let state =
+            self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
         let (info, options) = (state.value, ReadOptions::CONFIRMED.with_min_slot(state.context.slot));
         let error = || ClientError::InvalidResponse(format!("wallet {wallet} has no account"));
         let account = info.accounts.first().ok_or_else(error)?.id;
         let record = self.read_proven_wallet(&connection, wallet, account, options).await?.value;
         let trade_key = Some(record.trade_key).filter(|key| *key != PublicKey::ZERO);
-        let info = WalletInfo { key: record.key, trade_key, nonce: record.nonce, ..info };
+        // The proof may show a later state, whose keys must not be combined with the earlier guardians.
+        require_condition(
+            (info.key, info.trade_key) == (record.key, trade_key),
+            "the wallet's keys differ from the proven ones, or have just changed",
+        )?;
         Ok((info, record.get_policy_index().is_some()))
     }
 }

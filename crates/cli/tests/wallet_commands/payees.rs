@@ -77,11 +77,12 @@ fn forged_account_redirects_no_payment() {
     assert_eq!(shell.read_balance("carol", "USD"), "1000000.00");
 }
 
-/// Opens wallet 4 for `dave.json`, with a guardian.
-fn open_guarded_wallet(shell: &Shell) {
-    shell.run_text("keygen dave.json");
+/// Opens wallet 4 for `dave.json`, with a guardian, and returns its key.
+fn open_guarded_wallet(shell: &Shell) -> serde_json::Value {
+    let mut report = shell.run_json("keygen dave.json");
     shell.run_text("wallet open --key carol --new-key dave.json");
     shell.run_text("wallet set-guardians bob --key dave.json --sponsor carol");
+    report["key"].take()
 }
 
 fn remove_policy(wallet: &mut serde_json::Value) {
@@ -125,4 +126,23 @@ fn forged_keys_and_guardians_link_no_wallet() {
 
     shell.run_text("wallet remove-guardians --key dave.json --sponsor carol");
     shell.run_text(&format!("wallet link dave.json 4 --rpc {},{address}", proxy.address));
+}
+
+#[test]
+fn wallet_is_neither_linked_nor_found_from_two_states() {
+    let shell = Shell::start(1);
+    let key = open_guarded_wallet(&shell);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // The state before its previous owner named a guardian and gave the wallet that key.
+    proxy.alter_values("getWallet", |wallet| {
+        remove_policy(wallet);
+        wallet["key"] = json!("11".repeat(32));
+    });
+    shell.assert_failure(
+        &format!("wallet link dave.json 4 --rpc {}", proxy.address),
+        "differ from the proven",
+    );
+    proxy.alter_values("getWallet", |wallet| wallet["id"] = json!(3));
+    let command = format!("wallet find {} --rpc {}", key.as_str().unwrap(), proxy.address);
+    shell.assert_failure(&command, "response is invalid");
 }
