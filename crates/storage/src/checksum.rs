@@ -13,6 +13,13 @@ pub(crate) fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
     digest.finalize() as u32
 }
 
+/// Returns the little-endian value to XOR into the first 4 of `byte_count` bytes, to XOR `difference` into their checksum.
+pub(crate) fn compute_prefix(difference: u32, byte_count: usize) -> u32 {
+    const POLYNOMIAL: u32 = 0x82F6_3B78;
+    let unshift_bit = |state: u32, _| (state ^ ((state >> 31) * POLYNOMIAL)) << 1 | state >> 31;
+    (0..8 * byte_count).fold(difference, unshift_bit)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

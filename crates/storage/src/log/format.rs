@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_types::{BlockId, ChainId, Confirmation};
 
 use super::{LogRecord, StoredSafetyState};
-use crate::checksum::compute_checksum;
+use crate::checksum::{compute_checksum, compute_prefix};
 use crate::direct_io::AppendBuffer;
 use crate::error::Result;
 use crate::files::{self, Metadata};
@@ -76,6 +76,21 @@ impl Metadata for SegmentHeader {
 impl SegmentHeader {
     pub fn decode(segment: &[u8], path: &Path) -> Result<Self> {
         Self::decode_framed(&segment[..segment.len().min(SEGMENT_HEADER_BYTES)], path)
+    }
+
+    /// Derives a header that validates the batches of `segment` from its first batch, which has exactly one safety state
+    /// and so no payload. `previous_length` and `first_intact_sequence` are unknown, and 0.
+    pub fn reconstruct(segment: &[u8], chain_id: ChainId, sequence: u64) -> Option<Self> {
+        let (length, checksum) = decode_frame(segment.get(SECTOR_BYTES..)?)?;
+        let (record, record_length) =
+            decode_record(&segment[SECTOR_BYTES + FRAME_BYTES..], |_| Bytes::new())?;
+        if record_length != length || !matches!(record, DecodedRecord::Safety(_)) {
+            return None;
+        }
+        let header = Self { chain_id, sequence, salt: 0, previous_length: 0, first_intact_sequence: 0 };
+        // A CRC is linear, so every salt that yields this batch's checksum also yields those of the others.
+        let difference = checksum ^ header.compute_batch_checksum(SECTOR_BYTES, length);
+        Some(Self { salt: compute_prefix(difference, size_of::<[u64; 3]>()).into(), ..header })
     }
 
     fn compute_batch_checksum(&self, offset: usize, length: usize) -> u32 {

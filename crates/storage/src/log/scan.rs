@@ -126,8 +126,19 @@ impl LogScan {
     ) -> Result<()> {
         let path = name.get_path(&directory.get_log_path());
         self.max_height = self.max_height.max(name.prior_height);
-        let Some(header) = self.note_damage(name, SegmentHeader::decode(segment, &path))? else {
-            return Ok(());
+        let header = match SegmentHeader::decode(segment, &path) {
+            Err(error) if error.is_damage() => {
+                if !is_skipped(directory, name)?
+                    && let Some(header) =
+                        SegmentHeader::reconstruct(segment, directory.get_chain_id(), name.sequence)
+                {
+                    self.read_batches(name, &path, &header, segment, above_height, reader);
+                }
+                // This defect follows the batches, so none of their safety states counts as the latest.
+                self.defects.push((name.sequence, error.to_string()));
+                return Ok(());
+            }
+            result => result?,
         };
         directory.check_chain_id(&path, header.chain_id)?;
         if let Some((previous, _, length)) =
@@ -137,24 +148,8 @@ impl LogScan {
             self.defects
                 .push((sequence, format!("log segment {sequence} ends at {length}, expected {expected}")));
         }
-        let [mut offset, mut valid_length, mut last_batch_offset] = [SECTOR_BYTES; 3];
-        while offset < segment.len() {
-            let Some(length) = header.decode_batch_length(segment, offset) else {
-                offset += SECTOR_BYTES;
-                continue;
-            };
-            if offset != valid_length {
-                self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
-            }
-            let (batch_offset, records) = (offset, decode_batch(segment, name, offset + FRAME_BYTES, length));
-            offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
-            if let Some(records) = records {
-                (last_batch_offset, valid_length) = (batch_offset, offset);
-                records
-                    .into_iter()
-                    .for_each(|(record, location)| self.add_record(record, location, above_height, reader));
-            }
-        }
+        let (last_batch_offset, valid_length) =
+            self.read_batches(name, &path, &header, segment, above_height, reader);
         // The first batch is synced before the segment gets its name.
         if valid_length == SECTOR_BYTES || !is_unwritten_or_torn(&header, segment, valid_length) {
             self.report_defect(name, &path, format!("the batch at offset {valid_length} is invalid"));
@@ -167,6 +162,37 @@ impl LogScan {
         self.last_batch_offset = has_zero_tail.then_some(last_batch_offset as u64);
         self.tail = Some((name, header, valid_length as u64));
         Ok(())
+    }
+
+    /// Adds the records of the valid batches. Returns the start and the end of the last one.
+    fn read_batches(
+        &mut self,
+        name: SegmentName,
+        path: &Path,
+        header: &SegmentHeader,
+        segment: &[u8],
+        above_height: u64,
+        reader: &LogReader,
+    ) -> (usize, usize) {
+        let [mut offset, mut valid_length, mut last_batch_offset] = [SECTOR_BYTES; 3];
+        while offset < segment.len() {
+            let Some(length) = header.decode_batch_length(segment, offset) else {
+                offset += SECTOR_BYTES;
+                continue;
+            };
+            if offset != valid_length {
+                self.report_defect(name, path, format!("the batch at offset {valid_length} is invalid"));
+            }
+            let (batch_offset, records) = (offset, decode_batch(segment, name, offset + FRAME_BYTES, length));
+            offset += (FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES);
+            if let Some(records) = records {
+                (last_batch_offset, valid_length) = (batch_offset, offset);
+                records
+                    .into_iter()
+                    .for_each(|(record, location)| self.add_record(record, location, above_height, reader));
+            }
+        }
+        (last_batch_offset, valid_length)
     }
 
     /// Only a start from genesis, or from a snapshot that was restored from a backup, reaches a compacted segment.
@@ -236,6 +262,13 @@ impl LogScan {
             }
         }
     }
+}
+
+/// Whether an earlier open has continued the log without the records of the segment `name`. A restart (rule R4) may have
+/// abandoned them since.
+fn is_skipped(directory: &DataDirectory, name: SegmentName) -> Result<bool> {
+    let names = SegmentName::list_segments(&directory.get_log_path())?;
+    Ok(names.iter().any(|other| other.sequence > name.sequence && other.prior_height <= name.prior_height))
 }
 
 /// Returns the proposals and confirmations before the first invalid batch of `segment`, and the offset of that batch.

@@ -216,6 +216,35 @@ fn damage_keeps_the_other_batches_and_is_reported_until_a_new_state_is_appended(
 }
 
 #[test]
+fn a_damaged_segment_header_costs_the_safety_state_and_no_record() {
+    let fixture = Fixture::new();
+    let (files, _) = fixture.write_batches(6, 4000).pop().unwrap();
+    let expected = Vec::from_iter((1..=6).map(|height| build_proposal(height, 1200)));
+    let names = Vec::from_iter(files.keys().filter(|name| name.ends_with(".segment")));
+    for (index, name) in names.iter().enumerate() {
+        let mut damaged = files.clone();
+        damaged.get_mut(*name).unwrap()[..SECTOR_BYTES].fill(0xFF);
+        assert_eq!(fixture.recover_signer_state(&damaged).is_none(), index + 1 == names.len(), "{name}");
+        assert!(is_lost(&fixture.recover_from(&damaged)));
+        assert_eq!(fixture.open(0).1.records, expected, "{name}");
+    }
+}
+
+#[test]
+fn the_records_of_a_segment_that_an_earlier_open_skipped_do_not_return() {
+    let fixture = Fixture::new();
+    let mut files = fixture.write_batches(2, 4000).pop().unwrap().0;
+    let (mut log, _) = fixture.open(0);
+    log.start_segment().unwrap();
+    log.append_records(&[build_proposal(3, 1200)]).unwrap();
+    let state = StoredSafetyState::Lost { reason: "skipped".into() };
+    ActiveSegment::create_first(&fixture.directory, 2, 2, &state, &mut AppendBuffer::default()).unwrap();
+    files.extend(fixture.read_files());
+    files.values_mut().nth(1).unwrap()[0] ^= 1;
+    assert_eq!(fixture.recover_from(&files).records, [1, 2].map(|height| build_proposal(height, 1200)));
+}
+
+#[test]
 fn open_does_not_read_segments_below_the_height() {
     let fixture = Fixture::new();
     let (files, _) = fixture.write_batches(8, 4000).pop().unwrap();

@@ -28,7 +28,10 @@ impl BlockLog {
         let Some(first) = scan.locations.first() else { return Ok(()) };
         let path = first.segment.get_path(&log_path);
         let segment = DirectReader::open(&path)?.read_readable_blocks()?;
-        let header = SegmentHeader::decode(&segment, &path)?;
+        let header = SegmentHeader::decode(&segment, &path).or_else(|error| {
+            SegmentHeader::reconstruct(&segment, directory.get_chain_id(), first.segment.sequence)
+                .ok_or(error)
+        })?;
         let batch_offset = (0..first.offset as usize)
             .step_by(SECTOR_BYTES)
             .rfind(|offset| header.decode_batch_length(&segment, *offset).is_some())
