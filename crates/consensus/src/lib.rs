@@ -52,7 +52,7 @@ pub use message::{
     SignedHistory,
 };
 pub use protocol::{Protocol, TOWER_DEPTH};
-pub use restart_point::{RestartError, RestartPlan, RestartPoint, StoredChain};
+pub use restart_point::{MAX_DETACHED_BLOCKS, RestartError, RestartPlan, RestartPoint, StoredChain};
 #[cfg(feature = "fault-injection")]
 pub use rules::SafetyRule;
 pub use safety_state::{HaltReason, SafetyState};

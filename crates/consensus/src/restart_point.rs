@@ -13,7 +13,7 @@ use borsh::BorshDeserialize;
 use mesa_types::{BlockHeader, BlockId, ChainId, Slot};
 
 pub use self::plan::RestartPlan;
-pub use self::stored_chain::StoredChain;
+pub use self::stored_chain::{MAX_DETACHED_BLOCKS, StoredChain};
 use crate::message::{DecodeError, Proposal, strip_version};
 use crate::safety_state::MAX_RESTART_BLOCKS;
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
@@ -33,11 +33,11 @@ pub struct RestartPoint {
     pub headers: Vec<BlockHeader>,
     /// Higher certificates, whose blocks it cannot replay.
     pub higher_certificates: Vec<Arc<BlockCertificate>>,
-    /// If its log has a hole: the headers from the highest certified block in it down to the hole, newest first.
+    /// If its log has a hole: the headers of all its blocks above `certificate`, oldest first.
     pub detached_headers: Vec<BlockHeader>,
     /// Its highest timeout certificate.
     pub timeout_certificate: Option<Arc<TimeoutCertificate>>,
-    /// Its blocks in consecutive slots above `certificate` and `detached_headers`, oldest first. They include its last acked one.
+    /// Its blocks in consecutive slots above its highest certified one, oldest first. They include its last acked one.
     pub acked_chain: Vec<Proposal>,
     /// Whether it can replay `acked_chain`, which an earlier restart may have put into its log.
     pub is_acked_chain_linked: bool,
@@ -113,6 +113,23 @@ impl RestartPoint {
     pub fn iter_certificates(&self) -> impl Iterator<Item = &BlockCertificate> {
         let attached = self.timeout_certificate.iter().map(|proof| &proof.certificate);
         attached.chain(self.higher_certificates.iter().chain([&self.certificate]).map(Arc::as_ref))
+    }
+
+    /// Returns the highest height of `detached_headers` below the hole that precedes the certified block at `min_slot`.
+    pub fn find_height_below_last_hole(&self, chain_id: ChainId) -> Option<u64> {
+        let certificate =
+            self.iter_certificates().find(|certificate| certificate.get_slot() == self.min_slot)?;
+        let (mut expected_id, mut lowest_slot) = (certificate.get_block_id(), self.min_slot);
+        for header in self.detached_headers.iter().rev() {
+            if header.compute_id(&chain_id) == expected_id {
+                (expected_id, lowest_slot) = (header.parent_id, header.slot);
+            }
+        }
+        self.detached_headers
+            .iter()
+            .filter(|header| header.slot < lowest_slot)
+            .map(|header| header.height)
+            .max()
     }
 
     /// Iterates over `headers`, with their ids, for as long as `certificate` proves them.

@@ -605,6 +605,28 @@ fn a_plan_keeps_the_blocks_below_a_hole_that_no_other_export_reaches_once_that_l
 }
 
 #[test]
+fn a_plan_joins_logs_whose_holes_alternate_or_precede_many_blocks() {
+    let harness = Harness::start(SignatureScheme::Ed25519, 4);
+    // Only the last blocks have certificates, which are slow to sign.
+    let mut chain: Vec<Proposal> = Vec::new();
+    for slot in 4..17_004 {
+        let certificate =
+            chain.last().filter(|_| slot > 17_000).map(|parent| harness.build_certificate(parent));
+        let proposal = harness.sign_block(&harness.build_template(slot, chain.last()), 0);
+        chain.push(Proposal { proofs: Arc::new(Proofs { certificate, ..Proofs::default() }), ..proposal });
+    }
+    for missing_indexes in [[vec![10], vec![20]], [vec![16_900, 10], vec![16_800]]] {
+        let points = missing_indexes.clone().map(|indexes| {
+            let mut log = chain.clone();
+            indexes.into_iter().for_each(|index| drop(log.remove(index)));
+            read_point(&harness, None, &log)
+        });
+        let actual = build_plan(&harness, &points).map(|plan| plan.get_certified_slot());
+        assert_eq!(actual, Ok(Slot(17_002)), "the logs lack {missing_indexes:?}");
+    }
+}
+
+#[test]
 fn a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves() {
     // In the second chain, the first abandoned block is above the fence, like a new one.
     for slots in [[4, 5, 6, 7], [4, 12, 13, 14]] {

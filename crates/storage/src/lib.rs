@@ -45,4 +45,4 @@ pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;
 pub use store::ChainStore;
-pub use truncation::truncate_chain;
+pub use truncation::{find_last_history_block, truncate_chain, truncate_history};

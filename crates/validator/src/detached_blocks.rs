@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use mesa_consensus::{Core, Proposal};
+use mesa_consensus::{Core, MAX_DETACHED_BLOCKS, Proposal};
 use mesa_storage::LogReader;
 use mesa_types::{Block, BlockId, ChainId};
 
-/// About 100 MB. Further blocks must come from peers.
-const MAX_BLOCK_COUNT: usize = 1 << 20;
 /// The next block is searched among this many of the lowest, which include the unfinalized forks.
 const MAX_SEARCHED_COUNT: usize = 256;
 
@@ -25,7 +23,7 @@ impl DetachedBlocks {
     /// Notes a logged `block` that `core` is about to replay, if it lacks the parent.
     pub fn record_block(&mut self, core: &Core, block: &Block) {
         let header = block.get_header();
-        if !core.has_block(header.parent_id) && self.blocks.len() < MAX_BLOCK_COUNT {
+        if !core.has_block(header.parent_id) && self.blocks.len() < MAX_DETACHED_BLOCKS {
             self.blocks.insert((header.height, block.get_id(), header.parent_id));
         }
     }

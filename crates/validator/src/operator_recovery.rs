@@ -14,16 +14,17 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::{
-    CommitteeAuthenticator, Proposal, RestartError, RestartPoint, SafetyState, StoredChain,
+    CommitteeAuthenticator, Proposal, RestartError, RestartPlan, RestartPoint, SafetyState, StoredChain,
 };
 use mesa_crypto::Committee;
-use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord};
+use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, find_last_history_block};
 use mesa_types::{Hash, Slot, ValidatorId};
 use serde::Serialize;
 
 use self::admission::Witness;
 pub(crate) use self::admission::{AdmissionRequest, AppliedPlan};
 use self::applied_exports::AppliedExports;
+use self::export::HistoryTip;
 pub use self::export::RestartExport;
 use self::merge::{MergedExports, merge_exports};
 pub use self::truncation::truncate_log;
@@ -33,6 +34,9 @@ use crate::restore::{decode_safety_state, verify_snapshot_file};
 
 /// The number of hexadecimal digits of a plan's digest that operators compare.
 const PLAN_ID_LENGTH: usize = 16;
+/// Without its set proofs, a disk has neither the id of a joined validator nor the keys of its certificates.
+const SET_PROOFS_REMEDY: &str = "If its file validator-sets is damaged or missing, copy that file from any validator \
+                                 or archive, or start the validator until it has rebuilt the file";
 
 /// The choices that every operator must make alike.
 #[derive(Clone, Debug, Default)]
@@ -60,12 +64,29 @@ fn lock_directory(config: &Config, identity: &Identity) -> anyhow::Result<DataDi
     DataDirectory::open(&config.data_directory, identity.chain_id).context("stop the validator first")
 }
 
+/// Like [`Identity::load`], with the remedy for lost set proofs.
+fn load_exporter(config: &Config) -> anyhow::Result<Identity> {
+    let identity = Identity::read_files(config)?;
+    let (key, latest) = (identity.keys.get_public_key(), identity.sets.get_latest());
+    let validator = latest.find_validator(&key).with_context(|| {
+        format!(
+            "key {key} of {} is not in validator set {}, the last one in {}. {SET_PROOFS_REMEDY}, and export it again. \
+             If the directory is empty, list it as lost",
+            config.key_file.display(),
+            latest.get_set().number,
+            config.data_directory.display()
+        )
+    })?;
+    Ok(Identity { validator, ..identity })
+}
+
 /// What the directory of a stopped validator holds.
 struct Disk {
     log: BlockLog,
     state: Option<SafetyState>,
     point: RestartPoint,
     has_blocks: bool,
+    history_tip: Option<HistoryTip>,
     /// See [`StoredChain::get_replayed_heights`].
     replayed_heights: RangeInclusive<u64>,
 }
@@ -107,7 +128,9 @@ impl Disk {
         let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
         let point =
             chain.build_point(&identity.build_protocol(), &authenticator, state.as_ref(), read_proposal)?;
-        Ok(Self { log, state, point, has_blocks, replayed_heights })
+        let history_tip = find_last_history_block(directory, u64::MAX)?
+            .map(|last| HistoryTip { slot: last.slot, block_id: last.block_id });
+        Ok(Self { log, state, point, has_blocks, history_tip, replayed_heights })
     }
 
     /// Returns the signer state, unless it is lost or only marks a recovery (rule R3).
@@ -132,18 +155,18 @@ pub fn clear_halt(config: &Config) -> anyhow::Result<String> {
 
 /// Reads the restart point of a stopped validator that has its signer state or blocks.
 pub fn export_restart_point(config: &Config) -> anyhow::Result<RestartExport> {
-    let identity = Identity::load(config)?;
+    let identity = load_exporter(config)?;
     let (validator, directory) = (identity.validator, lock_directory(config, &identity)?);
     let disk = Disk::read(&directory, &identity)?;
     directory.bind_owner(DirectoryOwner::Validator(validator))?;
     let state = disk.get_intact_state();
     ensure!(
-        state.is_some() || disk.has_blocks,
+        state.is_some() || disk.has_blocks || disk.history_tip.is_some(),
         "validator {validator} lost its signer state and has no blocks; list it as lost"
     );
     // Validators that applied different plans must be able to repeat the procedure.
     let is_intact = state.is_some_and(|state| !state.is_restart_pending());
-    Ok(RestartExport::new(&identity, &disk.point, is_intact))
+    Ok(RestartExport::new(&identity, &disk.point, disk.history_tip, is_intact))
 }
 
 /// Sets a stopped validator to resume from the highest certified block that the exports in `files` hold. If it fails,
@@ -156,7 +179,7 @@ pub fn apply_restart_points(
     let exports = files.iter().map(|path| RestartExport::read(path)).collect::<anyhow::Result<Vec<_>>>()?;
     let identity = Identity::read_files(config)?;
     let directory = lock_directory(config, &identity)?;
-    let MergedExports { plan, sets } = merge_exports(&identity, &exports, options)?;
+    let MergedExports { plan, sets, max_slot } = merge_exports(&identity, &exports, options)?;
     let (key, latest) = (identity.keys.get_public_key(), sets.get_latest());
     let validator = latest.find_validator(&key).with_context(|| {
         format!(
@@ -170,6 +193,13 @@ pub fn apply_restart_points(
     let mut disk = Disk::read(&directory, &identity)?;
     plan.check_disk(validator, &disk.point, disk.state.as_ref())
         .map_err(|error| describe_disk_error(config, &error))?;
+    if let Some(actual) = disk.history_tip.and_then(|tip| tip.get_abandoned_slot(&plan))
+        && actual > max_slot
+    {
+        let error = RestartError::AheadOfPlan { actual, expected: max_slot };
+        return Err(describe_disk_error(config, &error));
+    }
+    let last_history_height = find_last_kept_height(config, &directory, &plan)?;
     if let Some(export) = exports.iter().find(|export| export.key == key) {
         ensure!(
             export.certified_slot <= disk.point.certificate.get_slot()
@@ -185,6 +215,7 @@ pub fn apply_restart_points(
 
     let witness = select_witness(&latest, &exports);
     directory.bind_owner(DirectoryOwner::Validator(validator))?;
+    mesa_storage::truncate_history(&directory, last_history_height)?;
     let is_rebuilt = disk.get_intact_state().is_none();
     let state = plan.build_state(disk.state);
     applied_plan.record_plan(plan.get_certified_slot(), state.get_fence(), witness, is_rebuilt)?;
@@ -206,6 +237,28 @@ pub fn apply_restart_points(
     })
 }
 
+/// Returns the height above which the history must not keep a block, because the chain of `plan` may have another one.
+fn find_last_kept_height(
+    config: &Config,
+    directory: &DataDirectory,
+    plan: &RestartPlan,
+) -> anyhow::Result<u64> {
+    let mut height = plan.get_certified_height();
+    while let Some(stored) = find_last_history_block(directory, height)? {
+        match plan.find_block_id(stored.height) {
+            Some(expected) if expected != stored.block_id => height = stored.height - 1,
+            // The chains fork below the plan's known ancestors.
+            None if height < plan.get_certified_height() => {
+                let error =
+                    RestartError::ConflictingChain { height: height + 1, slot: plan.get_certified_slot() };
+                return Err(describe_disk_error(config, &error));
+            }
+            _ => break,
+        }
+    }
+    Ok(height)
+}
+
 /// Returns the exporter with the lowest id, among the members of `latest` if any has an export.
 fn select_witness(latest: &Committee, exports: &[RestartExport]) -> Option<Witness> {
     let witnesses = exports.iter().filter_map(|export| {
@@ -220,7 +273,7 @@ fn describe_disk_error(config: &Config, error: &RestartError) -> anyhow::Error {
     match error {
         RestartError::AheadOfPlan { .. } => anyhow!(
             "{error}; the exports are out of date, or lack this disk. Export every validator again, this one too, and \
-             apply the new files everywhere. If the ledger has resumed without this validator, empty {path} and start it instead"
+             apply the new files everywhere. {SET_PROOFS_REMEDY} first. If the ledger has resumed without this validator, empty {path} and start it instead"
         ),
         _ => anyhow!(
             "{error}; this disk or the export of that slot missed an earlier restart. Empty the data directory of the \

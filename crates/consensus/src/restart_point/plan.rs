@@ -199,6 +199,17 @@ impl RestartPlan {
         self.ancestors.iter().any(|(_, ancestor)| ancestor.block_id == block_id)
     }
 
+    /// Returns the height of the certified block.
+    pub fn get_certified_height(&self) -> u64 {
+        self.ancestors.first().map_or(0, |(height, _)| *height)
+    }
+
+    /// Returns the id at `height` among the certified block and its known ancestors.
+    pub fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        let index = usize::try_from(self.get_certified_height().checked_sub(height)?).ok()?;
+        self.ancestors.get(index).map(|(_, ancestor)| ancestor.block_id)
+    }
+
     /// Whether only an abandoned block has scheduled the set of `proof`. A block below the known ancestors counts as kept.
     pub fn is_set_abandoned(&self, proof: &SetProof) -> bool {
         let vote = &proof.confirmation.vote;

@@ -1,5 +1,6 @@
 //! Finds out what a start would replay from one disk, without executing it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ use crate::window::get_next_slot;
 
 /// The limit on [`RestartPoint::headers`], by which a plan finds conflicting chains: about 2 MB.
 const MAX_HEADER_COUNT: usize = 16_384;
+/// The limit on the blocks above a hole that a start keeps track of (about 100 MB), and so on [`RestartPoint::detached_headers`].
+pub const MAX_DETACHED_BLOCKS: usize = 1 << 20;
 
 /// The snapshots and the log of a stopped validator.
 pub struct StoredChain {
@@ -122,8 +125,8 @@ impl StoredChain {
         };
         let (logged, (snapshot_slot, finality)) = (find_logged(false), self.snapshot.clone().unzip());
         let min_slot = logged.as_ref().map(|certificate| certificate.get_slot()).max(snapshot_slot);
-        let detached_headers =
-            logged.as_ref().map_or(Vec::new(), |logged| self.list_detached_headers(logged.get_block_id()));
+        let detached_id =
+            logged.as_ref().map(|logged| logged.get_block_id()).filter(|block_id| !self.is_linked(*block_id));
         let certificates =
             [logged, find_logged(true), finality, state.map(|state| state.highest_certificate.clone())];
         let mut certificates = Vec::from_iter(certificates.into_iter().flatten());
@@ -137,8 +140,11 @@ impl StoredChain {
             self.headers.get(&header.parent_id)
         });
         let (mut tip, mut certified_slot) = (self.tip, certificate.get_slot().max(self.base.slot));
+        let detached_headers = detached_id.map_or(Vec::new(), |_| self.list_headers_above(certified_slot));
         // No plan below `min_slot` includes this disk, so only the blocks above the hole can be candidates.
-        if let Some(header) = detached_headers.first().filter(|header| header.slot > certified_slot) {
+        if let Some(header) =
+            detached_id.and_then(|id| self.detached.get(&id)).filter(|header| header.slot > certified_slot)
+        {
             let detached = self.detached.iter().map(|(id, header)| Ack { slot: header.slot, block_id: *id });
             (tip, certified_slot) = (detached.fold(tip, Ack::max), header.slot);
         }
@@ -157,12 +163,11 @@ impl StoredChain {
         })
     }
 
-    /// Lists `block_id` and its ancestors, for as long as they are logged and do not descend from the base.
-    fn list_detached_headers(&self, block_id: BlockId) -> Vec<BlockHeader> {
-        let find_header =
-            |id| self.detached.get(&id).filter(|header| header.slot > self.base.slot && !self.is_linked(id));
-        let headers = std::iter::successors(find_header(block_id), |header| find_header(header.parent_id));
-        headers.take(MAX_HEADER_COUNT).copied().collect()
+    /// Lists the logged blocks above `slot`, oldest first. Those between two holes may fill a hole of another log.
+    fn list_headers_above(&self, slot: Slot) -> Vec<BlockHeader> {
+        let blocks = self.headers.iter().chain(&self.detached).filter(|(_, header)| header.slot > slot);
+        let sorted = BTreeMap::from_iter(blocks.map(|(id, header)| ((header.slot, id), *header)));
+        sorted.into_values().take(MAX_DETACHED_BLOCKS).collect()
     }
 
     /// Reads the highest logged block, `tip`, and its ancestors in consecutive slots above `certified_slot`, since the log may

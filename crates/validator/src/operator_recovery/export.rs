@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use mesa_consensus::RestartPoint;
-use mesa_types::{ChainId, Hash, PublicKey, SetProof, Slot, ValidatorId};
+use mesa_consensus::{RestartPlan, RestartPoint};
+use mesa_types::{BlockId, ChainId, Hash, PublicKey, SetProof, Slot, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Identity;
@@ -27,6 +27,8 @@ pub struct RestartExport {
     pub is_intact: bool,
     /// The Unix time of the export.
     pub timestamp_ms: u64,
+    /// The last block in its history.
+    pub(super) history_tip: Option<HistoryTip>,
     /// Its encoded restart point, which carries the format version.
     #[serde(with = "hex")]
     point: Vec<u8>,
@@ -35,17 +37,39 @@ pub struct RestartExport {
     set_proofs: Vec<String>,
 }
 
+/// The last block of a history. A log that has lost blocks ends below it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct HistoryTip {
+    pub slot: Slot,
+    pub block_id: BlockId,
+}
+
+impl HistoryTip {
+    /// Returns its slot if it is above the certified block of `plan`, and none of the plan's uncertified blocks.
+    pub fn get_abandoned_slot(self, plan: &RestartPlan) -> Option<Slot> {
+        let is_proposed =
+            plan.get_proposals().iter().any(|proposal| proposal.block.get_id() == self.block_id);
+        (self.slot > plan.get_certified_slot() && !is_proposed).then_some(self.slot)
+    }
+}
+
 fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl RestartExport {
-    pub(super) fn new(identity: &Identity, point: &RestartPoint, is_intact: bool) -> Self {
+    pub(super) fn new(
+        identity: &Identity,
+        point: &RestartPoint,
+        history_tip: Option<HistoryTip>,
+        is_intact: bool,
+    ) -> Self {
         Self {
             chain_id: identity.chain_id,
             validator: identity.validator,
             key: identity.keys.get_public_key(),
             certified_slot: point.certificate.get_slot(),
+            history_tip,
             is_intact,
             timestamp_ms: get_unix_time().as_millis() as u64,
             point: point.encode(),

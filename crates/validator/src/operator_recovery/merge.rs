@@ -7,7 +7,7 @@ use mesa_consensus::{CommitteeAuthenticator, Protocol, RestartError, RestartPlan
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::Slot;
 
-use super::{RestartExport, RestartOptions};
+use super::{RestartExport, RestartOptions, SET_PROOFS_REMEDY};
 use crate::identity::Identity;
 use crate::membership::list_members;
 
@@ -15,6 +15,8 @@ pub(super) struct MergedExports {
     pub plan: RestartPlan,
     /// The sets that the plan's chain has scheduled.
     pub sets: SetHistory,
+    /// The plan's certified slot, or the highest one that the operators have agreed to give up.
+    pub max_slot: Slot,
 }
 
 pub(super) fn merge_exports(
@@ -33,7 +35,10 @@ pub(super) fn merge_exports(
     let plan = RestartPlan::new(&protocol, &authenticator, &points, options.approved_version)
         .map_err(|(index, error)| describe_plan_error(&exports[index], error))?;
 
-    let (slot, mut abandoned_slot) = (plan.get_certified_slot(), plan.get_abandoned_slot());
+    let slot = plan.get_certified_slot();
+    let history_slot =
+        exports.iter().filter_map(|export| export.history_tip?.get_abandoned_slot(&plan)).max();
+    let mut abandoned_slot = plan.get_abandoned_slot().max(history_slot);
     let sets = SetHistory::new(identity.sets.get_committee(Slot(0)));
     for proof in exported_sets.list_proofs(1) {
         if plan.is_set_abandoned(&proof) {
@@ -64,7 +69,7 @@ pub(super) fn merge_exports(
     let is_needed =
         abandoned_slot.is_some() || !committees.iter().all(|committee| has_quorum(committee, exports));
     ensure!(is_needed, "the survivors are a quorum; start every validator normally");
-    Ok(MergedExports { plan, sets })
+    Ok(MergedExports { plan, sets, max_slot: abandoned_slot.unwrap_or(slot) })
 }
 
 /// Verifies the set proofs of `exports`, and returns the longest sequence.
@@ -131,12 +136,18 @@ fn describe_plan_error(export: &RestartExport, error: RestartError) -> anyhow::E
         RestartError::AheadOfPlan { .. } => anyhow!(
             "validator {validator} cannot resume: {error}, because no export holds all the blocks between them. Add any \
              missing export. If it has just downloaded a snapshot, move that out of its snapshots directory and export \
-             it again. Otherwise export it with --truncate-log, which keeps its blocks below the missing one. If this \
-             error remains, empty the data directory of validator {validator} and list it as lost"
+             it again. Otherwise export it with --truncate-log, which gives up its blocks above its last hole. If that \
+             truncates nothing, empty the data directory of validator {validator} and list it as lost"
         ),
         RestartError::ConflictingChain { .. } => anyhow!(
             "validator {validator} cannot resume: {error}. One of the two chains missed an earlier restart; empty the data \
              directories that hold it, and list their validators as lost"
+        ),
+        RestartError::InvalidCertificate { .. }
+        | RestartError::InvalidTimeoutCertificate { .. }
+        | RestartError::InvalidBlock { .. } => anyhow!(
+            "the export of validator {validator} is invalid: {error}. {SET_PROOFS_REMEDY}, and export it again. Otherwise \
+             list it as lost"
         ),
         error => anyhow::Error::new(error).context(export.describe_invalid()),
     }

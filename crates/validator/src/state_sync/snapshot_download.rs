@@ -9,8 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use mesa_consensus::Protocol;
 use mesa_crypto::SetHistory;
-use mesa_storage::{DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError};
-use mesa_types::ValidatorId;
+use mesa_storage::{
+    BlockSummary, ChainPosition, DataDirectory, SnapshotHeader, SnapshotSidecar, StorageError,
+    find_last_history_block,
+};
+use mesa_types::{BlockId, ValidatorId};
 use rand::seq::SliceRandom;
 
 use super::chain_conflict::{ChainConflict, LocalChain, Witnesses, check_snapshot_chain};
@@ -128,6 +131,11 @@ impl SnapshotDownload<'_> {
         // Replay continues during the download, so this comes last.
         check_snapshot_chain(self.chain, self.fetcher, self.sets, sources, &self.witnesses, &sidecar)?;
         (self.prepare_publication)(offer.height).context(Unprepared)?;
+        // A start from the snapshot serves the history below it, which extends beyond a log that has lost blocks.
+        let last_stored = find_last_history_block(self.directory, offer.height).context(LocalDiskError)?;
+        if let Some(stored) = last_stored.filter(|stored| stored.height > self.chain.get_confirmed_height()) {
+            check_snapshot_chain(&stored, self.fetcher, self.sets, sources, &self.witnesses, &sidecar)?;
+        }
         // Publishing checks that the file's header, whose `state_hash` is now verified, is the finalized one.
         match self.directory.publish_snapshot(&path, sidecar) {
             Err(error @ StorageError::Io { .. }) => Err(error).context(LocalDiskError),
@@ -147,6 +155,21 @@ impl SnapshotDownload<'_> {
                 completion.bytes.and_then(|bytes| verify_sidecar(self.sets, self.protocol, &bytes, height));
         }
         result
+    }
+}
+
+/// A chain of which only the last block is known.
+impl LocalChain for ChainPosition {
+    fn get_confirmed_height(&self) -> u64 {
+        self.height
+    }
+
+    fn find_summary(&self, _height: u64) -> Option<BlockSummary> {
+        None
+    }
+
+    fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        (height == self.height).then_some(self.block_id)
     }
 }
 

@@ -208,6 +208,10 @@ fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
 #[test]
 fn used_exports_fork_nothing_although_both_records_of_their_use_are_lost() {
     let mut network = PaymentCluster::start(build_tuning());
+    // The chain first resumes without validator 1, so validator 0 must not lag behind it.
+    network.cluster.kill_together(2..4).unwrap();
+    let confirmed_slot = get_status(&mut network, 1).confirmed_slot;
+    network.cluster.wait_until_status(0, |status| status.confirmed_slot >= confirmed_slot).unwrap();
     network.cluster.kill_all().unwrap();
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
     let arguments = network.export_validators([0, 1]);

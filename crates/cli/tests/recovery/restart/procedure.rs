@@ -1,6 +1,6 @@
 //! Runs the restart procedure of `docs/storage.md` as operators would, and follows each remedy that it names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use mesa_types::Slot;
@@ -47,8 +47,7 @@ impl PaymentCluster {
     /// Exports every stopped validator and applies the exports. Returns the slot from which the chain resumes.
     pub fn restart_from_exports(&mut self) -> Slot {
         let (indexes, mut accepted_slot) = (0..self.cluster.get_validator_count(), String::new());
-        let mut truncated_indexes = BTreeSet::new();
-        for _ in 0..3 * indexes.len() {
+        for _ in 0..6 * indexes.len() {
             let arguments = self.export_validators(indexes.clone()) + &accepted_slot;
             let files = self.read_applied_files(0);
             let message = match self.try_recover(0, "apply", &arguments) {
@@ -67,10 +66,10 @@ impl PaymentCluster {
             } else {
                 let index = parse_number_after(&message, "empty the data directory of validator ");
                 let index = index.expect(&message);
-                if message.contains("--truncate-log") && truncated_indexes.insert(index) {
-                    let result = self.try_recover(index, "export", &format!("--truncate-log {index}.json"));
-                    println!("export --truncate-log: {result:?}");
-                } else {
+                let result = (message.contains("--truncate-log"))
+                    .then(|| self.try_recover(index, "export", &format!("--truncate-log {index}.json")));
+                println!("export --truncate-log: {result:?}");
+                if !matches!(result, Some(Ok(output)) if output.contains("truncated")) {
                     self.cluster.wipe_validator(index).unwrap();
                 }
             }

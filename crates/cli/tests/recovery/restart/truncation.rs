@@ -1,10 +1,15 @@
-//! A restart from the blocks below a hole that no other export reaches.
+//! Restarts from a log that has lost blocks which no other export has.
+
+use mesa_validator::Config;
 
 use super::*;
 
 #[test]
 fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() {
     let mut network = PaymentCluster::start(build_replay_tuning());
+    network.wait_for_blocks(1, 10);
+    let covered_id = wait_for_block_id(&mut network, 1, 5);
+    network.wait_for_blocks(0, 1);
     network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(1);
     network.wait_for_blocks(1, 100);
@@ -23,7 +28,10 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     assert!(!message.contains("truncated"), "{message}");
     let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
     let mut bytes = std::fs::read(&path).unwrap();
-    while let Some(offset) = bytes.windows(32).position(|window| window == lost_id.0) {
+    // Validator 0 fills the lower hole, so the blocks between the two are kept.
+    while let Some(offset) =
+        bytes.windows(32).position(|window| window == lost_id.0 || window == covered_id.0)
+    {
         bytes[offset] ^= 0xFF;
     }
     std::fs::write(&path, bytes).unwrap();
@@ -31,7 +39,8 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     assert_refused(network.try_recover(0, "apply", &arguments), "--truncate-log");
     let message = export_truncated(&network).unwrap();
     assert!(message.contains("truncated to height"), "{message}");
-    (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+    // The votes that name the block as their root are a further hole.
+    network.restart_from_exports();
     start_validators(&mut network, &[0, 1, 2, 3]);
     for index in 0..VALIDATOR_COUNT {
         assert_eq!(wait_for_block_id(&mut network, index, kept_height), expected);
@@ -42,5 +51,111 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     network.cluster.kill_validator(1).unwrap();
     network.cluster.start_stopped().unwrap();
     wait_for_history(&mut network, 1);
+    network.assert_votes(1);
+}
+
+/// Stops a network in which only validator 1 has the last payments and `block_count` later blocks, also in full
+/// volumes of its history. Validators 2 and 3 are empty.
+fn stop_with_durable_history(block_count: u64) -> PaymentCluster {
+    let mut network =
+        PaymentCluster::start(Tuning { history_retention_blocks: Some(100), ..build_replay_tuning() });
+    network.wait_for_blocks(0, 1);
+    network.cluster.kill_validator(0).unwrap();
+    network.confirm_payments(1);
+    // Without pruning, a volume ends after a quarter as many blocks as precede it.
+    let height = network.get_last_payment_height() * 3 / 2 + block_count;
+    for min_height in (0..height).step_by(200).chain([height]) {
+        network.cluster.wait_until_status(1, |status| status.finalized_height >= min_height).unwrap();
+    }
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network
+}
+
+#[test]
+fn a_damaged_segment_header_loses_no_block() {
+    let mut network = stop_with_durable_history(100);
+    corrupt_file(&list_files(&network.get_data_path(1).join("log"), "segment")[0], |_| 20);
+    let arguments = network.export_validators([0, 1]);
+    (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+    start_validators(&mut network, &[0, 1, 2, 3]);
+    network.assert_votes(1);
+}
+
+#[test]
+fn history_beyond_the_end_of_a_log_is_given_up_explicitly_and_deleted() {
+    for keeps_log_start in [true, false] {
+        let mut network = stop_with_durable_history(100);
+        let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
+        let bytes = std::fs::read(&path).unwrap();
+        let length = if keeps_log_start { network.find_first_payment(&bytes).unwrap() } else { 0 };
+        std::fs::write(path, &bytes[..length]).unwrap();
+        let abandoned_height = network.get_last_payment_height();
+        network.payments.clear();
+
+        assert_refused(network.try_recover(1, "apply", &network.export_validators([0])), "lack this disk");
+        assert_refused(network.try_recover(0, "apply", &network.export_validators([0, 1])), "--accept-slot");
+        network.restart_from_exports();
+        start_validators(&mut network, &[0, 1, 2, 3]);
+        let [expected, actual] = [0, 1].map(|index| wait_for_block_id(&mut network, index, abandoned_height));
+        assert_eq!(actual, expected);
+        assert_eq!(read_balance(&network, 1), INITIAL_BALANCE);
+        network.assert_votes(1);
+    }
+}
+
+#[test]
+fn a_validator_that_missed_a_restart_installs_no_snapshot_above_its_abandoned_history() {
+    let mut network = stop_with_durable_history(1_500);
+    std::fs::remove_dir_all(network.get_data_path(1).join("log")).unwrap();
+    let arguments = network.export_validators([0]);
+    // Validator 1 cannot replay the blocks that the others prune.
+    let tuning =
+        Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
+    for index in [0, 2, 3] {
+        network.try_recover(index, "apply", &arguments).unwrap();
+        let config = Config { tuning: tuning.clone(), ..network.cluster.get_config(index).clone() };
+        let path = network.cluster.get_directory().get_config_path(index);
+        std::fs::write(path, toml::to_string(&config).unwrap()).unwrap();
+    }
+    start_validators(&mut network, &[0, 2, 3]);
+    let height = network.get_last_payment_height();
+    for index in [0, 2, 3] {
+        let path = network.get_data_path(index).join("snapshots");
+        let is_pruned = |_: &Status| {
+            let paths = list_files(&path, "snapshot");
+            let heights =
+                paths.iter().flat_map(|path| SnapshotHeader::read(path)).map(|header| header.height);
+            heights.min() > Some(height + 600)
+        };
+        network.cluster.wait_until_status(index, is_pruned).unwrap();
+    }
+    // The chain then stalls within the heights of that history.
+    network.cluster.kill_validator(3).unwrap();
+    network.cluster.restart_validator(1).unwrap();
+    let path = network.get_data_path(1).join("snapshots");
+    let has_snapshot = || !list_files(&path, "snapshot").is_empty();
+    network
+        .cluster
+        .wait_until_status(1, |status| status.node.readiness == Readiness::Halted || has_snapshot())
+        .unwrap();
+    assert!(!has_snapshot(), "the snapshot makes the abandoned history readable");
+    network.wait_for_log_line(1, "but the stored chain has");
+}
+
+#[test]
+fn a_later_restart_deletes_the_history_that_an_earlier_one_abandoned() {
+    let mut network = stop_with_durable_history(100);
+    std::fs::remove_dir_all(network.get_data_path(1).join("log")).unwrap();
+    let (arguments, abandoned_height) = (network.export_validators([0]), network.get_last_payment_height());
+    network.payments.clear();
+    [0, 2, 3].into_iter().for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+    start_validators(&mut network, &[0, 2, 3]);
+    let expected = wait_for_block_id(&mut network, 0, abandoned_height);
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network.restart_from_exports();
+    start_validators(&mut network, &[0, 1, 2, 3]);
+    assert_eq!(wait_for_block_id(&mut network, 1, abandoned_height), expected);
     network.assert_votes(1);
 }

@@ -184,3 +184,40 @@ fn apply_drops_an_abandoned_set_whose_proof_is_below_the_plan() {
         );
     }
 }
+
+#[test]
+fn the_remedies_for_damaged_set_proofs_keep_every_block() {
+    let mut network = start_tuned_network(1, build_replay_tuning());
+    let cluster = &mut network.cluster;
+    let joined = cluster.add_validator().unwrap();
+    cluster.start_stopped().unwrap();
+    let config = cluster.get_config(joined);
+    let key = KeyFile::read(&config.key_file).unwrap().key.get_public_key();
+    let member = format!("address = '{}'\nstake = 100\nkey = '{key}'", config.peer_listen);
+    std::fs::write(cluster.get_directory().get_path().join("member.toml"), member).unwrap();
+    schedule_change(cluster, "addition", "--add member.toml", &[0]);
+    let start_slot = wait_for_set(cluster, 1);
+    cluster.wait_until_status(joined, |status| status.finalized_slot > start_slot).unwrap();
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+    network.cluster.kill_all().unwrap();
+    let [genesis_path, joined_path] = [0, joined].map(|index| network.get_data_path(index));
+
+    corrupt_file(&joined_path.join("validator-sets"), |_| 40);
+    assert_refused(network.try_recover(joined, "export", "1.json"), "copy that file");
+    std::fs::copy(genesis_path.join("validator-sets"), joined_path.join("validator-sets")).unwrap();
+    network.try_recover(joined, "export", "1.json").unwrap();
+
+    // No other copy remains, but the log has the block that scheduled the set.
+    network.cluster.wipe_validator(joined).unwrap();
+    corrupt_file(&genesis_path.join("validator-sets"), |_| 40);
+    assert_refused(network.try_recover(0, "apply", &network.export_validators([0])), "until it has rebuilt");
+    network.cluster.restart_validator(0).unwrap();
+    network.cluster.wait_until_status(0, |_| !read_set_proofs(&genesis_path).unwrap().is_empty()).unwrap();
+    network.cluster.kill_all().unwrap();
+    // With its signer state, validator 0 would be a quorum.
+    damage_log(&network, 0, 0.0);
+    network.restart_from_exports();
+    start_validators(&mut network, &[0, joined]);
+    network.assert_has_payments(joined);
+}
