@@ -1,5 +1,6 @@
 """One node's slot sets no deadline, and its failure does not hide another node's answer."""
 
+import itertools
 from collections.abc import Callable
 from typing import Any
 
@@ -22,26 +23,25 @@ async def test_unproven_slot_sets_no_deadline(cluster: Cluster) -> None:
         assert await wallet.client.estimate_slot_after(0) < FORGED_SLOT
 
 
-@pytest.mark.parametrize("offset", range(3))
-async def test_pruned_history_is_reported_in_any_order_of_failing_nodes(
-    cluster: Cluster, offset: int
-) -> None:
-    def inject_error(code: int, data: dict[str, Any]) -> Callable[[str, Any], None]:
+async def test_most_useful_error_is_reported_in_any_order_of_failing_nodes(cluster: Cluster) -> None:
+    def inject_error(error: dict[str, Any]) -> Callable[[str, Any], None]:
         def alter(method: str, message: Any) -> None:
             if method == "getSlot":
                 del message["result"]
-                message["error"] = {"code": code, "message": "injected", "data": data}
+                message["error"] = error
 
         return alter
 
-    alterations = [
-        inject_error(2005, {"name": "history_unavailable", "prunedTimestampMs": 7}),
-        inject_error(2005, {"name": "history_unavailable"}),
-        inject_error(2004, {"name": "timeout"}),
+    ranking: list[dict[str, Any]] = [
+        {"code": 2005, "message": "permanent", "data": {"name": "history_unavailable", "isPermanent": True}},
+        {"code": 2000, "message": "busy", "data": {"name": "overloaded"}},
+        {"code": 2005, "message": "pruned", "data": {"name": "history_unavailable", "prunedTimestampMs": 7}},
+        {"code": 2005, "message": "missing", "data": {"name": "history_unavailable"}},
+        {"code": 2004, "message": "lagging", "data": {"name": "timeout"}},
     ]
-    async with open_wallet(cluster, 3, retry_timeout=0) as (wallet, proxies):
-        for index, alter in enumerate(alterations):
-            proxies[(index + offset) % 3].alter_message = alter
-        with pytest.raises(RpcError) as error:
-            await wallet.client.get_slot()
-        assert error.value.details.pruned_timestamp_ms == 7
+    async with open_wallet(cluster, 2, retry_timeout=0) as (wallet, proxies):
+        for (expected, other), index in itertools.product(itertools.pairwise(ranking), range(2)):
+            proxies[index].alter_message = inject_error(expected)
+            proxies[1 - index].alter_message = inject_error(other)
+            with pytest.raises(RpcError, match=f"^{expected['message']}"):
+                await wallet.client.get_slot()

@@ -82,7 +82,7 @@ impl Client {
         }
         Err(ClientError::InvalidProof(
             "the validator's assets are not those of the block's state; release 0.3.0 cannot prove them while a \
-             validator change has approvals, so use a validator of a later release"
+             validator change has approvals or an issuer mints often, so use a validator of a later release"
                 .into(),
         ))
     }

@@ -54,12 +54,14 @@ pub(crate) fn check_chain(
 }
 
 /// Orders the errors of several nodes: a contradiction precedes an RPC error, and that a transport error. Callers act on
-/// pruned or missing history, so a node that only lags must not hide it.
-fn rank_error(error: &ClientError) -> [bool; 5] {
+/// pruned or missing history, so a node that lags must not hide it. A node that is only busy may have that history.
+fn rank_error(error: &ClientError) -> [bool; 7] {
     [
         error.is_contradiction(),
         !matches!(error, ClientError::Transport { .. }),
         error.is_retryable(),
+        error.is_permanent(),
+        error.get_code() == Some(ErrorCode::Overloaded),
         matches!(error, ClientError::Rpc(error) if error.data.pruned_timestamp_ms.is_some()),
         error.get_code() == Some(ErrorCode::HistoryUnavailable),
     ]

@@ -42,6 +42,9 @@ def _rank_error(error: MesaError) -> tuple[bool, ...]:
         error.is_contradiction,
         not isinstance(error, TransportError),
         error.is_retryable,
+        error.is_permanent,
+        # A node that is only busy may have the history that another has pruned.
+        isinstance(error, RpcError) and error.name == "overloaded",
         isinstance(error, RpcError) and error.details.pruned_timestamp_ms is not None,
         isinstance(error, RpcError) and error.name == "history_unavailable",
     )

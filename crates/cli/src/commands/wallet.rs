@@ -178,7 +178,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let client = network.connect_client().await?;
                 let wallet = client.resolve_wallet(wallet)?;
                 let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
-                let info = client.get_wallet_with_guardians(wallet).await?;
+                let info = client.get_verified_wallet(wallet).await?;
                 let trusted_guardians =
                     try_join_all(trusted_names.iter().map(|name| name.resolve_wallet(&client))).await?;
                 if is_trade_key {

@@ -122,7 +122,10 @@ fn forged_keys_and_guardians_link_no_wallet() {
             wallet["key"] = ERIN_KEY.get().unwrap().clone();
         }
     });
-    assert_refused("wallet link erin.json 3", "wallet 3 has key");
+    shell.assert_failure(
+        &format!("wallet link erin.json 3 --rpc {}", proxy.address),
+        "differ from the proven",
+    );
 
     shell.run_text("wallet remove-guardians --key dave.json --sponsor carol");
     shell.run_text(&format!("wallet link dave.json 4 --rpc {},{address}", proxy.address));
@@ -145,4 +148,17 @@ fn wallet_is_neither_linked_nor_found_from_two_states() {
     proxy.alter_values("getWallet", |wallet| wallet["id"] = json!(3));
     let command = format!("wallet find {} --rpc {}", key.as_str().unwrap(), proxy.address);
     shell.assert_failure(&command, "response is invalid");
+}
+
+#[test]
+fn replayed_state_of_a_wallet_is_compared_with_a_second_validator() {
+    let shell = Shell::start(1);
+    shell.run_text("keygen dave.json");
+    shell.run_text("wallet open --key carol --new-key dave.json");
+    // Both answers have a valid proof after a replay, so it suffices that the second one differs.
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getWallet", |wallet| wallet["key"] = json!("11".repeat(32)));
+    let command =
+        format!("wallet link dave.json 4 --rpc {},{}", shell.cluster.get_rpc_address(0), proxy.address);
+    shell.assert_failure(&command, "different guardians or keys");
 }

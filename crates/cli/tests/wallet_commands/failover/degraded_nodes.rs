@@ -26,33 +26,33 @@ fn unproven_slot_sets_no_deadline() {
 }
 
 #[test]
-fn pruned_history_is_reported_in_any_order_of_failing_nodes() {
-    fn replace_result(response: &mut Value, code: ErrorCode, pruned_timestamp_ms: Option<u64>) {
-        let mut error = RpcError::new(code, "injected");
-        error.data.pruned_timestamp_ms = pruned_timestamp_ms;
+fn most_useful_error_is_reported_in_any_order_of_failing_nodes() {
+    fn replace_result(response: &mut Value, code: ErrorCode, name: &str) {
+        let mut error = RpcError::new(code, name);
+        error.data.pruned_timestamp_ms = (name == "pruned").then_some(7);
+        error.data.is_permanent = (name == "permanent").then_some(true);
         *response = json!({ "jsonrpc": "2.0", "id": response["id"], "error": error });
     }
-    let alterations: [crate::proxy::Alteration; 3] = [
-        |response| replace_result(response, ErrorCode::HistoryUnavailable, Some(7)),
-        |response| replace_result(response, ErrorCode::HistoryUnavailable, None),
-        |response| replace_result(response, ErrorCode::Timeout, None),
+    let ranking: [(&str, crate::proxy::Alteration); 5] = [
+        ("permanent", |response| replace_result(response, ErrorCode::HistoryUnavailable, "permanent")),
+        ("busy", |response| replace_result(response, ErrorCode::Overloaded, "busy")),
+        ("pruned", |response| replace_result(response, ErrorCode::HistoryUnavailable, "pruned")),
+        ("missing", |response| replace_result(response, ErrorCode::HistoryUnavailable, "missing")),
+        ("lagging", |response| replace_result(response, ErrorCode::Timeout, "lagging")),
     ];
     let shell = Shell::start(1);
-    let proxies: [_; 3] = start_proxies(&shell);
+    let proxies: [_; 2] = start_proxies(&shell);
     run_test(async {
         let wallet = open_wallet(&shell, &proxies, TEST_TIMEOUT).await;
-        for offset in 0..proxies.len() {
-            for (proxy, alter) in proxies.iter().cycle().skip(offset).zip(alterations) {
+        for (pair, offset) in ranking.windows(2).flat_map(|pair| [(pair, 0), (pair, 1)]) {
+            for (proxy, (_, alter)) in proxies.iter().cycle().skip(offset).zip(pair) {
                 proxy.set_faults(Faults {
-                    response_alteration: Some(("getSlot", alter)),
+                    response_alteration: Some(("getSlot", *alter)),
                     ..Faults::default()
                 });
             }
             let error = wallet.get_client().read_once(&GetSlot {}, ReadOptions::CONFIRMED).await.unwrap_err();
-            assert!(
-                matches!(&error, mesa_client::ClientError::Rpc(error) if error.data.pruned_timestamp_ms == Some(7)),
-                "offset {offset} gives {error}"
-            );
+            assert!(error.to_string().starts_with(pair[0].0), "{error}, expected {}", pair[0].0);
         }
     });
 }
