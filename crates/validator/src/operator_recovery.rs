@@ -201,8 +201,13 @@ pub fn apply_restart_points(
     }
     let last_history_height = find_last_kept_height(config, &directory, &plan)?;
     if let Some(export) = exports.iter().find(|export| export.key == key) {
+        // An earlier call has replaced the signer state's certificate, which the log may lack, by the plan's higher one.
+        let is_replaced = export.certified_slot < plan.get_certified_slot()
+            && disk.get_intact_state().is_some_and(|state| {
+                state.is_restart_pending() && state.get_certified_slot() == plan.get_certified_slot()
+            });
         ensure!(
-            export.certified_slot <= disk.point.certificate.get_slot()
+            (export.certified_slot <= disk.point.certificate.get_slot() || is_replaced)
                 && (!export.is_intact || disk.get_intact_state().is_some()),
             "this disk has lost data since its export; export every validator again, and list this one as lost if its export fails"
         );

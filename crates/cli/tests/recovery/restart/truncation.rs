@@ -146,7 +146,9 @@ fn a_validator_that_missed_a_restart_installs_no_snapshot_above_its_abandoned_hi
 #[test]
 fn a_later_restart_deletes_the_history_that_an_earlier_one_abandoned() {
     let mut network = stop_with_durable_history(100);
-    std::fs::remove_dir_all(network.get_data_path(1).join("log")).unwrap();
+    // Without its header and its first batch, a segment is unreadable. The history still reads its payloads.
+    let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
+    [0, 512].into_iter().for_each(|offset| corrupt_file(&path, |_| offset));
     let (arguments, abandoned_height) = (network.export_validators([0]), network.get_last_payment_height());
     network.payments.clear();
     [0, 2, 3].into_iter().for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
@@ -158,4 +160,15 @@ fn a_later_restart_deletes_the_history_that_an_earlier_one_abandoned() {
     start_validators(&mut network, &[0, 1, 2, 3]);
     assert_eq!(wait_for_block_id(&mut network, 1, abandoned_height), expected);
     network.assert_votes(1);
+}
+
+#[test]
+fn a_lagging_survivor_can_repeat_apply() {
+    let mut network = PaymentCluster::start(build_replay_tuning());
+    network.wait_for_blocks(0, 1);
+    stop_with_lagging_validator(&mut network, 1);
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let arguments = network.export_validators([0, 1]);
+    let expected = network.try_recover(0, "apply", &arguments).unwrap();
+    assert_eq!(network.try_recover(0, "apply", &arguments), Ok(expected));
 }
