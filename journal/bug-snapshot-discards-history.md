@@ -11,7 +11,9 @@ A finalized payment in its intact log was then `history_unavailable` on every va
 The suggested call of `flush` alone would have left three more gaps:
 
 - The confirmed blocks above the finalized one are not in the history. The snapshot finalizes them, so they are stored too, with their confirmations.
-- The core asks for a snapshot once it has read the log, while up to 128 of those blocks still wait for execution. The driver now ignores the request until the store has them.
+- The core asks for a snapshot once it has read the log, while up to 128 of those blocks still wait for execution. The blocks above a hole in the log follow even later. No snapshot is downloaded or published until the store has them.
+  My first version checked that only when the core asked, which is before a peer has filled the hole: a validator with 15,000 logged blocks kept 1,785.
+  My second waited only while the validator linked its own copies, and failed too, because the peers' copies arrived first.
 - A snapshot that replay would reach first was published without a restart. The validator became `ready`, but a kill before its next own snapshot dropped the blocks below the downloaded one. Such a snapshot is now discarded.
 
 The same mistake was in the backfill: it wrote its checkpoint only if a volume followed the gap. Without a finalized block above the snapshot, a kill lost a history that had counted as complete. It now writes one whenever the history is complete.
@@ -23,4 +25,6 @@ The other restarts (an abandoned set, a new id) and the exit of a removed valida
 
 **Tests.** `installing_a_snapshot_keeps_the_last_copy_of_the_history` on real processes failed with `history is unavailable for heights 1 to 823` on the previous build.
 `a_flush_below_a_snapshot_keeps_every_confirmed_block` fails with a plain `flush`, and `a_complete_backfill_is_durable_before_a_later_block_is_finalized` without the checkpoint.
-`a_snapshot_is_not_published_if_its_preparation_fails` covers the discarded snapshot. The wait for execution has no test, because no test can hold the executors at that moment.
+`a_snapshot_is_not_published_if_its_preparation_fails` covers the discarded snapshot.
+The wait for the logged blocks has no test. To see it, stop a validator at height 15,000, damage its log near height 400, delete its history, and start it when its peers have a snapshot at 30,000.
+It now stores all 15,000 blocks first. Three versions of a test with 4,000 logged blocks and one peer passed without the fix too, so I dropped them.

@@ -28,6 +28,11 @@ impl DetachedBlocks {
         }
     }
 
+    /// Returns the height of the lowest block that is not known to be finalized.
+    pub fn get_first_height(&self) -> Option<u64> {
+        self.blocks.first().map(|(height, ..)| *height)
+    }
+
     /// Removes and reads the lowest block that `core` lacks and can link now. A damaged one is left to the peers.
     pub fn take_linkable(&mut self, core: &Core, chain_id: &ChainId) -> Option<Proposal> {
         if self.blocks.is_empty() || !core.can_link_blocks() {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
@@ -50,8 +51,10 @@ pub(crate) struct Driver {
     pub start: Instant,
     /// The log records that the replica has yet to replay, or `None` once it has.
     pub stored_records: Option<LogReplay>,
-    /// The core's confirmed tip after the last record that it has replayed.
+    /// The core's confirmed tip when it was last within the logged blocks.
     pub replayed_height: u64,
+    /// See [`crate::state_sync::StateSync::log_end_height`].
+    pub log_end_height: Arc<AtomicU64>,
     pub detached_blocks: DetachedBlocks,
     pub inbox: Inbox,
     pub peer_sender: PeerSender,
@@ -87,7 +90,14 @@ impl Driver {
             while let Some(effect) = self.replica.poll_effect(&PublishedStore(&self.store))? {
                 self.run_effect(effect)?;
             }
-            self.replay_detached_blocks()?;
+            let has_linked_block = self.replay_detached_blocks()?;
+            // Peers may supply the blocks above a hole first, and still lack the later ones.
+            let tip_height = self.replica.get_core().get_confirmed_tip_height();
+            if self.detached_blocks.get_first_height().is_some_and(|height| height <= tip_height) {
+                self.replayed_height = tip_height;
+            }
+            let log_end_height = if has_linked_block { u64::MAX } else { self.replayed_height };
+            self.log_end_height.store(log_end_height, Ordering::Relaxed);
             let core = self.replica.get_core();
             if Instant::now() >= next_status {
                 let status = core.get_status();
@@ -162,7 +172,8 @@ impl Driver {
     }
 
     /// Replays the logged blocks whose parents have arrived since the replay. It logs each again, behind its parent.
-    fn replay_detached_blocks(&mut self) -> anyhow::Result<()> {
+    /// Returns whether there was one.
+    fn replay_detached_blocks(&mut self) -> anyhow::Result<bool> {
         if self.stored_records.is_none()
             && let Some(proposal) =
                 self.detached_blocks.take_linkable(self.replica.get_core(), &self.chain_id)
@@ -173,8 +184,9 @@ impl Driver {
             self.replayed_height = self.replica.get_core().get_confirmed_tip_height();
             // It ends the wait for events, so the next block follows at once.
             self.inbox.post_local(Input::Tick);
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     fn run_effect(&mut self, effect: Effect) -> anyhow::Result<()> {
@@ -226,9 +238,6 @@ impl Driver {
                 self.membership.adopt_set(proof.clone())?;
                 self.peer_sender.route_set_proof(&proof);
             }
-            // A snapshot would skip logged blocks that no peer may have. The core repeats its request.
-            Effect::CompareSnapshots
-                if self.store.get_position(ReadLevel::Confirmed).height < self.replayed_height => {}
             Effect::CompareSnapshots => self.sync.report_lag(),
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),

@@ -196,6 +196,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         start: Instant::now(),
         stored_records: Some(records),
         replayed_height: 0,
+        log_end_height: Arc::default(),
         detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),
         peer_sender: peer_sender.clone(),
@@ -227,6 +228,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         applied_plan,
         admissions: admission_sender,
         is_state_original,
+        log_end_height: driver.log_end_height.clone(),
     };
     state_sync.start(sync_queues, &supervisor)?;
     let receipt_repair = ReceiptRepair {

@@ -14,6 +14,7 @@ mod snapshot_download;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
@@ -96,15 +97,17 @@ impl std::error::Error for RestartRequired {}
 
 /// The reason to discard a downloaded snapshot.
 #[derive(Debug)]
-struct ReplayIsFaster;
+struct ReplayContinues;
 
-impl std::fmt::Display for ReplayIsFaster {
+impl std::fmt::Display for ReplayContinues {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("replay will reach the downloaded snapshot before a restart would")
+        formatter.write_str(
+            "discarding the downloaded snapshot, because replay is faster or has logged blocks left",
+        )
     }
 }
 
-impl std::error::Error for ReplayIsFaster {}
+impl std::error::Error for ReplayContinues {}
 
 pub(crate) struct StateSync {
     pub directory: DataDirectory,
@@ -120,6 +123,9 @@ pub(crate) struct StateSync {
     pub admissions: Sender<bool>,
     /// See [`mesa_consensus::SafetyState::is_original`].
     pub is_state_original: bool,
+    /// The height of the last confirmed block that the core has read from the log, or `u64::MAX` while it links the blocks
+    /// above a hole. No peer may have those blocks, so no snapshot may skip them.
+    pub log_end_height: Arc<AtomicU64>,
 }
 
 impl StateSync {
@@ -240,7 +246,11 @@ impl StateSync {
         let (start_time, start_height) = (Instant::now(), get_height());
         let sample_replay =
             || ReplaySample { start_height, height: get_height(), elapsed: start_time.elapsed() };
+        let is_log_replayed = || get_height() >= self.log_end_height.load(Ordering::Relaxed);
         std::thread::sleep(REPLAY_SAMPLE_DURATION);
+        if !is_log_replayed() {
+            return Ok(());
+        }
         let mut offers = collect_offers(fetcher, &self.list_peers());
         loop {
             let sample = sample_replay();
@@ -258,7 +268,7 @@ impl StateSync {
         let (directory, sets, protocol) = (&self.directory, &self.sets, &*self.protocol);
         // Every start after the publication skips the blocks below the snapshot, also those that replay adds meanwhile.
         let prepare_publication = |height| {
-            anyhow::ensure!(sample_replay().is_restart_faster(height), ReplayIsFaster);
+            anyhow::ensure!(is_log_replayed() && sample_replay().is_restart_faster(height), ReplayContinues);
             Ok(self.store.flush_below_snapshot(height)?)
         };
         let mut download = SnapshotDownload {
@@ -281,7 +291,7 @@ impl StateSync {
         match download.install_snapshot(offers) {
             Ok(Some(height)) => return Err(RestartRequired::Snapshot { height }.into()),
             Ok(None) => fetcher.raise_timeouts(),
-            Err(error) => tracing::info!("{}", error.downcast::<ReplayIsFaster>()?),
+            Err(error) => tracing::info!("{}", error.downcast::<ReplayContinues>()?),
         }
         Ok(())
     }

@@ -250,10 +250,10 @@ fn download_with_preparation(
 
 #[test]
 fn a_snapshot_is_not_published_if_its_preparation_fails() {
-    let refuse_snapshot = || Err(super::ReplayIsFaster.into());
+    let refuse_snapshot = || Err(super::ReplayContinues.into());
     let (result, _) =
         download_with_preparation(&Chain::with_height(1), &[Behavior::Honest; 2], &refuse_snapshot);
-    assert!(result.unwrap_err().downcast::<super::ReplayIsFaster>().is_ok());
+    assert!(result.unwrap_err().downcast::<super::ReplayContinues>().is_ok());
 }
 
 #[test]
