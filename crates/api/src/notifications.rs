@@ -1,6 +1,6 @@
 //! Messages that the server sends on a WebSocket without a request.
 
-use mesa_types::{AccountId, MarketId, Side, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, BlockId, MarketId, Side, Slot, TransactionId, WalletId};
 
 use crate::encoding::{Decimal, IdPrefix};
 use crate::{BlockSummary, Book, Context, MarketSeat, OrderUpdate, RpcError, TransactionRecord};
@@ -59,6 +59,9 @@ define_objects! {
         pub subscription: u64,
         /// The block. Resume with `afterHeight` set to its height.
         pub context: Context,
+        /// The block's id, which release 0.3.0 omits. Before you resume, compare it with that of `getBlock`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub block_id: Option<BlockId>,
         /// The height of the subscription's previous notification, or the height that it started after.
         pub previous_height: u64,
         /// The content.

@@ -15,6 +15,11 @@ pub enum ClientError {
     InvalidResponse(String),
     #[error("{address} serves chain {actual}, expected {expected}")]
     WrongChain { address: String, expected: ChainId, actual: ChainId },
+    #[error(
+        "the chain of {address} lacks the cursor's block at height {height}, which a restart has abandoned; \
+         discard the state derived from abandoned blocks, and subscribe again from a snapshot or an earlier height"
+    )]
+    AbandonedCursor { address: String, height: u64 },
     #[error("proof is invalid: {0}")]
     InvalidProof(String),
     #[error("{0}")]
@@ -45,7 +50,7 @@ impl ClientError {
 
     /// Whether an answer contradicts its request, its proof or itself.
     pub fn is_contradiction(&self) -> bool {
-        matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
+        matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_) | Self::AbandonedCursor { .. })
     }
 
     /// Whether waiting cannot help once every validator has been tried.

@@ -3,22 +3,25 @@
 use std::sync::Arc;
 
 use futures_util::SinkExt;
-use mesa_api::methods::{GetGenesis, Subscribe};
-use mesa_api::{Commitment, Method, Notification, Response, ServerMessage, Topic};
+use mesa_api::methods::{GetBlock, GetGenesis, GetSlot, Subscribe};
+use mesa_api::{
+    Commitment, Context, ErrorCode, Method, Notification, ReadMethod, ReadOptions, Response, RpcError,
+    ServerMessage, Topic,
+};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::checks::{check_notification, require, require_equal};
-use crate::connection::{Request, decode_response};
+use crate::connection::{ReadParams, Request, decode_response};
 use crate::failover::{RETRY_DELAY, check_chain, compute_deadline};
 use crate::socket::{SocketReader, SocketWriter, open_socket};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Cursor};
 
 /// The notifications of one topic, in block order. It has its own socket.
 pub struct Subscription {
-    cursor: Option<u64>,
+    cursor: Option<Cursor>,
     receiver: Arc<Mutex<NotificationReceiver>>,
     /// The wait for the next notification. It outlives a cancelled call, so its timeouts and reconnections do too.
     wait: Option<JoinHandle<Result<Notification, ClientError>>>,
@@ -26,8 +29,9 @@ pub struct Subscription {
 
 struct NotificationReceiver {
     client: Client,
-    /// `after_height` is the cursor.
-    request: Subscribe,
+    topic: Topic,
+    commitment: Commitment,
+    cursor: Option<Cursor>,
     /// The validator that sent the last notification.
     endpoint_index: usize,
     /// One entry per validator. Several are open only while that one is unresponsive, and all are at the cursor.
@@ -45,53 +49,119 @@ impl OpenSocket {
         address: &str,
         method: &M,
     ) -> Result<Response<M::Output>, ClientError> {
-        let sent = self.writer.send(Message::text(Request::encode(0, M::NAME, method))).await;
+        self.send_request::<M>(address, Request::encode(0, M::NAME, method)).await
+    }
+
+    async fn read_method<M: ReadMethod>(
+        &mut self,
+        address: &str,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<Response<M::Output>, ClientError> {
+        self.send_request::<M>(address, Request::encode(0, M::NAME, ReadParams { method, options })).await
+    }
+
+    async fn send_request<M: Method>(
+        &mut self,
+        address: &str,
+        request: String,
+    ) -> Result<Response<M::Output>, ClientError> {
+        let sent = self.writer.send(Message::text(request)).await;
         sent.map_err(|error| ClientError::from_transport(address, error))?;
         decode_response(&self.reader.read_text().await?)
+    }
+
+    /// Fails unless the validator's chain has the block of `cursor`, after which `request` resumes.
+    async fn check_cursor(
+        &mut self,
+        address: &str,
+        cursor: Cursor,
+        request: &Subscribe,
+    ) -> Result<(), ClientError> {
+        let Cursor { height, slot, block_id } = cursor;
+        if height == 0 || cursor == Cursor::from_height(height) {
+            return Ok(());
+        }
+        let tip = self.read_method(address, &GetSlot {}, ReadOptions::CONFIRMED).await?.context;
+        if tip.height >= height {
+            let options = ReadOptions { min_context_slot: Some(tip.slot), ..ReadOptions::CONFIRMED };
+            let block = self.read_method(address, &GetBlock { height: Some(height) }, options).await?.value;
+            if slot.is_none_or(|slot| slot == block.slot) && block_id.is_none_or(|id| id == block.id) {
+                return Ok(());
+            }
+        } else if slot.is_none_or(|slot| tip.slot < slot) {
+            // The validator may only lag. It refuses `request` if the cursor is too far ahead for that.
+            self.call_method(address, request).await?;
+            let message =
+                format!("the height of {address} is {}, expected at least the cursor's {height}", tip.height);
+            return Err(RpcError::new(ErrorCode::CatchingUp, message).into());
+        }
+        Err(ClientError::AbandonedCursor { address: address.to_owned(), height })
     }
 }
 
 impl Client {
-    /// Subscribes to the blocks above `after_height`, or to future blocks if that is `None`.
+    /// Subscribes to the blocks above `after_height`, or to future blocks if that is `None`. A height does not
+    /// identify a block after the restart procedure, so resume with [`Self::subscribe_after`].
     pub async fn subscribe(
         &self,
         topic: Topic,
         commitment: Commitment,
         after_height: Option<u64>,
     ) -> Result<Subscription, ClientError> {
-        let request = Subscribe { subscription: 0, topic, commitment, after_height };
+        self.subscribe_after(topic, commitment, after_height.map(Cursor::from_height)).await
+    }
+
+    /// Like [`Self::subscribe`], but fails with [`ClientError::AbandonedCursor`] if the chain lacks the block of `cursor`.
+    pub async fn subscribe_after(
+        &self,
+        topic: Topic,
+        commitment: Commitment,
+        cursor: Option<Cursor>,
+    ) -> Result<Subscription, ClientError> {
         let endpoints = self.get_endpoints();
         let sockets = (0..endpoints.get_count()).map(|_| Mutex::new(None)).collect();
-        let mut subscription =
-            NotificationReceiver { client: self.clone(), request, endpoint_index: 0, sockets };
+        let mut subscription = NotificationReceiver {
+            client: self.clone(),
+            topic,
+            commitment,
+            cursor,
+            endpoint_index: 0,
+            sockets,
+        };
         let deadline = compute_deadline(self.get_options().retry_timeout);
-        let (index, (socket, start_height)) = loop {
+        let (index, (socket, start)) = loop {
             match endpoints
                 .race_attempts(endpoints.get_active_index(), |index| subscription.subscribe_at(index))
                 .await
             {
-                Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                Err(error)
+                    if error.is_retryable() && !error.is_contradiction() && Instant::now() < deadline =>
+                {
                     tokio::time::sleep(RETRY_DELAY).await
                 }
                 result => break result?,
             }
         };
         // A topic with a snapshot has no cursor until that arrives.
-        if !subscription.request.topic.has_snapshot() {
-            subscription.request.after_height.get_or_insert(start_height);
+        if !subscription.topic.has_snapshot() {
+            subscription
+                .cursor
+                .get_or_insert(Cursor { slot: Some(start.slot), ..Cursor::from_height(start.height) });
         }
         (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
-        Ok(Subscription {
-            cursor: subscription.request.after_height,
-            receiver: Arc::new(subscription.into()),
-            wait: None,
-        })
+        Ok(Subscription { cursor: subscription.cursor, receiver: Arc::new(subscription.into()), wait: None })
     }
 }
 
 impl Subscription {
-    /// Returns the height up to which blocks have been reported. Store it to resume in another process.
+    /// Returns the height up to which blocks have been reported.
     pub fn get_cursor(&self) -> Option<u64> {
+        self.cursor.map(|cursor| cursor.height)
+    }
+
+    /// Returns the last reported block. Store it, and pass it to [`Client::subscribe_after`] in another process.
+    pub fn get_block_cursor(&self) -> Option<Cursor> {
         self.cursor
     }
 
@@ -105,7 +175,7 @@ impl Subscription {
         let result = wait.await;
         self.wait = None;
         let notification = result.map_err(|error| ClientError::from_transport("a validator", error))??;
-        self.cursor = Some(notification.context.height);
+        self.cursor = Some(Cursor::from_notification(&notification));
         Ok(notification)
     }
 }
@@ -130,7 +200,7 @@ impl NotificationReceiver {
                     let socket = self.sockets[index].get_mut().take();
                     self.sockets.iter_mut().for_each(|socket| *socket.get_mut() = None);
                     (self.endpoint_index, *self.sockets[index].get_mut()) = (index, socket);
-                    self.request.after_height = Some(notification.context.height);
+                    self.cursor = Some(Cursor::from_notification(&notification));
                     return Ok(notification);
                 }
                 // Some validator has accepted the topic, and may be restarting.
@@ -174,9 +244,9 @@ impl NotificationReceiver {
             ServerMessage::Termination(termination) => return Err(termination.error.into()),
             _ => return Err(ClientError::InvalidResponse("a subscription received a stream message".into())),
         };
-        let Subscribe { topic, commitment, after_height, .. } = &self.request;
-        match after_height {
-            Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,
+        let Self { topic, commitment, cursor, .. } = self;
+        match cursor {
+            Some(cursor) => require_equal("previousHeight", notification.previous_height, cursor.height)?,
             None => {
                 require!(notification.update.is_snapshot(), "the first update of {topic:?} is not a snapshot")
             }
@@ -185,16 +255,22 @@ impl NotificationReceiver {
         Ok(notification)
     }
 
-    /// Returns a subscribed socket and the height that it starts after.
-    async fn subscribe_at(&self, index: usize) -> Result<(OpenSocket, u64), ClientError> {
+    /// Returns a subscribed socket and the validator's latest block.
+    async fn subscribe_at(&self, index: usize) -> Result<(OpenSocket, Context), ClientError> {
         let address = self.client.get_endpoints().get_address(index);
         let subscribe = async {
             let (writer, reader) = open_socket(address).await?;
             let mut socket = OpenSocket { writer, reader };
             let info = socket.call_method(address, &GetGenesis {}).await?.value;
             check_chain(address, &info, Some(self.client.get_genesis().chain_id))?;
-            let start_height = socket.call_method(address, &self.request).await?.context.height;
-            Ok((socket, start_height))
+            let (topic, after_height) = (self.topic.clone(), self.cursor.map(|cursor| cursor.height));
+            let request = Subscribe { subscription: 0, topic, commitment: self.commitment, after_height };
+            // On this socket, because another one may reach another validator or process.
+            if let Some(cursor) = self.cursor {
+                socket.check_cursor(address, cursor, &request).await?;
+            }
+            let start = socket.call_method(address, &request).await?.context;
+            Ok((socket, start))
         };
         let result = timeout(self.client.get_options().request_timeout, subscribe).await;
         result.map_err(|error| ClientError::from_transport(address, error))?

@@ -9,6 +9,7 @@ use mesa_api::{
     Commitment, Context, ErrorCode, Notification, Response, RpcError, ServerMessage, Termination, Topic,
     Update,
 };
+use mesa_storage::ChainPosition;
 use tokio::time::Instant;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_context, to_level};
@@ -38,7 +39,7 @@ async fn check_after_height(backend: &Backend, after_height: u64) -> RpcResult<(
     }
     if is_ahead() {
         let message = format!(
-            "afterHeight is {after_height}, but the chain's height is {}; heights start again after a restore",
+            "afterHeight is {after_height}, but the chain's height is {}; heights start again after a restore, and the restart procedure can abandon blocks",
             get_height()
         );
         return Err(RpcError::new(ErrorCode::InvalidParams, message));
@@ -70,10 +71,12 @@ impl Subscription {
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();
-        let start_with_snapshot = move |request: Subscribe, start: Context, update| {
+        let start_with_snapshot = move |request: Subscribe, position: ChainPosition, update| {
+            let start = to_context(position, commitment);
             let notification = Notification {
                 subscription: request.subscription,
                 context: start,
+                block_id: Some(position.block_id),
                 previous_height: start.height,
                 update,
             };
@@ -86,14 +89,14 @@ impl Subscription {
                     let (position, book) =
                         (view.get_position(), read_book(backend, &view, market, usize::MAX)?);
                     drop(view);
-                    start_with_snapshot(request, to_context(position, commitment), Update::BookSnapshot(book))
+                    start_with_snapshot(request, position, Update::BookSnapshot(book))
                 };
                 return backend.run_read(client, read_snapshot).await;
             }
             Topic::Orders { wallet } if request.after_height.is_none() => {
                 let read_snapshot = move |backend: &Backend| {
-                    let (start, snapshot) = retry_outdated(|| read_seats(backend, wallet, commitment))?;
-                    start_with_snapshot(request, start, snapshot)
+                    let (position, snapshot) = retry_outdated(|| read_seats(backend, wallet, commitment))?;
+                    start_with_snapshot(request, position, snapshot)
                 };
                 return backend.run_read(client, read_snapshot).await;
             }
@@ -222,8 +225,12 @@ impl Cursor {
         let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
         let context = Context { slot: header.slot, height: header.height, commitment };
         let (subscription, previous_height) = (self.request.subscription, self.previous_height);
+        let block_id = Some(header.compute_id(&backend.chain_id));
         let encode = |update| {
-            encode_update(&self.client, Notification { subscription, context, previous_height, update })
+            encode_update(
+                &self.client,
+                Notification { subscription, context, block_id, previous_height, update },
+            )
         };
         update.map(encode).transpose()
     }

@@ -6,6 +6,7 @@ from .book import LocalBook
 from .client import Client, ClientOptions
 from .drafts import Draft
 from .errors import (
+    AbandonedCursorError,
     InvalidProofError,
     InvalidResponseError,
     KeyChangeIncompleteError,
@@ -23,6 +24,7 @@ from .transactions import SignedTransaction, TransactionBody, generate_salt
 from .wallet import Resolution, Wallet
 
 __all__ = [
+    "AbandonedCursorError",
     "Client",
     "ClientOptions",
     "Draft",

@@ -531,7 +531,20 @@ class Client:
         ).run_to_end()
 
     async def subscribe(
-        self, topic: models.Topic, commitment: Commitment = "finalized", after_height: int | None = None
+        self,
+        topic: models.Topic,
+        commitment: Commitment = "finalized",
+        after_height: int | None = None,
+        *,
+        after_slot: int | None = None,
+        after_block_id: str | None = None,
     ) -> Subscription:
-        """Subscribes to the blocks above `after_height`, or to future blocks."""
-        return await Subscription(self.endpoints, topic, commitment, after_height, self._extra_timeout).open()
+        """Subscribes to the blocks above `after_height`, or to future blocks.
+
+        Raises `AbandonedCursorError` if that height's block differs from `after_slot` or `after_block_id`.
+        """
+        if after_height is None and (after_slot, after_block_id) != (None, None):
+            raise ValueError("after_slot and after_block_id require after_height")
+        subscription = Subscription(self.endpoints, topic, commitment, after_height, self._extra_timeout)
+        subscription.cursor_slot, subscription.cursor_block_id = after_slot, after_block_id
+        return await subscription.open()

@@ -44,6 +44,19 @@ class WrongChainError(MesaError):
     """A validator serves another chain."""
 
 
+class AbandonedCursorError(MesaError):
+    """The chain lacks the last block that a subscription has reported."""
+
+    is_contradiction = True
+
+    def __init__(self, address: str, height: int) -> None:
+        super().__init__(
+            f"the chain of {address} lacks the cursor's block at height {height}, which a restart has "
+            "abandoned; discard the state derived from abandoned blocks, and subscribe again from a snapshot "
+            "or an earlier height"
+        )
+
+
 class InvalidProofError(MesaError):
     """A proof does not show what it claims."""
 

@@ -581,3 +581,5 @@ class Notification(_Model):
     context: Context
     previous_height: int
     update: Update
+    block_id: str | None = None
+    """Release 0.3.0 omits it."""

@@ -6,12 +6,16 @@ from typing import Self
 
 from .checks import check_notification
 from .connection import Socket, decode_json
-from .errors import MesaError, TransportError
+from .errors import AbandonedCursorError, MesaError, RpcError, TransportError
 from .failover import Endpoints
 from .models import (
+    Block,
     BookSnapshot,
     BookTopic,
     Commitment,
+    Context,
+    ErrorData,
+    ErrorObject,
     Notification,
     OrdersSnapshot,
     OrdersTopic,
@@ -20,11 +24,14 @@ from .models import (
 )
 from .record_checks import require, require_equal
 
+_CATCHING_UP_CODE = 2002
+
 
 class Subscription:
     """An async iterator over the notifications of one topic, in block order. It has its own socket.
 
-    `cursor` is the height up to which blocks have been reported. Pass it as `after_height` to resume.
+    `cursor` is the height up to which blocks have been reported. The restart procedure reuses heights, so
+    `cursor_slot` and `cursor_block_id` identify that block. Pass all three to `Client.subscribe` to resume.
     """
 
     def __init__(
@@ -36,6 +43,8 @@ class Subscription:
         extra_timeout: float,
     ) -> None:
         self.cursor = cursor
+        self.cursor_slot: int | None = None
+        self.cursor_block_id: str | None = None
         self._endpoints = endpoints
         self._topic = topic
         self._commitment = commitment
@@ -51,13 +60,13 @@ class Subscription:
 
     async def open(self) -> Self:
         """Subscribes on the first validator that answers."""
-        index, start_height = await self._endpoints.retry_attempt(
+        index, start = await self._endpoints.retry_attempt(
             self._subscribe_at, self._endpoints.options.retry_timeout
         )
         self._keep_socket(index)
         # A topic with a snapshot has no cursor until that arrives.
         if self.cursor is None and not isinstance(self._topic, BookTopic | OrdersTopic):
-            self.cursor = start_height
+            self.cursor, self.cursor_slot = start.height, start.slot
         return self
 
     async def __aenter__(self) -> Self:
@@ -93,6 +102,7 @@ class Subscription:
         (index, notification), self._received = self._received, None
         self._keep_socket(index)
         self.cursor = notification.context.height
+        self.cursor_slot, self.cursor_block_id = notification.context.slot, notification.block_id
         return notification
 
     def close(self) -> None:
@@ -141,21 +151,46 @@ class Subscription:
             if not self._is_closed:
                 raise
 
-    async def _subscribe_at(self, index: int) -> int:
-        """Returns the height that the subscription starts after."""
+    async def _subscribe_at(self, index: int) -> Context:
+        """Returns the validator's latest block."""
         socket = await self._endpoints.open_socket(index)
+        try:
+            # On this socket, because another one may reach another validator or process.
+            await self._check_cursor(socket)
+            start = await self._call_subscribe(socket)
+        except BaseException:
+            socket.abort()
+            raise
+        self._sockets[index] = socket
+        return start
+
+    async def _call_subscribe(self, socket: Socket) -> Context:
         params = {
             "subscription": 0,
             "topic": self._topic,
             "commitment": self._commitment,
             "afterHeight": self.cursor,
         }
-        try:
-            response = await socket.call_exclusively(
-                "subscribe", params, Response[None], self._endpoints.options.request_timeout
+        timeout = self._endpoints.options.request_timeout
+        return (await socket.call_exclusively("subscribe", params, Response[None], timeout)).context
+
+    async def _check_cursor(self, socket: Socket) -> None:
+        """Raises an error unless the validator's chain has the cursor's block."""
+        height, slot, block_id = self.cursor, self.cursor_slot, self.cursor_block_id
+        if not height or (slot, block_id) == (None, None):
+            return
+        timeout, options = self._endpoints.options.request_timeout, {"commitment": "confirmed"}
+        tip = (await socket.call_exclusively("getSlot", options, Response[int], timeout)).context
+        if tip.height >= height:
+            params = {**options, "height": height, "minContextSlot": tip.slot}
+            block = (await socket.call_exclusively("getBlock", params, Response[Block], timeout)).value
+            if slot in (None, block.slot) and (block_id is None or block_id.lower() == block.id):
+                return
+        elif slot is None or tip.slot < slot:
+            # The validator may only lag. It refuses the subscription if the cursor is too far ahead for that.
+            await self._call_subscribe(socket)
+            message = (
+                f"the height of {socket.address} is {tip.height}, expected at least the cursor's {height}"
             )
-        except BaseException:
-            socket.abort()
-            raise
-        self._sockets[index] = socket
-        return response.context.height
+            raise RpcError(ErrorObject(_CATCHING_UP_CODE, message, ErrorData("catching_up")))
+        raise AbandonedCursorError(socket.address, height)

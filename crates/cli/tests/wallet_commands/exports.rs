@@ -3,9 +3,9 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::proxy::Proxy;
+use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
 #[test]
@@ -45,6 +45,60 @@ fn balances_read_the_assets_from_the_slot_of_the_export() {
     shell.run_text(&format!("balances --rpc {}", proxy.address));
     // The assets are read from the slot of the markets.
     assert!(proxy.list_parameters("getMarkets")[0]["minContextSlot"].as_u64() >= slot.as_u64());
+}
+
+#[test]
+fn printed_event_cursor_names_its_block() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    let output = shell.build_command("order events alice --after-height 0").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    let cursor = message.trim_end().rsplit_once("pass ").unwrap().1;
+    shell.run_text(&format!("order events alice {cursor}"));
+    for (option, wrong_value) in [("--after-slot", "0"), ("--after-block", &"0".repeat(64))] {
+        let mut words = Vec::from_iter(cursor.split(' '));
+        let index = words.iter().position(|word| *word == option).unwrap();
+        words[index + 1] = wrong_value;
+        shell.assert_failure(&format!("order events alice {}", words.join(" ")), "a restart has abandoned");
+    }
+}
+
+/// Ends the subscription of `order events --follow` as if its history were pruned, and returns the command's error.
+fn interrupt_follower(alteration: Option<(&'static str, Alteration)>) -> String {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    shell.run_text("order place --key alice --side buy --quantity 1 --price 10 --id 1");
+    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
+    let mut command = shell.build_command(&format!("order events alice --follow --rpc {}", proxy.address));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut events = BufReader::new(child.stdout.take().unwrap()).lines();
+    events.next().unwrap().unwrap();
+    let terminate_subscription: Alteration = |message| {
+        let data = json!({ "name": "history_unavailable", "prunedTimestampMs": 1 });
+        let error = json!({ "code": mesa_api::ErrorCode::HistoryUnavailable as i32, "message": "pruned", "data": data });
+        *message = json!({ "method": "termination", "params": { "subscription": 0, "error": error } });
+    };
+    let response_alteration = Some(("subscription", terminate_subscription));
+    proxy.set_faults(Faults { alteration, response_alteration, ..Faults::default() });
+    let mut messages = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first_message = messages.next().unwrap();
+    if !first_message.starts_with("To continue") {
+        child.kill().unwrap();
+    }
+    assert_eq!(child.wait().unwrap().code(), Some(1), "{first_message}");
+    messages.collect()
+}
+
+#[test]
+fn following_order_events_ends_on_another_chain() {
+    let message = interrupt_follower(Some(("getGenesis", |info| info["genesis"]["name"] = json!("second"))));
+    assert!(message.contains("serves chain"), "{message}");
+}
+
+#[test]
+fn following_order_events_ends_at_pruned_history() {
+    let message = interrupt_follower(None);
+    assert!(message.contains("pruned"), "{message}");
 }
 
 #[test]

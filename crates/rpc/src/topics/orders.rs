@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use mesa_api::OrderUpdateKind::*;
 use mesa_api::methods::GetOrders;
-use mesa_api::{Commitment, Context, MarketSeat, OrderUpdate, Update};
+use mesa_api::{Commitment, MarketSeat, OrderUpdate, Update};
+use mesa_storage::ChainPosition;
 use mesa_types::limits::MAX_MARKET_ORDERS;
 use mesa_types::receipt::OrderChange;
 use mesa_types::{Code, Event, Instruction, MarketId, Quote, ReceiptView, Side, Transaction, WalletId};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_context, to_level};
+use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit, to_level};
 use crate::state::read_seat;
 
 /// Reads all seats of `wallet` from one state.
@@ -17,12 +18,12 @@ pub(crate) fn read_seats(
     backend: &Backend,
     wallet: WalletId,
     commitment: Commitment,
-) -> RpcResult<(Context, Update)> {
+) -> RpcResult<(ChainPosition, Update)> {
     let view = backend.store.read_state(to_level(commitment));
     view.get_wallet(wallet).ok_or_else(|| build_not_found_error("wallet", wallet))?;
-    let (context, mut seats, mut order_count) = (to_context(view.get_position(), commitment), Vec::new(), 0);
+    let (position, mut seats, mut order_count) = (view.get_position(), Vec::new(), 0);
     // The reference retains a finalized height for only a few blocks, and listing the orders can take longer.
-    let find_seat = |market| backend.reference.find_seat(context.height, market, wallet.0);
+    let find_seat = |market| backend.reference.find_seat(position.height, market, wallet.0);
     let expected_seats =
         (0..view.list_markets().len() as u32).map(find_seat).collect::<RpcResult<Vec<_>>>()?;
     for (market, expected) in (0..).map(MarketId).zip(&expected_seats) {
@@ -32,7 +33,7 @@ pub(crate) fn read_seats(
             seats.push(MarketSeat { market, seat });
         }
     }
-    Ok((context, Update::OrdersSnapshot { seats }))
+    Ok((position, Update::OrdersSnapshot { seats }))
 }
 
 /// Returns the order that `event` concerns.

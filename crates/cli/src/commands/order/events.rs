@@ -2,7 +2,8 @@
 
 use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, MarketSeat, Notification, Topic, Update};
-use mesa_types::MarketId;
+use mesa_client::{ClientError, Cursor};
+use mesa_types::{BlockId, MarketId, Slot};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
@@ -17,6 +18,12 @@ pub struct EventArguments {
     /// Print the events of the blocks above this height. Without it, --follow starts with the resting orders.
     #[arg(long, required_unless_present = "follow")]
     after_height: Option<u64>,
+    /// Fail unless the block at --after-height has this slot.
+    #[arg(long, requires = "after_height")]
+    after_slot: Option<u64>,
+    /// Fail unless the block at --after-height has this id.
+    #[arg(long, requires = "after_height", value_name = "HEX")]
+    after_block: Option<BlockId>,
     /// Wait for new events instead of ending at the latest block.
     #[arg(long)]
     follow: bool,
@@ -38,14 +45,14 @@ impl super::Arguments {
             self.market.as_ref().map(|name| catalog.find_market(name).map(|market| market.id)).transpose()?;
         let commitment = Commitment::from(arguments.commitment);
         let last_height = client.read(&GetWallet { wallet }, commitment.into()).await?.context.height;
-        let mut subscription =
-            client.subscribe(Topic::Orders { wallet }, commitment, arguments.after_height).await?;
-        let mut height = arguments.after_height.unwrap_or(0);
+        let (slot, block_id) = (arguments.after_slot.map(Slot), arguments.after_block);
+        let mut cursor = arguments.after_height.map(|height| Cursor { height, slot, block_id });
+        let mut subscription = client.subscribe_after(Topic::Orders { wallet }, commitment, cursor).await?;
         let print_notifications = async {
             let mut is_interrupted = false;
-            while arguments.follow || height < last_height {
+            while arguments.follow || cursor.is_none_or(|cursor| cursor.height < last_height) {
                 let mut notification = match subscription.receive_notification().await {
-                    Err(error) if arguments.follow && error.is_retryable() && !error.is_contradiction() => {
+                    Err(error) if arguments.follow && is_outage(&error) => {
                         if !std::mem::replace(&mut is_interrupted, true) {
                             eprintln!("warning: waiting for a validator: {error}");
                         }
@@ -61,19 +68,30 @@ impl super::Arguments {
                     }
                     output.print_result(&notification, || format_notification(&catalog, &notification))?;
                 }
-                height = notification.context.height;
+                cursor = subscription.get_block_cursor();
             }
             Ok(())
         };
         let result = print_notifications.await;
-        if height > 0 || arguments.after_height.is_some() {
-            // Heights start again after a restore, so the cursor names its chain.
+        if let Some(Cursor { height, slot, block_id }) = cursor {
+            // A restore and the restart procedure reuse heights, so the cursor names its block and its chain.
+            let slot = slot.map_or(String::new(), |slot| format!(" --after-slot {slot}"));
+            let block = block_id.map_or(String::new(), |id| format!(" --after-block {id}"));
             eprintln!(
-                "To continue, pass --after-height {height} --chain-id {}",
+                "To continue, pass --after-height {height}{slot}{block} --chain-id {}",
                 client.get_genesis().chain_id
             );
         }
         result
+    }
+}
+
+/// Whether the subscription may continue after `error` once the validators are available.
+fn is_outage(error: &ClientError) -> bool {
+    match error {
+        ClientError::WrongChain { .. } => false,
+        ClientError::Rpc(error) if error.data.pruned_timestamp_ms.is_some() => false,
+        _ => error.is_retryable() && !error.is_contradiction(),
     }
 }
 
