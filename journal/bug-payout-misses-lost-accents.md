@@ -6,8 +6,8 @@
 
 **Cause.** The comparison covered only letters that an encoding had replaced with `?` or misread.
 
-**Fix.** A reference also matches by its transliteration to ASCII. Removing combining marks after a normalization would miss `ł` and `ø`, which have no decomposition.
+**Fix.** A reference also matches with its [Latin letters](bug-payout-matches-homophones.md) transliterated to ASCII. Removing combining marks after a normalization would miss `ł` and `ø`, which have no decomposition.
 
-**Cost.** The crate `deunicode`. References that differ only in an accent, or are homophones in another script, need `--pay-again=LINE` if their recipient and amount are equal too. `Gebuehr` is a person's rewrite, and still matches only by the five-day rule.
+**Cost.** The crate `deunicode`. References that differ only in an accent need `--pay-again=LINE` if their recipient and amount are equal too. `Gebuehr` is a person's rewrite, and still matches only by the five-day rule.
 
 **Test.** `rewritten_references_match_in_both_directions`, whose new spellings fail without the transliteration.

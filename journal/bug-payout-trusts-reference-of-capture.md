@@ -6,7 +6,7 @@
 
 **Cause.** The search read the hold's reference only for a capture without one. So the recipient decided whether the payer's check worked.
 
-**Fix.** Every capture matches its hold's reference, or any if that record is pruned or has no proof. It still matches its own too, since a hold often has none and the capture names the invoice. `--skip-paid` counts it for one row, by either reference.
+**Fix.** Every capture matches its hold's reference, or any if that record is pruned or has no proof. It still matches its own too, since a hold often has none and the capture names the invoice. `--skip-paid` counts it [by one reference](bug-capture-pays-two-rows.md).
 
 The same tester showed that a hold before `--trusted-set` failed the whole search once it was captured, even with `--pay-again=LINE`, because its record has no proof. That now stops only its row.
 

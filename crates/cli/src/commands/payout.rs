@@ -15,7 +15,7 @@ use mesa_types::{AssetId, Instruction, Leg, WalletId};
 use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
-use crate::payout::earlier_payments::{Search, Transfer, find_first_height};
+use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
@@ -84,6 +84,7 @@ struct Payout<'a> {
     rows: Vec<(u64, RowKey)>,
     /// The lines that name their recipient only by an id.
     id_lines: HashSet<u64>,
+    node_cache: NodeCache,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -171,7 +172,7 @@ impl<'a> Payout<'a> {
             (line, RowKey { payment, occurrence })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
-        Ok(Self { arguments, sender, rows, id_lines })
+        Ok(Self { arguments, sender, rows, id_lines, node_cache: NodeCache::default() })
     }
 
     fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
@@ -397,7 +398,8 @@ impl<'a> Payout<'a> {
         options: ReadOptions,
     ) -> Search<'s> {
         let (sender, since_ms) = (&self.sender, self.arguments.since);
-        Search { sender, client: sender.get_client(), transfers, contents, first_height, since_ms, options }
+        let (client, node_cache) = (sender.get_client(), &self.node_cache);
+        Search { sender, client, node_cache, transfers, contents, first_height, since_ms, options }
     }
 
     /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the payer's nonce before that.
@@ -435,18 +437,7 @@ impl<'a> Payout<'a> {
         // Proofs take most of a search's time, and a refusal needs none.
         build_plan(&search.list_unproven_payments().await.context(SEARCH_ERROR)?)?;
         let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
-        // A confirmation covers the holds that were placed before it.
-        let is_confirmed = |cutoff: &Option<Cutoff>| matches!(cutoff, Some(Cutoff::Height(_)));
-        let first_hold_nonce = match first_height == 1 || cutoffs.iter().all(is_confirmed) {
-            true => payer.value.nonce,
-            false => self.arguments.first_nonce.unwrap_or(0),
-        };
-        let bounds = NonceBounds {
-            first_nonce,
-            first_hold_nonce,
-            end_nonce: payer.value.nonce,
-            slot: payer.context.slot,
-        };
+        let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
         ensure!(
             first_nonce <= bounds.end_nonce,
             "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",

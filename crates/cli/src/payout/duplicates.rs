@@ -10,7 +10,7 @@ use mesa_api::ReadOptions;
 use mesa_api::methods::GetSlot;
 use mesa_types::{Instruction, Transaction};
 
-use super::earlier_payments::{EarlierPayment, PaymentRecord, Search, Transfer};
+use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
 use super::references::PaymentIndex;
 use super::sheet::MAX_REPORTED_ERRORS;
 use crate::user::execution::Sender;
@@ -170,20 +170,16 @@ impl<'a> Choices<'a> {
         let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
         let mut equal_payments = HashMap::<_, Vec<_>>::new();
         for (index, earlier) in payments.iter().enumerate() {
-            for payment in earlier.list_known_payments().filter(|_| self.skips_paid && !earlier.is_live_hold)
+            if let Some(payment) = earlier.get_paid_row().filter(|_| self.skips_paid && !earlier.is_live_hold)
             {
                 equal_payments.entry(payment).or_default().push(index);
             }
         }
-        // A capture with two references pays one row.
-        let mut assigned_indexes = HashSet::new();
         let take_payment = |(transfer, cutoff): (&Transfer<'_>, &Option<Cutoff>)| {
             let cutoff = cutoff.or(import_cutoff);
             let indexes = equal_payments.get_mut(&transfer.row.payment)?;
-            while indexes.pop_if(|index| assigned_indexes.contains(index)).is_some() {}
             let index =
                 indexes.pop_if(|index| !cutoff.is_some_and(|cutoff| payments[*index].is_before(cutoff)))?;
-            assigned_indexes.insert(index);
             Some(&payments[index])
         };
         transfers.iter().zip(cutoffs).map(take_payment).collect()
@@ -299,7 +295,7 @@ fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String 
             false => format!("a hold that was captured at height {}", earlier.height),
         };
         return format!(
-            "{subject} has its recipient and amount, and a reference that is pruned or precedes a restore"
+            "{subject} has its recipient and amount, and a reference that is pruned, or precedes a restore or --trusted-set"
         );
     };
     format!(
@@ -349,6 +345,7 @@ pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Resu
     let search = Search {
         sender,
         client: sender.get_client(),
+        node_cache: &NodeCache::default(),
         transfers: &transfers,
         contents,
         first_height,

@@ -1,6 +1,7 @@
 //! Finds the payer's payments with the recipient and the amount of a payout's row, however they were made.
 
-use std::collections::{BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
@@ -11,6 +12,7 @@ use mesa_client::Client;
 use mesa_storage::BlockTimeRule;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
+use tokio::sync::OnceCell;
 
 use super::node_searches::NodeSearches;
 use super::own_transactions::{NonceBounds, OwnTransactions};
@@ -94,9 +96,11 @@ impl EarlierPayment {
         }
     }
 
-    /// Lists the payment with each reference that it is known to have.
-    pub fn list_known_payments(&self) -> impl Iterator<Item = &Payment> {
-        (!self.has_unknown_reference).then_some(&self.payment).into_iter().chain(&self.capture)
+    /// Returns the payment with the one reference by which `--skip-paid` counts it, so that it pays one row of all
+    /// files: the payer's or, if that is empty or unknown, the recipient's.
+    pub fn get_paid_row(&self) -> Option<&Payment> {
+        let capture = self.capture.as_ref().filter(|_| self.payment.reference.is_empty());
+        capture.or((!self.has_unknown_reference).then_some(&self.payment))
     }
 
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
@@ -168,11 +172,12 @@ pub async fn verify_records(client: &Client, records: &[&TransactionRecord]) -> 
     blocks.map(verify_block).buffer_unordered(CONCURRENT_PROOFS).try_collect().await
 }
 
-/// What the payer's accounts show.
-pub struct History {
-    pub payments: Vec<EarlierPayment>,
-    /// Whether an account's proven held amount covers one of its rows. Otherwise no live hold matches a row.
-    pub may_have_hold: bool,
+/// What the searches of one run remember of the listed nodes, so that a faulty node delays only the first search.
+#[derive(Default)]
+pub struct NodeCache {
+    /// The nodes that failed to connect or to report a finalized slot.
+    pub unavailable_addresses: RefCell<HashSet<String>>,
+    responsive_client: OnceCell<Client>,
 }
 
 /// A search of the sender's history.
@@ -180,6 +185,7 @@ pub struct Search<'a> {
     pub sender: &'a Sender,
     /// The sender's client, or that of one listed node.
     pub client: &'a Client,
+    pub node_cache: &'a NodeCache,
     pub transfers: &'a [Transfer<'a>],
     /// The payments that this journal assigns to a row are omitted.
     pub contents: &'a Contents,
@@ -215,20 +221,27 @@ impl Search<'_> {
         hold_id: u64,
         needs_proof: bool,
     ) -> anyhow::Result<Option<TransactionRecord>> {
-        let Some(record) = self.read_nonce_record(hold_id).await? else { return Ok(None) };
-        Ok((!needs_proof || check_against_proof(self.client, &record).await.is_ok()).then_some(record))
+        // A lookup that finds no record or no proof waits for every node of its client.
+        let connect_client = || self.client.connect_responsive_nodes();
+        let client = match self.client.list_addresses().len() {
+            1 => self.client,
+            _ => self.node_cache.responsive_client.get_or_try_init(connect_client).await?,
+        };
+        let search = Search { client, ..*self };
+        let Some(record) = search.read_nonce_record(hold_id).await? else { return Ok(None) };
+        Ok((!needs_proof || check_against_proof(client, &record).await.is_ok()).then_some(record))
     }
 
     /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or
     /// skip one.
     pub async fn list_unproven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
-        let payments = self.search_history(false, |_| Ok(())).await?.payments;
+        let payments = self.search_history(false, |_| Ok(())).await?;
         self.date_payments(payments, false).await
     }
 
     /// Lists the proven payments that any of several nodes shows, oldest first.
     pub async fn list_proven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
-        let mut payments = self.search_history(true, |_| Ok(())).await?.payments;
+        let mut payments = self.search_history(true, |_| Ok(())).await?;
         NodeSearches::run_searches(self, &payments).await?.extend_payments(&mut payments);
         self.date_payments(payments, true).await
     }
@@ -236,13 +249,9 @@ impl Search<'_> {
     /// Like [`Self::list_proven_payments`], and also proves that no transaction within `bounds` is omitted.
     pub async fn list_all_payments(&self, bounds: NonceBounds) -> anyhow::Result<Vec<EarlierPayment>> {
         let (mut own_transactions, rows) = (OwnTransactions::new(self, bounds), self.index_rows());
-        let History { mut payments, may_have_hold } =
-            self.search_history(true, |record| own_transactions.insert_record(record)).await?;
+        let mut payments = self.search_history(true, |record| own_transactions.insert_record(record)).await?;
         own_transactions.verify_nonces().await?;
         let node_searches = NodeSearches::run_searches(self, &payments).await?;
-        if may_have_hold && !node_searches.has_second_node {
-            own_transactions.verify_earlier_nonces().await?;
-        }
         for (hold, record) in own_transactions.into_holds() {
             // The list of holds has no proof.
             payments.retain(|payment| !payment.is_live_hold || payment.nonce != record.nonce);
@@ -255,7 +264,7 @@ impl Search<'_> {
         self.date_payments(payments, true).await
     }
 
-    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided or that it closed before the search.
+    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided.
     async fn is_released(&self, hold: &HoldInfo, slot: Slot) -> bool {
         let (client, HoldInfo { from, to, hold_id, amount, expiry_slot }) = (self.client, *hold);
         if expiry_slot <= slot {
@@ -264,8 +273,7 @@ impl Search<'_> {
         let state = client.read_once(&GetHold { from, hold_id }, self.options).await;
         let Some(ending) = state.ok().and_then(|state| state.value.ending) else { return false };
         let event = EventInfo::HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided };
-        (ending.receipt.events.contains(&event) || ending.height < self.first_height)
-            && check_against_proof(client, &ending).await.is_ok()
+        ending.receipt.events.contains(&event) && check_against_proof(client, &ending).await.is_ok()
     }
 
     /// Sorts `payments`, and marks the recent ones.
@@ -309,7 +317,7 @@ impl Search<'_> {
         &self,
         verifies_records: bool,
         mut visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
-    ) -> anyhow::Result<History> {
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
         let (client, payer) = (self.client, self.sender.wallet.get_id());
         let rows = self.index_rows();
         // A settlement pays several rows with one id.
@@ -319,14 +327,12 @@ impl Search<'_> {
             let key = (attempt.transaction.id, payment.wallet, payment.asset, payment.amount);
             *assigned_counts.entry(key).or_default() += 1;
         }
-        let (mut payments, mut may_have_hold) = (Vec::new(), false);
+        let mut payments = Vec::new();
         for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
             let held = latest.value.held;
-            may_have_hold |=
-                self.transfers.iter().any(|Transfer { leg, .. }| leg.from == account && leg.amount <= held);
             for hold in holds.iter().filter(|hold| hold.from == account && hold.amount <= held) {
                 let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
                 payments.push(match self.read_hold_record(hold.hold_id, verifies_records).await? {
@@ -386,6 +392,6 @@ impl Search<'_> {
             let heights = self.first_height..history.get_end_height();
             history.visit_postings(heights, opening_balance, collect_payments).await?;
         }
-        Ok(History { payments, may_have_hold })
+        Ok(payments)
     }
 }

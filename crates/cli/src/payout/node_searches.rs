@@ -2,6 +2,7 @@
 //! wallet sent from the payer's account, but one honest node does.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::StreamExt;
@@ -13,6 +14,9 @@ use mesa_types::{TransactionId, ValidatorId};
 use super::earlier_payments::{EarlierPayment, Search};
 use super::sheet::Payment;
 use crate::user::account_history::MAX_LAG_BLOCKS;
+
+/// How long a call to one node is retried. The payer's nonce may be consumed meanwhile, which restarts the search.
+const NODE_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What identifies a payment on every node, whether or not that has pruned the reference.
 #[derive(PartialEq, Eq, Hash)]
@@ -40,8 +44,6 @@ enum Node<'a> {
 pub struct NodeSearches {
     /// The proven payments of each node that lists one which the first search lacks.
     payment_lists: Vec<Vec<EarlierPayment>>,
-    /// Whether two nodes have searched the history.
-    pub has_second_node: bool,
 }
 
 impl NodeSearches {
@@ -67,11 +69,10 @@ impl NodeSearches {
                 break;
             }
         }
-        searches.has_second_node = nodes.len() > 1;
-        if !searches.has_second_node {
+        if nodes.len() < 2 {
             eprintln!(
                 "warning: no second node of --rpc serves the searched history, so nothing confirms that it lists \
-                 every settlement and capture that another wallet sent"
+                 every settlement and capture that another wallet sent, and every hold that precedes the search"
             );
         }
         Ok(searches)
@@ -93,7 +94,14 @@ async fn search_node<'a>(
     address: &'a str,
     known_keys: &HashSet<PaymentKey>,
 ) -> anyhow::Result<Option<(Node<'a>, Vec<EarlierPayment>)>> {
-    let Ok((client, node, options)) = connect_node(search, address).await else { return Ok(None) };
+    let unavailable_addresses = &search.node_cache.unavailable_addresses;
+    if unavailable_addresses.borrow().contains(address) {
+        return Ok(None);
+    }
+    let Ok((client, node, options)) = connect_node(search, address).await else {
+        unavailable_addresses.borrow_mut().insert(address.to_owned());
+        return Ok(None);
+    };
     let mut first_height = search.first_height;
     // With a false and low height for `--since`, one validator would exclude the nodes that have pruned it.
     if let Some(timestamp_ms) = search.since_ms
@@ -108,16 +116,16 @@ async fn search_node<'a>(
         return Ok(None);
     }
     let search = Search { client: &client, first_height, options, ..*search };
-    let Ok(history) = search.search_history(false, |_| Ok(())).await else { return Ok(None) };
-    if history.payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
+    let Ok(payments) = search.search_history(false, |_| Ok(())).await else { return Ok(None) };
+    if payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
         return Ok(Some((node, Vec::new())));
     }
-    let history = search.search_history(true, |_| Ok(())).await.with_context(|| {
+    let payments = search.search_history(true, |_| Ok(())).await.with_context(|| {
         format!(
             "{address} lists another payment, but does not prove it; if that repeats, remove it from --rpc"
         )
     })?;
-    Ok(Some((node, history.payments)))
+    Ok(Some((node, payments)))
 }
 
 /// Returns a client of the node at `address` alone, and the options for a current state.
@@ -126,7 +134,8 @@ async fn connect_node<'a>(
     address: &'a str,
 ) -> anyhow::Result<(Client, Node<'a>, ReadOptions)> {
     let chain_id = Some(search.client.get_genesis().chain_id);
-    let options = ClientOptions { chain_id, ..*search.client.get_options() };
+    let options =
+        ClientOptions { chain_id, retry_timeout: NODE_RETRY_TIMEOUT, ..*search.client.get_options() };
     let client = Client::connect(&[address], options).await?;
     let status = client.call(&GetStatus {}).await?.value.node;
     let node = if status.is_archive { Node::Archive(address) } else { Node::Validator(status.validator) };

@@ -8,7 +8,6 @@ use futures_util::{Stream, StreamExt};
 use mesa_api::methods::{GetRawBlocks, GetTransactionByNonce};
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::{Connection, SignedTransaction};
-use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::{AccountId, Code, Slot};
 
 use super::earlier_payments::{Search, verify_records};
@@ -24,8 +23,6 @@ const PROOF_BATCH_RECORDS: usize = 4096;
 pub struct NonceBounds {
     /// The user, or an earlier proof, shows that lower nonces need no search.
     pub first_nonce: u64,
-    /// The like for live holds, which also match if they were placed before the search.
-    pub first_hold_nonce: u64,
     /// The payer's next nonce. It needs no proof, because no transaction applies with another one.
     pub end_nonce: u64,
     /// A slot in which `end_nonce` was the next one.
@@ -117,7 +114,7 @@ impl<'a> OwnTransactions<'a> {
     /// Proves each nonce that the history lacks, from the latest down to one that precedes the search.
     pub async fn verify_nonces(&mut self) -> anyhow::Result<()> {
         let (search, mut records) = (self.search, Vec::new());
-        let mut lookups = pin!(self.read_unproven_nonces(self.bounds.first_nonce));
+        let mut lookups = pin!(self.read_unproven_nonces());
         while let Some((nonce, result)) = lookups.next().await {
             match result? {
                 Some(record) if record.height >= search.first_height => records.push(record),
@@ -133,55 +130,12 @@ impl<'a> OwnTransactions<'a> {
         self.insert_omitted(records).await
     }
 
-    /// Proves the nonces before the search, down to one whose hold would have expired.
-    pub async fn verify_earlier_nonces(&mut self) -> anyhow::Result<()> {
-        let (client, slot) = (self.search.client, self.bounds.slot);
-        let lookups = self.read_unproven_nonces(self.bounds.first_hold_nonce);
-        let mut batches = pin!(lookups.chunks(CONCURRENT_LOOKUPS));
-        while let Some(batch) = batches.next().await {
-            let (latest_nonce, mut records, mut pruned_nonce, mut is_complete) =
-                (batch[0].0, Vec::new(), None, false);
-            for (nonce, result) in batch {
-                let Some(record) = result? else {
-                    pruned_nonce = Some(nonce);
-                    break;
-                };
-                is_complete = record.slot.0.saturating_add(MAX_HOLD_LIFETIME_SLOTS) <= slot.0;
-                records.push(record);
-                if is_complete {
-                    break;
-                }
-            }
-            let result = verify_records(client, &Vec::from_iter(&records)).await;
-            result.with_context(|| self.describe_unproven_holds(latest_nonce))?;
-            records.iter().try_for_each(|record| self.insert_record(record))?;
-            if let Some(nonce) = pruned_nonce {
-                // A validator with over 1/3 of the stake is assumed to be honest.
-                ensure!(client.count_required_validators().await? == 1, self.describe_unproven_holds(nonce));
-            }
-            if is_complete || pruned_nonce.is_some() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn describe_unproven_holds(&self, nonce: u64) -> String {
-        format!(
-            "wallet {} has live holds, and no proof shows that its nonces up to {nonce} placed none for a row; list a \
-             second validator or an archive in --rpc, or pass --first-nonce {} to accept this validator's list of holds",
-            self.search.sender.wallet.get_id(),
-            nonce + 1
-        )
-    }
-
-    /// Reads the record of each nonce from `first_nonce` on that has no proof yet, latest first.
+    /// Reads the record of each nonce within the bounds that has no proof yet, latest first.
     fn read_unproven_nonces(
         &self,
-        first_nonce: u64,
     ) -> impl Stream<Item = (u64, anyhow::Result<Option<TransactionRecord>>)> + use<'a> {
         let (search, mut known_nonces) = (self.search, self.proven_nonces.clone());
-        let nonces = (first_nonce..self.bounds.end_nonce).rev();
+        let nonces = (self.bounds.first_nonce..self.bounds.end_nonce).rev();
         futures_util::stream::iter(nonces.filter(move |nonce| !known_nonces.remove(nonce)))
             .map(move |nonce| async move { (nonce, search.read_nonce_record(nonce).await) })
             .buffered(CONCURRENT_LOOKUPS)

@@ -30,12 +30,37 @@ enum Key {
 /// only a change of the format can have lost that.
 type Reading = (Key, Option<String>);
 
+/// Replaces Latin letters and common punctuation with ASCII. Other scripts remain, because their transliteration merges
+/// distinct letters and words.
+fn remove_latin_accents(text: &str) -> String {
+    let (mut result, mut is_latin) = (String::new(), false);
+    for character in text.chars() {
+        is_latin = match character {
+            // A combining mark belongs to the preceding letter.
+            '\u{300}'..='\u{36f}' => is_latin,
+            // The Latin blocks, punctuation, currency signs, ligatures and full-width ASCII.
+            ..='\u{2ff}'
+            | '\u{1e00}'..='\u{1eff}'
+            | '\u{2000}'..='\u{206f}'
+            | '\u{20a0}'..='\u{20cf}'
+            | '\u{fb00}'..='\u{fb06}'
+            | '\u{ff01}'..='\u{ff5e}' => true,
+            _ => false,
+        };
+        match deunicode::deunicode_char(character).filter(|_| is_latin && !character.is_ascii()) {
+            Some(replacement) => result.push_str(replacement),
+            None => result.push(character),
+        }
+    }
+    result
+}
+
 fn list_text_readings(text: &str) -> Vec<Reading> {
     let normalize = |text: &str| Vec::from_iter(text.to_lowercase().split_whitespace()).join(" ");
     let mut readings = vec![(Key::Text(normalize(text)), None)];
     // An export or an editor may drop, or decompose, the accents.
     if !text.is_ascii() {
-        readings.push((Key::Text(normalize(&deunicode::deunicode(text))), None));
+        readings.push((Key::Text(normalize(&remove_latin_accents(text))), None));
     }
     let (bytes, _, has_errors) = encoding_rs::WINDOWS_1252.encode(text);
     if let Some(original) = str::from_utf8(&bytes).ok().filter(|_| !has_errors && !text.is_ascii()) {
@@ -171,6 +196,7 @@ mod tests {
             &["Gebühr März", "Gebuhr Marz", "Gebühr Marz", "GEBUHR MARZ"],
             &["Płace styczeń", "Place styczen"],
             &["Café 7", "Cafe\u{301} 7", "Cafe 7"],
+            &["Tiền nhà – 王宇", "Tien nha - 王宇"],
             &["INV 7", "inv  7", "INV\u{a0}7"],
             &["=A1", "'=A1"],
             &["2027-01-31", "31.01.2027", "1/31/27", "01/31/2027", "Jan 31, 2027", "31-Jan-27", "46418"],
@@ -193,6 +219,15 @@ mod tests {
             ("Зарплата январь", "Зарплата март"),
             ("Płace styczeń", "Place luty"),
             ("一月工资", "二月工资"),
+            ("学费 王宇", "学费 王雨"),
+            ("王宇", "Wang Yu"),
+            ("Счёт И-7", "Счёт Й-7"),
+            ("Счёт И-7", "Счёт И\u{306}-7"),
+            ("Дом 7", "Dom 7"),
+            ("Τιμολόγιο Ο7", "Τιμολόγιο Ω7"),
+            ("ห้อง ข", "ห้อง ค"),
+            ("דירה ט", "דירה ת"),
+            ("شقة س", "شقة ص"),
             ("Rent 2027-1-11", "Rent 2027-11-1"),
             ("2027-01-08", "2027-08-01"),
             ("1/11/2027", "11/1/2027"),

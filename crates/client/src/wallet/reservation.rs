@@ -10,6 +10,7 @@ use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
 use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
 use mesa_api::{ErrorCode, ReadOptions, Response, WalletInfo};
 use mesa_types::{Code, Resource, Transaction, WalletId};
+use tokio::time::Instant;
 
 use crate::checks::peek_transaction;
 use crate::failover::RETRY_DELAY;
@@ -21,6 +22,8 @@ const MARKER_BASE: u32 = 1 << 31;
 pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(30);
 /// A search for a reservation fails if the history of this many recent blocks is unavailable.
 const MIN_SEARCH_BLOCKS: u64 = 128;
+/// A search that takes this long to find pruned history may have waited for a faulty node.
+const SLOW_SEARCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Whether a search of the last `block_count` blocks that failed with `error` may succeed with fewer.
 fn can_narrow_search(error: &ClientError, block_count: u64) -> bool {
@@ -51,12 +54,13 @@ impl Client {
         let block_count = 2 * BATCH_LIFETIME.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
         // No reservation in these blocks is in force, and none comes into force again.
         let mut checked_heights = 0..0;
+        let mut history_client = self.clone();
         loop {
-            // The quorum round excludes the state of a halted or lagging validator.
-            let slot = self.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-            let state = self.read(&GetWallet { wallet }, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+            let mut state = self.read_current_wallet(wallet).await?;
             let min_height = state.context.height.saturating_sub(block_count).max(1);
-            if let Some(first_height) = self.find_unreserved_height(&state, min_height).await? {
+            if let Some(first_height) =
+                self.find_unreserved_height(&mut history_client, &mut state, min_height).await?
+            {
                 let is_contiguous = checked_heights.contains(&(first_height - 1));
                 let start = if is_contiguous { checked_heights.start } else { first_height };
                 if start <= min_height {
@@ -68,18 +72,34 @@ impl Client {
         }
     }
 
+    async fn read_current_wallet(&self, wallet: WalletId) -> Result<Response<WalletInfo>, ClientError> {
+        // The quorum round excludes the state of a halted or lagging validator.
+        let slot = self.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+        self.read(&GetWallet { wallet }, ReadOptions::CONFIRMED.with_min_slot(slot)).await
+    }
+
     /// Returns a low height from `min_height` on whose history up to `state` is available, or `None` if that history
-    /// reserves the next nonce.
+    /// reserves the next nonce. After a slow search, this removes the faulty nodes from `history_client`, and renews
+    /// `state`, whose blocks may be pruned by then.
     async fn find_unreserved_height(
         &self,
-        state: &Response<WalletInfo>,
+        history_client: &mut Client,
+        state: &mut Response<WalletInfo>,
         min_height: u64,
     ) -> Result<Option<u64>, ClientError> {
-        let mut first_height = min_height;
+        let (mut first_height, mut has_reconnected) = (min_height, false);
         loop {
-            let block_count = state.context.height.saturating_sub(first_height);
-            match self.is_next_nonce_reserved(state, first_height).await {
-                Err(error) if can_narrow_search(&error, block_count) => first_height += block_count / 8,
+            let (block_count, start_time) =
+                (state.context.height.saturating_sub(first_height), Instant::now());
+            match history_client.is_next_nonce_reserved(state, first_height).await {
+                Err(error) if can_narrow_search(&error, block_count) => {
+                    first_height += block_count / 8;
+                    if !has_reconnected && start_time.elapsed() >= SLOW_SEARCH_DURATION {
+                        *history_client = self.connect_responsive_nodes().await?;
+                        *state = self.read_current_wallet(state.value.id).await?;
+                        has_reconnected = true;
+                    }
+                }
                 result => return Ok((!result?).then_some(first_height)),
             }
         }

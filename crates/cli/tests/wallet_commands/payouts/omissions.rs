@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_api::Commitment;
+use mesa_api::{Commitment, ErrorCode, RpcError};
 use mesa_client::{Client, ClientOptions, Wallet};
 use mesa_types::{AccountId, Instruction, Reference, WalletId};
 use serde_json::{Value, json};
@@ -202,12 +202,14 @@ fn capture_matches_the_reference_of_its_hold_and_its_own() {
     let (proxy, command) = prepare_payout(&shell);
     let command = format!("{command} --dry-run --first-nonce 1 {since}");
     let count_skipped = || shell.run_json(&format!("{command} --skip-paid"))["already_paid"].take();
-    for row in ["3,5,EUR,hidden", "3,5,EUR,order"] {
-        write_list(&shell, "pay.csv", &[row]);
-        shell.assert_failure(&command, "line 2: paid at");
-        assert_eq!(count_skipped(), 1);
+    write_list(&shell, "pay.csv", &["3,5,EUR,hidden"]);
+    shell.assert_failure(&command, "line 2: paid at");
+    assert_eq!(count_skipped(), 1);
+    // One capture pays one row, in one file or in two.
+    write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
+    for option in ["", "--skip-paid"] {
+        shell.assert_failure(&format!("{command} {option}"), "line 2: paid at");
     }
-    // One capture pays one row.
     write_list(&shell, "pay.csv", &["3,5,EUR,hidden", "3,5,EUR,order"]);
     shell.assert_failure(&format!("{command} --skip-paid"), "shows 1 of the 2 unpaid rows as paid");
     write_list(&shell, "pay.csv", &["3,5,EUR,other"]);
@@ -221,6 +223,74 @@ fn capture_matches_the_reference_of_its_hold_and_its_own() {
     shell.assert_failure(&format!("{command} --skip-paid"), "line 2: a hold that was captured");
     write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
     assert_eq!(count_skipped(), 1);
+}
+
+#[test]
+fn capture_of_a_hold_without_a_reference_pays_only_the_row_with_its_own() {
+    let shell = Shell::start(1);
+    shell.run_text(&HOLD.replace(" --reference hidden", ""));
+    capture_with_reference(&shell, "order");
+    let command = "payout pay.csv --key alice --dry-run --skip-paid";
+    write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
+    assert_eq!(shell.run_json(command)["already_paid"], 1);
+    write_list(&shell, "pay.csv", &["3,5,EUR,"]);
+    shell.assert_failure(command, "line 2: paid at");
+}
+
+/// Nothing distinguishes this capture from one that repeats the reference of its pruned hold.
+#[test]
+#[should_panic(expected = "one capture paid two rows")]
+fn known_issue_capture_pays_a_second_row_after_its_hold_is_pruned() {
+    let shell = Shell::start(1);
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    capture_with_reference(&shell, "order");
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --skip-paid --first-nonce 1 {since}");
+    assert_eq!(shell.run_json(&command)["already_paid"], 1);
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    write_list(&shell, "second.csv", &["3,5,EUR,order"]);
+    let output = shell.build_command(&command.replace("pay.csv", "second.csv")).output().unwrap();
+    let is_skipped = output.status.success() && shell.read_balance("carol", "EUR") == "1000005.00";
+    assert!(!is_skipped, "one capture paid two rows");
+}
+
+/// Returns a node that reports no finalized slot.
+fn start_partitioned_node(shell: &Shell) -> Proxy {
+    let report_no_quorum = |response: &mut Value| {
+        response.as_object_mut().unwrap().remove("result");
+        response["error"] = json!(RpcError::new(ErrorCode::QuorumUnavailable, "no quorum"));
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy
+        .set_faults(Faults { response_alteration: Some(("getSlot", report_no_quorum)), ..Faults::default() });
+    proxy
+}
+
+#[test]
+fn partitioned_second_node_gets_few_retries() {
+    let shell = Shell::start(1);
+    let ((_proxy, command), partitioned_node) = (prepare_payout(&shell), start_partitioned_node(&shell));
+    shell.run_text(&format!("{command} --dry-run --rpc {}", partitioned_node.address));
+    // Retries are at least 100 ms apart. Liveness probes request the confirmed slot.
+    let requests = partitioned_node.list_parameters("getSlot");
+    let request_count = requests.iter().filter(|request| request["commitment"] != "confirmed").count();
+    assert!((1..50).contains(&request_count), "the node got {request_count} requests");
+}
+
+#[test]
+fn lookups_of_pruned_holds_exclude_a_partitioned_node() {
+    let shell = Shell::start(1);
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    shell.run_text("hold capture --key carol --from alice --id 0");
+    let ((proxy, command), partitioned_node) = (prepare_payout(&shell), start_partitioned_node(&shell));
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    let command = format!("{command} --skip-paid --first-nonce 1 {since} --rpc {}", partitioned_node.address);
+    assert_eq!(shell.run_json(&command)["already_paid"], 1);
+    assert_eq!(partitioned_node.list_parameters("getTransactionByNonce").len(), 0);
 }
 
 /// Pays the row of [`PAYMENT`] by a settlement that Bob sends, which leaves Alice's balance and nonce unchanged.
@@ -294,44 +364,50 @@ fn second_node_must_prove_its_payment_and_its_outage_stops_no_payout() {
 }
 
 #[test]
-fn only_listed_validator_cannot_hide_a_hold_that_precedes_the_search() {
-    let shell = Shell::start(1);
-    shell.run_text(HOLD);
-    // This hold keeps the held amount above the row's.
-    let other_hold = "hold place --key alice --to bob --amount 5 --asset EUR --expires-in 1h";
-    let record = shell.run_json(other_hold)["record"].take();
+fn unrelated_live_hold_needs_no_nonce_before_the_search() {
+    let shell = Shell::start(4);
+    shell.run_text("hold place --key alice --to bob --amount 900 --asset EUR --expires-in 1h");
+    let record = shell.run_json("transfer --key alice --to bob --amount 1")["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
     let (proxy, command) = prepare_payout(&shell);
-    let build_command = |record: &Value| {
-        format!("{command} --dry-run {}", format_since(&send_later_transfer(&shell, record)))
+    let prune_first_nonce = |response: &mut Value| {
+        if response["result"]["value"]["nonce"] == 0 {
+            report_pruned_history(response)
+        }
     };
-    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
-    shell.assert_failure(&build_command(&record), "line 2: held for capture");
-    // A void releases the row, and so does a capture that precedes the search.
-    shell.run_text("hold void --key carol --from alice --id 0");
-    shell.run_text(HOLD);
-    let record = shell.run_json("hold capture --key carol --from alice --id 2")["record"].take();
-    shell.run_text(&build_command(&record));
+    let response_alteration = Some(("getTransactionByNonce", prune_first_nonce as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    shell.run_text(&format!("{command} {since} --state-dir other"));
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
 }
 
 #[test]
-fn hold_with_a_pruned_nonce_needs_a_second_node_or_the_user() {
+fn another_listed_node_reveals_a_hold_that_precedes_the_search() {
     let shell = Shell::start(4);
     let record = shell.run_json(HOLD)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
     let (proxy, command) = prepare_payout(&shell);
-    let command = format!("{command} --dry-run {since}");
+    let command = format!("{command} --dry-run {since} --rpc {}", shell.cluster.get_rpc_address(1));
     proxy.set_faults(Faults {
         alteration: Some(("getHolds", |page| page["items"] = json!([]))),
         response_alteration: Some(("getTransactionByNonce", report_pruned_history)),
         ..Faults::default()
     });
-    shell.assert_failure(&command, "pass --first-nonce 1");
-    let second_address = shell.cluster.get_rpc_address(1);
-    shell.assert_failure(&format!("{command} --rpc {second_address}"), "line 2: held for capture");
-    shell.run_text(&format!("{command} --first-nonce 1"));
-    // No hold can have this amount.
-    write_list(&shell, "pay.csv", &["3,6,EUR,hidden"]);
-    shell.run_text(&command);
+    shell.assert_failure(&command, "line 2: held for capture");
+}
+
+/// The list of holds has no proof, and the search proves only the nonces from `--since` on.
+#[test]
+#[should_panic(expected = "the hidden hold was paid again")]
+fn known_issue_only_answering_node_hides_a_hold_that_precedes_the_search() {
+    let shell = Shell::start(1);
+    let record = shell.run_json(HOLD)["record"].take();
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} {}", format_since(&send_later_transfer(&shell, &record)));
+    shell.assert_failure(&command, "line 2: held for capture");
+    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
+    shell.build_command(&command).output().unwrap();
+    assert!(shell.read_balance("carol", "EUR") != "1000005.00", "the hidden hold was paid again");
 }
 
 /// Such a transaction consumes no nonce of the payer, so the state is the same without it, and no other node is listed.

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use super::{interrupt_payout, write_list};
-use crate::proxy::Proxy;
+use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
 const ALICE: WalletId = WalletId(1);
@@ -49,6 +49,15 @@ fn validator_cannot_hide_a_reservation() {
 
 #[test]
 fn payout_waits_for_the_expiry_of_a_pruned_reservation() {
+    check_pruned_reservation(false);
+}
+
+#[test]
+fn frozen_node_stops_no_payout_with_a_short_retention() {
+    check_pruned_reservation(true);
+}
+
+fn check_pruned_reservation(lists_frozen_node: bool) {
     let mut network = TestNetwork::new_local(1);
     network.parameters.slot_duration_ms = Some(20);
     (network.tuning.history_retention_blocks, network.tuning.prunes_without_archive) = (Some(400), true);
@@ -68,7 +77,13 @@ fn payout_waits_for_the_expiry_of_a_pruned_reservation() {
     }
 
     write_list(&shell, "second.csv", &["3,300,EUR,c"]);
-    shell.run_text("payout second.csv --key alice --pay-again --state-dir other");
+    let mut addresses = shell.cluster.get_rpc_address(0);
+    let frozen_node = Proxy::start(&addresses, None);
+    frozen_node.set_faults(Faults { is_frozen: true, ..Faults::default() });
+    if lists_frozen_node {
+        addresses += &format!(",{}", frozen_node.address);
+    }
+    shell.run_text(&format!("payout second.csv --key alice --pay-again --state-dir other --rpc {addresses}"));
     let expiry_slot = Transaction::decode(&reservation.transaction.0).unwrap().body.envelope.expiry_slot;
     let slot = read_record(1).slot;
     assert!(slot > expiry_slot, "the payout took a reserved nonce in slot {slot}, before {expiry_slot}");
