@@ -23,6 +23,8 @@ use crate::threads::build_background_pool;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// The number of replayed blocks between two searches for the remaining wrong receipts.
+const RECHECK_BLOCK_COUNT: u64 = 1024;
 
 pub(crate) struct ReceiptRepair {
     pub store: Arc<ChainStore>,
@@ -66,7 +68,7 @@ impl ReceiptRepair {
             anyhow::bail!("the replay up to block {last_height} needs the missing heights {gap:?}");
         }
         tracing::warn!(last_height, "replaying the blocks from the genesis to recompute wrong receipts");
-        build_background_pool("receipt-replay")?.install(|| self.replay_blocks(last_height))
+        build_background_pool("receipt-replay")?.install(|| self.replay_blocks())
     }
 
     fn find_last_height(&self) -> Option<u64> {
@@ -97,14 +99,11 @@ impl ReceiptRepair {
         Ok(())
     }
 
-    /// Replays the blocks up to `last_height`, and further if the scrub has found more wrong receipts by then.
-    fn replay_blocks(&self, mut last_height: u64) -> anyhow::Result<()> {
+    fn replay_blocks(&self) -> anyhow::Result<()> {
         let Snapshot { header, tables } = Snapshot::read(&self.genesis_snapshot_file)?;
         let mut executor = Executor::new(State::new(&tables, self.genesis.clone())?, header.get_result());
         drop(tables);
-        let mut height = 0;
-        while height < last_height {
-            height += 1;
+        for height in iter_replay_heights(|| self.find_last_height()) {
             let stored = self.read_block(height)?;
             // The executor panics on a block that is not a child of its tip.
             let (actual, expected) = (stored.block.get_header().parent_id, executor.get_tip().block_id);
@@ -117,11 +116,38 @@ impl ReceiptRepair {
             if self.store.read_block(height).is_err() {
                 self.store_receipts(stored, executed.receipts)?;
             }
-            if height == last_height {
-                last_height = self.find_last_height().unwrap_or(0);
-            }
         }
-        tracing::info!(height, "wrong receipts recomputed");
+        tracing::info!("wrong receipts recomputed");
         Ok(())
+    }
+}
+
+/// Yields the heights from 1 to the result of `find_last_height`, which the scrub can raise and the backfill can lower.
+fn iter_replay_heights(find_last_height: impl Fn() -> Option<u64>) -> impl Iterator<Item = u64> {
+    let mut last_height = 0;
+    (1..).take_while(move |height: &u64| {
+        if *height > last_height || height.is_multiple_of(RECHECK_BLOCK_COUNT) {
+            last_height = find_last_height().unwrap_or(0);
+        }
+        *height <= last_height
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_replay_ends_at_the_last_height_that_still_has_wrong_receipts() {
+        for (later_height, expected) in
+            [(None, RECHECK_BLOCK_COUNT - 1), (Some(3000), 3000), (Some(5000), 5000), (Some(5001), 5001)]
+        {
+            let last_height = Cell::new(Some(5000));
+            let heights =
+                iter_replay_heights(|| last_height.get()).inspect(|_| last_height.set(later_height));
+            assert_eq!(heights.last(), Some(expected), "the last height changed to {later_height:?}");
+        }
     }
 }
