@@ -1,6 +1,7 @@
 //! Support for background threads: cancellation, low priority, and writes that do not delay the log's fdatasync.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -112,31 +113,41 @@ pub(crate) fn remove_file_gradually(path: &Path) -> Result<()> {
 }
 
 /// Frees the first `length` bytes of `path` in the same steps. They then read as zeros.
-#[cfg(target_os = "linux")]
 pub(crate) fn free_prefix_gradually(path: &Path, length: u64) -> Result<()> {
+    free_ranges_gradually(path, std::slice::from_ref(&(0..length)))
+}
+
+/// Frees the disk blocks of `path` that lie wholly within one of `ranges`.
+#[cfg(target_os = "linux")]
+pub(crate) fn free_ranges_gradually(path: &Path, ranges: &[Range<u64>]) -> Result<()> {
     use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 
     use crate::direct_io::ALIGNMENT;
     use crate::error::IoContext;
 
-    // Zeroing a part of a block would write it.
-    let (file, end) = (NamedFile::open_writable(path)?, length - length % ALIGNMENT as u64);
-    let start = seek(&file.file, SeekFrom::Data(0)).unwrap_or(0);
-    for offset in (start..end).step_by(REMOVAL_STEP_BYTES as usize) {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match fallocate(&file.file, flags, offset, REMOVAL_STEP_BYTES.min(end - offset)) {
-            // The space is freed with the whole file.
-            Err(rustix::io::Errno::OPNOTSUPP) => break,
-            result => result.map_err(std::io::Error::from).add_context("punch a hole in", path)?,
+    let file = NamedFile::open_writable(path)?;
+    let first_offset = seek(&file.file, SeekFrom::Data(0)).unwrap_or(0);
+    for range in ranges {
+        // Zeroing a part of a block would write it.
+        let start = range.start.next_multiple_of(ALIGNMENT as u64).max(first_offset);
+        let end = range.end - range.end % ALIGNMENT as u64;
+        for offset in (start..end).step_by(REMOVAL_STEP_BYTES as usize) {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let length = REMOVAL_STEP_BYTES.min(end - offset);
+            match fallocate(&file.file, flags, offset, length) {
+                // The space is freed with the whole file.
+                Err(rustix::io::Errno::OPNOTSUPP) => break,
+                result => result.map_err(std::io::Error::from).add_context("punch a hole in", path)?,
+            }
+            std::thread::sleep(REMOVAL_STEP_INTERVAL * length as u32 / REMOVAL_STEP_BYTES as u32);
         }
-        std::thread::sleep(REMOVAL_STEP_INTERVAL);
     }
     // A file system reuses freed blocks only after its next commit.
     file.file.sync_all().add_context("fsync", path)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn free_prefix_gradually(_path: &Path, _length: u64) -> Result<()> {
+pub(crate) fn free_ranges_gradually(_path: &Path, _ranges: &[Range<u64>]) -> Result<()> {
     Ok(())
 }
 

@@ -104,7 +104,9 @@ impl History {
             files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
             std::fs::remove_dir_all(&path).add_context("remove", &path)?;
         }
-        plan.trimmed_volume.iter().try_for_each(|volume| volume.delete_hidden_blocks())?;
+        plan.trimmed_volume
+            .iter()
+            .try_for_each(|volume| volume.delete_trimmed_blocks(first_stored_height))?;
         log.prune_segments(log_height)
     }
 

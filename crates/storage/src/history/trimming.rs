@@ -1,5 +1,7 @@
 //! Deletes the first blocks of a volume in place. The files keep their offsets, and get holes.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +10,7 @@ use super::block_file::DATA_FILE;
 use super::derivation::MAX_DEPENDENCY_DISTANCE;
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
 use super::volume::Volume;
-use crate::background::free_prefix_gradually;
+use crate::background::{free_prefix_gradually, free_ranges_gradually};
 use crate::direct_io::ALIGNMENT;
 use crate::error::Result;
 use crate::files::{self, Metadata, NamedFile};
@@ -114,9 +116,64 @@ impl Volume {
         free_prefix_gradually(&self.path.join(DATA_FILE), self.find_first_needed_offset(first_height)?)
     }
 
+    /// Calls `visit` with the range in `data` of each valid row of `heights` that has data.
+    fn visit_data_ranges(&self, heights: Range<u64>, mut visit: impl FnMut(Range<u64>)) -> Result<()> {
+        for start in heights.clone().step_by(ROWS_PER_READ as usize) {
+            let rows = self.files.read_rows(start..heights.end.min(start + ROWS_PER_READ))?;
+            let ranges = rows.iter().flatten().map(|row| row.data_offset..row.get_data_end());
+            ranges.filter(|range| !range.is_empty()).for_each(&mut visit);
+        }
+        Ok(())
+    }
+
+    /// Returns the ranges in `data` beyond `min_offset` that rows of `heights` refer to, and no later row does.
+    fn list_exclusive_ranges(&self, heights: Range<u64>, min_offset: u64) -> Result<Vec<Range<u64>>> {
+        // A row that is written after this line refers only to later bytes.
+        let data_length = self.writer.lock().manifest.data_length;
+        let (mut ends_by_start, mut last_start) = (BTreeMap::new(), 0);
+        self.visit_data_ranges(heights.clone(), |range| {
+            if range.end > min_offset && range.end <= data_length {
+                if ends_by_start.get(&last_start) != Some(&range.start) {
+                    last_start = range.start;
+                }
+                ends_by_start.insert(last_start, range.end);
+            }
+        })?;
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        for (start, end) in ends_by_start {
+            match ranges.last_mut() {
+                Some(last) if start <= last.end => last.end = last.end.max(end),
+                _ => ranges.push(start..end),
+            }
+        }
+        // After a loss of the end of `data` and of the manifest, an old row can refer to the bytes of a later block.
+        if !ranges.is_empty() {
+            self.visit_data_ranges(heights.end..self.get_heights().end, |kept| {
+                let start = ranges.partition_point(|range| range.end <= kept.start);
+                let end = ranges.partition_point(|range| range.start < kept.end);
+                ranges.drain(start..end);
+            })?;
+        }
+        Ok(ranges)
+    }
+
+    /// Completes a trim of a volume whose first block was at `previous_height`. Besides the prefix of `data`, it frees the
+    /// blocks that a repair or a backfill has appended, once their rows are durably freed.
+    pub(super) fn delete_trimmed_blocks(&self, previous_height: u64) -> Result<()> {
+        let (record, start_height) = (TrimRecord::read_or_default(&self.path)?, self.files.first_height);
+        let [start, end] = [previous_height, record.first_height]
+            .map(|height| start_height + count_freed_rows(start_height, height));
+        let ranges = self.list_exclusive_ranges(start..end, record.data_offset)?;
+        self.apply_trim_record(record)?;
+        free_ranges_gradually(&self.path.join(DATA_FILE), &ranges)
+    }
+
     /// Applies the trim record, if there is one, and frees the space of the blocks that it omits.
     pub(super) fn delete_hidden_blocks(&self) -> Result<()> {
-        let TrimRecord { first_height, data_offset } = TrimRecord::read_or_default(&self.path)?;
+        self.apply_trim_record(TrimRecord::read_or_default(&self.path)?)
+    }
+
+    fn apply_trim_record(&self, TrimRecord { first_height, data_offset }: TrimRecord) -> Result<()> {
         if first_height == 0 {
             return Ok(());
         }

@@ -140,6 +140,48 @@ fn trimmed_heights_within_a_longer_retention_are_missing_until_they_are_backfill
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_second_trim_frees_the_backfilled_blocks_and_no_kept_one() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_trimmed_directory(&model);
+    let count_data_bytes = || path.path().join(FIRST_VOLUME).join("data").metadata().unwrap().blocks() * 512;
+    let trimmed_count = count_data_bytes();
+    complete_backfill(&Node::start(path.path(), &model, build_config()).store, &model);
+    let backfilled_count = count_data_bytes() - trimmed_count;
+    // The first trim ends within the backfilled blocks.
+    for block_count in [150, 40, 40] {
+        let mut node = Node::start(path.path(), &model, build_retention_config(block_count));
+        assert_pruned_below(&node.store, &model, SNAPSHOT_HEIGHT - block_count);
+        node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+        assert_history_matches(
+            &node.store,
+            &model,
+            SNAPSHOT_HEIGHT - block_count..=SNAPSHOT_HEIGHT + ROOT_DEPTH,
+        );
+    }
+    let actual = count_data_bytes().saturating_sub(trimmed_count);
+    assert!(actual < backfilled_count / 2, "{actual} of {backfilled_count} backfilled bytes remain");
+    complete_backfill(&Node::start(path.path(), &model, build_config()).store, &model);
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, SNAPSHOT_HEIGHT + ROOT_DEPTH);
+    assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
+}
+
+/// A dated statement is refused unless the pruned time precedes its period.
+#[test]
+#[should_panic(expected = "the pruned time covers backfilled blocks")]
+fn known_issue_a_partial_backfill_does_not_lower_the_pruned_time() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_trimmed_directory(&model);
+    let node = Node::start(path.path(), &model, build_retention_config(200));
+    complete_backfill(&node.store, &model);
+    assert_pruned_below(&node.store, &model, 101);
+    let actual = node.store.get_pruned_time(1..=100).unwrap();
+    let start_time_ms = model.get_block(200).block.get_header().timestamp_ms;
+    assert!(actual < start_time_ms, "the pruned time covers backfilled blocks: {actual} >= {start_time_ms}");
+}
+
+#[test]
 fn every_step_of_a_backfill_of_trimmed_heights_is_readable_and_survives_a_restart() {
     let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
     let (path, mut first_height) = (write_trimmed_directory(&model), 260);
@@ -157,7 +199,7 @@ fn every_step_of_a_backfill_of_trimmed_heights_is_readable_and_survives_a_restar
     }
 }
 
-/// A crash just before the record is lowered leaves this state, and so does 0.3.0 under a longer retention.
+/// A crash just before the record is lowered leaves this state.
 #[test]
 #[cfg(target_os = "linux")]
 fn an_outdated_trim_record_deletes_no_block_of_a_partial_backfill() {
