@@ -91,12 +91,12 @@ impl Driver {
                 self.run_effect(effect)?;
             }
             let has_linked_block = self.replay_detached_blocks()?;
-            // Peers may supply the blocks above a hole first, and still lack the later ones.
-            let tip_height = self.replica.get_core().get_confirmed_tip_height();
-            if self.detached_blocks.get_first_height().is_some_and(|height| height <= tip_height) {
-                self.replayed_height = tip_height;
-            }
-            let log_end_height = if has_linked_block { u64::MAX } else { self.replayed_height };
+            let log_end_height = update_log_end_height(
+                &mut self.replayed_height,
+                self.replica.get_core().get_confirmed_tip_height(),
+                self.detached_blocks.get_first_height(),
+                has_linked_block,
+            );
             self.log_end_height.store(log_end_height, Ordering::Relaxed);
             let core = self.replica.get_core();
             if Instant::now() >= next_status {
@@ -243,5 +243,45 @@ impl Driver {
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),
         }
         Ok(())
+    }
+}
+
+/// Returns the height that the store must reach before a snapshot is installed. It raises `replayed_height` to the core's
+/// `tip_height` while that is among the logged blocks above a hole, which begin at `first_detached_height`.
+fn update_log_end_height(
+    replayed_height: &mut u64,
+    tip_height: u64,
+    first_detached_height: Option<u64>,
+    has_linked_block: bool,
+) -> u64 {
+    // Peers may supply the blocks above a hole first, and still lack the later ones.
+    if first_detached_height.is_some_and(|height| height <= tip_height) {
+        *replayed_height = tip_height;
+    }
+    if has_linked_block { u64::MAX } else { *replayed_height }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log has the heights up to 400, and from 410 to 15,000.
+    #[test]
+    fn a_snapshot_waits_for_the_logged_blocks_above_a_filled_hole() {
+        let mut replayed_height = 400;
+        for (case, tip_height, first_detached_height, has_linked_block, expected) in [
+            ("the hole is open", 405, Some(410), false, 400),
+            ("a peer's copies arrive first", 1785, Some(1750), false, 1785),
+            ("a logged block is linked", 15_000, Some(14_990), true, u64::MAX),
+            ("the tip is beyond the log", 16_000, None, false, 15_000),
+        ] {
+            let actual = update_log_end_height(
+                &mut replayed_height,
+                tip_height,
+                first_detached_height,
+                has_linked_block,
+            );
+            assert_eq!(actual, expected, "{case}");
+        }
     }
 }

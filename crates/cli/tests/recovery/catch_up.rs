@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use mesa_client::Connection;
-use mesa_client::api::ReadOptions;
 use mesa_client::api::methods::{GetRawBlocks, GetTransaction};
+use mesa_client::api::{ErrorCode, ReadOptions};
 use mesa_storage::Snapshot;
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::Hash;
@@ -60,8 +60,8 @@ fn a_validator_at_any_height_reaches_the_tip_of_a_stalled_ledger_from_one_peer()
     (2..6).for_each(catch_up_with_one_peer);
 }
 
-#[test]
-fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
+/// Starts a network in which only validator 3 keeps old blocks.
+fn start_with_pruning_peers() -> PaymentCluster {
     let tuning =
         Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
     let cluster =
@@ -72,14 +72,24 @@ fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
     Config { tuning, ..cluster.get_config(3).clone() }
         .save(&cluster.get_directory().get_config_path(3))
         .unwrap();
-    let mut network = PaymentCluster::resume(cluster, Vec::new());
-    network.confirm_payments(3);
-    network.wait_for_blocks(3, 1);
-    network.cluster.kill_validator(3).unwrap();
+    PaymentCluster::resume(cluster, Vec::new())
+}
+
+/// Starts the stopped validator 3 once its peers have pruned its blocks, and waits until it has installed a snapshot.
+fn restart_with_snapshot(network: &mut PaymentCluster) {
     network.wait_for_blocks(0, 700);
     network.cluster.restart_validator(3).unwrap();
     network.wait_for_log_line(3, "a restart is required");
     network.cluster.wait_until_ready().unwrap();
+}
+
+#[test]
+fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
+    let mut network = start_with_pruning_peers();
+    network.confirm_payments(3);
+    network.wait_for_blocks(3, 1);
+    network.cluster.kill_validator(3).unwrap();
+    restart_with_snapshot(&mut network);
     network.runtime.block_on(async {
         let connection = Connection::connect(&network.cluster.get_rpc_address(3)).await.unwrap();
         for (id, expected) in &network.payments {
@@ -88,6 +98,39 @@ fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
             assert_eq!(record.map(|record| record.height), Some(expected.height));
         }
     });
+}
+
+/// No peer fills the hole, so the intact blocks above it are never executed.
+#[test]
+#[should_panic(expected = "the snapshot skipped a logged payment")]
+fn known_issue_a_snapshot_skips_the_logged_blocks_above_an_unfilled_hole() {
+    let mut network = start_with_pruning_peers();
+    network.confirm_payments(3);
+    let damaged_payment = network.get_last_transaction();
+    network.wait_for_blocks(3, 1);
+    network.confirm_payments(3);
+    network.wait_for_blocks(3, 1);
+    let segment = list_files(&network.get_data_path(3).join("log"), "segment").remove(0);
+    let find_payment = |payment: &[u8]| {
+        std::fs::read(&segment).unwrap().windows(payment.len()).position(|bytes| bytes == payment)
+    };
+    let intact_payment = network.get_last_transaction();
+    network.cluster.wait_until_status(3, |_| find_payment(&intact_payment).is_some()).unwrap();
+    network.cluster.kill_validator(3).unwrap();
+    while let Some(offset) = find_payment(&damaged_payment) {
+        corrupt_file(&segment, |_| offset);
+    }
+    restart_with_snapshot(&mut network);
+    let (id, expected) = network.payments.last().unwrap();
+    let result = network.runtime.block_on(async {
+        let connection = Connection::connect(&network.cluster.get_rpc_address(3)).await.unwrap();
+        connection
+            .read(&GetTransaction { id: *id }, ReadOptions::CONFIRMED.with_min_slot(expected.slot))
+            .await
+    });
+    let code = result.as_ref().err().and_then(|error| error.get_code());
+    assert_ne!(code, Some(ErrorCode::HistoryUnavailable), "the snapshot skipped a logged payment");
+    assert_eq!(result.unwrap().value.map(|record| record.height), Some(expected.height));
 }
 
 /// Damages a new payment in the log of validator 0, and returns whether a read of its block fails.
