@@ -27,5 +27,5 @@ The other restarts (an abandoned set, a new id) and the exit of a removed valida
 `a_flush_below_a_snapshot_keeps_every_confirmed_block` fails with a plain `flush`, and `a_complete_backfill_is_durable_before_a_later_block_is_finalized` without the checkpoint.
 `a_snapshot_is_not_published_if_its_preparation_fails` covers the discarded snapshot.
 `known_issue_a_snapshot_skips_the_logged_blocks_above_an_unfilled_hole` shows the limit.
-`a_snapshot_waits_for_the_logged_blocks_above_a_filled_hole` tests the height that a snapshot waits for. The wait itself has no test, because it races with the peer that fills the hole. To see it, stop a validator at height 15,000, damage its log near height 400, delete its history, and start it when its peers have a snapshot at 30,000.
+`a_snapshot_waits_for_the_logged_blocks_above_a_filled_hole` tests the height that a snapshot waits for, and fails without either of its two rules. The wait itself has no test, because it races with the peer that fills the hole. To see it, stop a validator at height 15,000, damage its log near height 400, delete its history, and start it when its peers have a snapshot at 30,000.
 It now stores all 15,000 blocks first. Three versions of a test with 4,000 logged blocks and one peer passed without the fix too, so I dropped them.
