@@ -12,7 +12,7 @@ Above that slot, peers with over 1/3 of the stake must supply the same block. Wi
 - Requiring 1/3 of the stake for a report would stop a faulty validator from inventing a restart. But the plans disappear as disks are replaced, and an invented one only delays unlinked blocks that few hold. The warning names its sender.
 - Release 0.3.0 ignores the request, which is why silence counts as "no plan" below rules version 4.
 
-**Cost.** One new object on the Sync channel, and the optional `earlier_slot` in `restart-plan.json`. After a restart, unlinked blocks above its slot that at most 1/3 of the connected stake holds stay with their holders, and the validator stays `repairing`.
+**Cost.** One new object on the Sync channel, and the optional `earlier_slot` in `restart-plan.json`. After a restart, unlinked blocks above its slot that at most 1/3 of the stake holds stay with their holders, and the validator stays `repairing`.
 
 **What remains, and why no fix exists.** If release 0.3.0 ran the procedure, or no directory with the plan is left, no record of the restart exists. The validator then receives the same messages as on a chain that never restarted and whose only holder has genuine blocks, where it must store them.
 `known_issue_a_backfill_takes_unlinked_blocks_if_no_validator_has_the_restart_plan` shows it.

@@ -185,6 +185,7 @@ impl Backfill {
             return Ok(self.end_pass(tasks.is_empty()));
         }
         self.link_tasks(&mut tasks, &ranges, target, fetcher, sets, peers);
+        let peers = &self.list_suppliers(&tasks, sets, peers);
         let (start_time, start_byte_count, timeout) =
             (Instant::now(), self.progress.byte_count, fetcher.get_timeout());
         self.progress.start_time.get_or_insert(start_time);
@@ -219,8 +220,14 @@ impl Backfill {
                     && self.lost_header.is_none_or(|header| header.height != height)
                 {
                     let mut denials = Denials::default();
-                    denials.query_remaining_peers(&mut transfers, sets, self.own_id, height, &[]);
-                    if denials.proves_absence(sets, self.own_id) {
+                    let has_holder =
+                        denials.query_remaining_peers(&mut transfers, sets, self.own_id, height, &[]);
+                    // A result has no copy in the log. Its damage makes the holder `repairing`, and a removed
+                    // validator sends no denial, so a proof of its absence may be impossible.
+                    let is_result_lost = self.walk.ids.get_kind() == LinkKind::Result
+                        && !has_holder
+                        && denials.has_quorum(sets, self.own_id);
+                    if is_result_lost || denials.proves_absence(sets, self.own_id) {
                         let requires_quorum = !target.permits_earlier_builds();
                         let reported_slot =
                             query_restart_slot(&mut transfers, sets, self.own_id, requires_quorum);
@@ -322,6 +329,19 @@ impl Backfill {
                 return tasks.retain(|height, _| *height < needed.start);
             }
         }
+    }
+
+    /// Returns `peers`, and the other members too if the first of `tasks` may need holders with over 1/3 of the stake.
+    /// In an overlay, the connected peers have less.
+    fn list_suppliers(&self, tasks: &Tasks, sets: &SetHistory, peers: &[ValidatorId]) -> Vec<ValidatorId> {
+        let (mut suppliers, committee) = (BTreeSet::from_iter(peers.iter().copied()), sets.get_latest());
+        if let Some(header) = self.lost_header.filter(|header| header.restart_slot.is_some())
+            && tasks.keys().next().is_some_and(|height| *height < header.height)
+        {
+            let ids = (0..committee.get_validator_count() as u16).map(ValidatorId);
+            suppliers.extend(ids.filter(|id| *id != self.own_id && committee.get_stake(*id) > 0));
+        }
+        Vec::from_iter(suppliers)
     }
 
     /// Returns the time within which a transfer from an honest peer should end, by the link's recent speed.

@@ -59,13 +59,20 @@ impl Denials {
             || completes_quorum(sets, own_id, &self.complete_peers)
     }
 
+    /// Whether the denying peers are a quorum with `own_id`, `repairing` ones included. That permits no pruning,
+    /// because an unreachable validator may be a holder.
+    pub fn has_quorum(&self, sets: &SetHistory, own_id: ValidatorId) -> bool {
+        completes_quorum(sets, own_id, &self.peers)
+    }
+
     fn list_remaining_peers(&self, sets: &SetHistory, own_id: ValidatorId) -> Vec<ValidatorId> {
         let ids = (0..sets.get_latest().get_validator_count() as u16).map(ValidatorId);
         ids.filter(|id| *id != own_id && !self.peers.contains(id)).collect()
     }
 
     /// Requests the block at `height` from the validators other than `asked_peers`, which the transport dials, until
-    /// [`Self::proves_absence`] holds. It stops at a holder, which is then connected for the next pass.
+    /// [`Self::proves_absence`] holds. It stops at a holder, which is then connected for the next pass, and returns
+    /// whether it has found one.
     pub fn query_remaining_peers(
         &mut self,
         transfers: &mut Transfers<'_>,
@@ -73,7 +80,7 @@ impl Denials {
         own_id: ValidatorId,
         height: u64,
         asked_peers: &[ValidatorId],
-    ) {
+    ) -> bool {
         let mut peers = self.list_remaining_peers(sets, own_id);
         peers.retain(|peer| !asked_peers.contains(peer));
         let heights = height..height + 1;
@@ -85,16 +92,17 @@ impl Denials {
             {
                 transfers.start_transfer(peer, Object::Blocks { heights: heights.clone() });
             }
-            let Some(completion) = transfers.wait_for_completion(None) else { return };
+            let Some(completion) = transfers.wait_for_completion(None) else { break };
             match completion.bytes.and_then(|bytes| Ok(borsh::from_slice(&bytes)?)) {
                 Ok(BlockBatch::Blocks { blocks, results, confirmation }) => {
                     if verify_batch(sets, &heights, blocks, &results, &confirmation).is_ok() {
-                        return;
+                        return true;
                     }
                 }
                 Ok(denial) => self.record_reply(completion.peer, height, &denial),
                 Err(error) => tracing::debug!(peer = %completion.peer, height, "no denial: {error:#}"),
             }
         }
+        false
     }
 }

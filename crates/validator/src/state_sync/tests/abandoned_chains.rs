@@ -16,7 +16,12 @@ fn read_batch(chain: &Chain, heights: Range<u64>) -> Option<BlockBatch> {
     let index = chain.blocks.partition_point(|block| block.summary.header.height < heights.start);
     let count = heights.take_while(|height| chain.find_summary(*height).is_some()).count();
     if count == 0 {
-        return Some(BlockBatch::Gap { next_height: chain.blocks.get(index)?.summary.header.height });
+        let next_height = chain.blocks.get(index)?.summary.header.height;
+        // Pruning removes only a prefix.
+        return Some(match index {
+            0 => BlockBatch::Gap { next_height },
+            _ => BlockBatch::GapWhileRepairing { next_height },
+        });
     }
     let blocks = chain.blocks[index..][..count].to_vec();
     let confirmation = chain.confirm_block(&blocks[count - 1].summary);
@@ -141,6 +146,19 @@ fn below_a_header_that_no_holder_has_a_validator_without_a_plan_uses_that_of_its
 fn below_a_header_that_no_holder_has_over_a_third_of_the_stake_supplies_blocks_above_a_restart() {
     let histories = [build_history(900, u64::MAX, 401..500), Chain::with_fork(400, 5)];
     assert_eq!(backfill_without_plan(histories, Some(Some(Slot(7)))), 401);
+}
+
+/// In an overlay, the connected peers have under 1/3 of the stake.
+#[test]
+fn below_a_header_that_no_holder_has_a_validator_that_is_not_connected_supplies_blocks() {
+    let histories = vec![build_history(900, u64::MAX, 401..500), Chain::with_height(400)];
+    let (chain, (mut fetcher, peers)) = (Arc::new(Chain::with_height(900)), connect_peers(histories, true));
+    let target = MissingHeights(Mutex::new(vec![Range { start: 2, end: 500 }]), chain.clone());
+    let mut backfill = Backfill::new(ValidatorId(9), Some(Slot(7)));
+    for _ in 0..12 {
+        backfill.run_step(&target, &mut fetcher, &chain.build_sets(), &peers[1..]).unwrap();
+    }
+    assert_eq!(target.list_heights(), [Range { start: 401, end: 500 }]);
 }
 
 /// Release 0.3.0 has run the restart procedure, or every directory with its plan has been replaced since.

@@ -2,14 +2,17 @@
 
 use std::ops::Range;
 
-use mesa_types::validator_set::wrap_assets_root;
+use mesa_types::validator_set::{Member, wrap_assets_root};
 
 use super::abandoned_chains::{build_history, connect_peers};
 use super::*;
 
-/// Returns the sets of `chain` with a successor that starts above its blocks.
+/// Returns the sets of `chain` with a successor that starts above its blocks, in which id 1 has no stake.
 fn build_changed_sets(chain: &Chain) -> SetHistory {
-    let set = ValidatorSet { number: 1, start_slot: Slot(100_000), ..chain.committee.get_set().clone() };
+    let mut set = ValidatorSet { number: 1, start_slot: Slot(100_000), ..chain.committee.get_set().clone() };
+    let info =
+        ValidatorKeys::new(SigningKey::from_seed([2; 32])).to_validator_info(0, SignatureScheme::Ed25519);
+    set.members.push(Member { info, ..set.members[0].clone() });
     let mut opening = SetOpening::default();
     opening.commitment.assets.root =
         wrap_assets_root(&opening.assets_root, &opening.approvals_hash, &set.compute_hash());
@@ -49,11 +52,18 @@ fn backfill_history(histories: Vec<Chain>, has_headers: bool) -> Vec<Range<u64>>
 
 #[test]
 fn a_backfill_stores_no_result_that_only_retired_keys_have_confirmed() {
-    assert_eq!(backfill_history(vec![build_forged_chain(300)], true), [Range { start: 2, end: 300 }]);
+    let histories = vec![build_forged_chain(300), Chain::with_height(0)];
+    assert_eq!(backfill_history(histories, true), [Range { start: 2, end: 300 }]);
     for has_headers in [true, false] {
         let histories = vec![build_forged_chain(300), Chain::with_height(300), build_forged_chain(300)];
         assert_eq!(backfill_history(histories, has_headers), []);
     }
+}
+
+#[test]
+fn a_damaged_result_stops_no_backfill_of_earlier_blocks_although_a_removed_validator_sends_no_denial() {
+    let histories = vec![build_history(300, u64::MAX, 299..300), Chain::with_height(0)];
+    assert_eq!(backfill_history(histories, true), [Range { start: 299, end: 300 }]);
 }
 
 #[test]
