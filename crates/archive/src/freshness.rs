@@ -267,25 +267,31 @@ impl Freshness {
     ) {
         let validator = ValidatorId(index as u16);
         let mut endpoint = Endpoint::new(&address, Some((chain_id, validator)));
-        let (commitment, reports) = match level {
-            ReadLevel::Confirmed => (Commitment::Confirmed, &self.confirmed_reports),
-            ReadLevel::Finalized => (Commitment::Finalized, &self.finalized_reports),
+        let commitment = match level {
+            ReadLevel::Confirmed => Commitment::Confirmed,
+            ReadLevel::Finalized => Commitment::Finalized,
         };
-        let (mut barriers, mut publications) = (self.barrier_time.subscribe(), self.publications.subscribe());
-        let mut last_failure = None;
+        let mut barriers = self.barrier_time.subscribe();
+        let (mut last_failure, mut is_unsigned) = (None, false);
         loop {
             if level == ReadLevel::Finalized {
                 barriers.changed().await.expect("self owns the sender");
             }
-            let request_time = Instant::now();
+            let mut request_time = Instant::now();
             // A finalized read covers every block that was finalized before it, unless a restart has abandoned that.
             let min_height = if level == ReadLevel::Finalized { store.get_position(level).height } else { 0 };
-            let mut result = self.fetch_signed_report(&mut endpoint, validator, commitment).await;
+            // A validator of release 0.3.0 is asked for a signature again after a failure, as its upgrade causes.
+            let mut result = match is_unsigned {
+                true => fetch_unsigned_report(&mut endpoint, &address, &store, commitment).await,
+                false => self.fetch_signed_report(&mut endpoint, validator, commitment).await,
+            };
             let code =
                 result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>()?.get_code());
             if code == Some(ErrorCode::MethodNotFound) {
+                (request_time, is_unsigned) = (Instant::now(), true);
                 result = fetch_unsigned_report(&mut endpoint, &address, &store, commitment).await;
             }
+            is_unsigned &= result.is_ok();
             if let (ReadLevel::Confirmed, Ok((height, _))) = (level, &result) {
                 self.first_reported_heights.lock()[index].get_or_insert(*height);
             }
@@ -297,30 +303,54 @@ impl Freshness {
             {
                 tracing::warn!("ignoring entry {index} of validator_addresses: {failure}");
             }
-            let has_reached =
-                if let Some((height, block_id)) = result.ok().filter(|(height, _)| *height >= min_height) {
-                    let wait = publications.wait_for(|()| store.get_position(level).height >= height);
-                    let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
-                    has_height && (height == 0 || store.find_block_id(height) == Some(block_id))
-                } else {
-                    false
-                };
-            if !has_reached {
+            let report = result.ok().filter(|(height, _)| *height >= min_height);
+            let record = report
+                .map(|report| self.clone().record_report(index, store.clone(), level, request_time, report));
+            let is_accepted = match record {
+                // The next request must not wait for this height, or the age of a report would reach twice the
+                // archive's lag. At most `stall_timeout / POLL_INTERVAL + 1` such tasks run.
+                Some(record) if level == ReadLevel::Confirmed => {
+                    tokio::spawn(record);
+                    tokio::time::sleep_until((request_time + POLL_INTERVAL).into()).await;
+                    true
+                }
+                Some(record) => record.await,
+                None => false,
+            };
+            if !is_accepted {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if barriers.borrow().elapsed() < self.stall_timeout {
                     barriers.mark_changed();
                 }
-                continue;
-            }
-            // A report that is about to expire would end a catch-up only for a moment.
-            let is_timely = self.is_current() || request_time.elapsed() <= self.stall_timeout / 4;
-            if is_timely || level == ReadLevel::Finalized {
-                reports.send_modify(|reports| reports[index] = Some(request_time));
-            }
-            if level == ReadLevel::Confirmed {
-                tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
+    }
+
+    /// Records the report of validator `index` once `store` has its block. Returns false if `store` has another block,
+    /// or lacks `height` for `stall_timeout`.
+    async fn record_report(
+        self: Arc<Self>,
+        index: usize,
+        store: Arc<ChainStore>,
+        level: ReadLevel,
+        request_time: Instant,
+        (height, block_id): (u64, BlockId),
+    ) -> bool {
+        let mut publications = self.publications.subscribe();
+        let wait = publications.wait_for(|()| store.get_position(level).height >= height);
+        let has_height = tokio::time::timeout(self.stall_timeout, wait).await.is_ok();
+        if !has_height || (height > 0 && store.find_block_id(height) != Some(block_id)) {
+            return false;
+        }
+        let update_time = |reports: &mut ReportTimes| reports[index] = reports[index].max(Some(request_time));
+        match level {
+            ReadLevel::Finalized => self.finalized_reports.send_modify(update_time),
+            // A report that is about to expire would end a catch-up only for a moment.
+            ReadLevel::Confirmed if !self.is_current() && request_time.elapsed() > self.stall_timeout / 2 => {
+            }
+            ReadLevel::Confirmed => self.confirmed_reports.send_modify(update_time),
+        }
+        true
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures_util::future::join;
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadMethod, ReadOptions, Response};
 use mesa_client::{ClientError, Connection};
@@ -47,16 +48,37 @@ pub(crate) struct Endpoint {
     /// The node that each new connection must reach. A source of blocks needs none, because blocks are verified.
     expected_validator: Option<(ChainId, ValidatorId)>,
     connection: Option<Connection>,
+    /// Opens a source's next connection before its turn.
+    connection_task: Option<JoinHandle<Option<Connection>>>,
     /// Runs from a timeout of a source until it responds again. Meanwhile its turns fail at once.
     probe: Option<JoinHandle<()>>,
 }
 
 impl Endpoint {
     pub fn new(address: &str, expected_validator: Option<(ChainId, ValidatorId)>) -> Self {
-        Self { address: address.to_owned(), expected_validator, connection: None, probe: None }
+        Self {
+            address: address.to_owned(),
+            expected_validator,
+            connection: None,
+            connection_task: None,
+            probe: None,
+        }
     }
 
-    async fn open_connection(&self) -> anyhow::Result<Connection> {
+    fn start_connection_task(&mut self) {
+        let address = self.address.clone();
+        let connect = async move {
+            tokio::time::timeout(REQUEST_TIMEOUT, Connection::connect(&address)).await.ok()?.ok()
+        };
+        self.connection_task.get_or_insert_with(|| tokio::spawn(connect));
+    }
+
+    async fn open_connection(&mut self) -> anyhow::Result<Connection> {
+        if let Some(task) = self.connection_task.take().filter(JoinHandle::is_finished)
+            && let Some(connection) = task.await?.filter(Connection::is_open)
+        {
+            return Ok(connection);
+        }
         let (address, connection) = (&self.address, Connection::connect(&self.address).await?);
         if let Some((chain_id, validator)) = self.expected_validator {
             let status = connection.call(&GetStatus {}).await?.value;
@@ -212,6 +234,10 @@ impl Sources {
                 self.index = self.index.max(self.validator_count);
             }
         }
+        if self.is_at_tip && self.turn_start_time.elapsed() > MAX_TURN_DURATION / 2 {
+            let next_index = (self.index + 1) % self.endpoints.len();
+            self.endpoints[next_index].start_connection_task();
+        }
         let mut failures = Vec::new();
         for _ in 0..self.endpoints.len() {
             match self.fetch_from_current_source(first_height, &mut target).await {
@@ -308,7 +334,10 @@ impl Sources {
             }
             LinkTarget::Validators { .. } | LinkTarget::OtherChain => {
                 let is_current = matches!(target, LinkTarget::Validators { is_current: true });
-                if is_current && self.fork_check.is_page_held(page).await {
+                // This check takes one round trip instead of two, which a distant archive needs to become current.
+                let is_following_tip =
+                    is_validator && self.is_at_tip && matches!(target, LinkTarget::Validators { .. });
+                if (is_current || is_following_tip) && self.check_page_and_sets(page).await {
                     return Ok(LinkedPrefix { is_proven: true, ..build_prefix(page.len()) });
                 }
                 let prefix = self.fork_check.link_to_validators(first_height, page, !is_validator).await?;
@@ -327,6 +356,24 @@ impl Sources {
                 Ok(prefix)
             }
         }
+    }
+
+    /// Returns [`ForkCheck::is_page_held`]. In the same round trip it completes a due poll that finds no new set, because
+    /// each further round trip ages the reports that keep the archive current.
+    async fn check_page_and_sets(&mut self, page: &[RawBlock]) -> bool {
+        let (slot, history) = (page[page.len() - 1].header.slot, &self.sets.history);
+        if slot < self.next_set_poll_slot {
+            return self.fork_check.is_page_held(page).await;
+        }
+        // The source may have the sets of an abandoned chain, so they go into a copy.
+        let sets = history.copy_prefix(history.get_latest().get_set().number);
+        let fetch_proofs = async |connection: Connection| connection.fetch_set_proofs(&sets).await;
+        let poll = self.endpoints[self.index].run_request(fetch_proofs);
+        let (is_held, has_new_set) = join(self.fork_check.is_page_held(page), poll).await;
+        if is_held && matches!(has_new_set, Ok(false)) {
+            self.next_set_poll_slot = Slot(slot.0.saturating_add(SET_POLL_INTERVAL_SLOTS));
+        }
+        is_held
     }
 
     /// Fails if the current source has halted on a conflicting chain.

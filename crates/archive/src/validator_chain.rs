@@ -126,8 +126,14 @@ impl ValidatorChain {
         Some(ValidatorTip { height, is_proven: proven_height.is_some(), is_below_min_height, holder_id })
     }
 
-    /// Whether over 1/3 of the stake among `last_holders` has the block of `header`, or confirms it shortly.
+    /// Whether over 1/3 of the stake among `last_holders` has the block of `header`, or confirms it shortly. Without
+    /// any, it asks all validators.
     pub async fn is_block_held(&mut self, header: &BlockHeader, block_id: BlockId) -> bool {
+        if self.last_holders.is_empty() {
+            let anchor =
+                tokio::time::timeout(STRAGGLER_TIMEOUT, self.fetch_anchor(header.height, true)).await;
+            return matches!(anchor, Ok(Some(anchor)) if anchor.is_proven && anchor.block_id == block_id);
+        }
         let (method, options) =
             (GetBlock { height: Some(header.height) }, ReadOptions::CONFIRMED.with_min_slot(header.slot));
         let check_holder = async |(endpoint, is_holder): (&mut Option<Endpoint>, &bool)| {

@@ -21,12 +21,22 @@ impl Sources {
         let mut ids = match self.trusted_ids.take() {
             Some(ids) => ids,
             None => {
-                let is_at_tip = self.is_at_tip;
-                let result = self.fetch_trusted_anchor().await;
-                self.is_at_tip = is_at_tip;
+                let (index, is_at_tip) = (self.index, self.is_at_tip);
+                let mut result = self.fetch_trusted_anchor().await;
+                // The anchor is verified, so a source that has pruned `page` can supply it.
+                for other_index in (0..self.endpoints.len()).filter(|other| *other != index) {
+                    if result.is_ok() {
+                        break;
+                    }
+                    (self.index, self.next_set_poll_slot) = (other_index, Slot(0));
+                    if other_index < self.validator_count || self.check_no_conflict().await.is_ok() {
+                        result = self.fetch_trusted_anchor().await.or(result);
+                    }
+                }
+                (self.index, self.is_at_tip) = (index, is_at_tip);
                 result.with_context(|| {
                     format!(
-                        "it proves no block of trusted_set, which starts at slot {}; list a source that has one, or \
+                        "no source proves a block of trusted_set, which starts at slot {}; list a source that has one, or \
                          remove trusted_set to trust the earlier sets",
                         self.trusted_slot
                     )

@@ -2,6 +2,7 @@
 
 mod abandoned_blocks;
 mod changes;
+mod distant_validators;
 mod forged_reports;
 mod history_loss;
 mod restored_answers;

@@ -2,7 +2,7 @@
 
 #[allow(dead_code, reason = "these tests use a part")]
 #[path = "../../wallet_commands/proxy.rs"]
-mod proxy;
+pub(super) mod proxy;
 
 use std::sync::Mutex;
 
@@ -28,7 +28,7 @@ fn lower_height(response: &mut Value) {
     }
 }
 
-fn deny_method(response: &mut Value) {
+pub(super) fn deny_method(response: &mut Value) {
     let error = RpcError::new(ErrorCode::MethodNotFound, "the method does not exist");
     *response = json!({"jsonrpc": "2.0", "id": response["id"], "error": error});
 }

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use mesa_client::api::RawBlock;
 use mesa_storage::{read_set_proofs, write_set_proofs};
 use mesa_testnet::ChainParameters;
 use mesa_types::SetProof;
 
+use super::forged_reports::deny_method;
+use super::forged_reports::proxy::{Faults, Proxy};
 use super::*;
 use crate::replacement::{schedule_change, wait_for_set};
 
@@ -72,4 +75,36 @@ fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
     archive.wait_until_status(&genuine, |status| {
         !status.is_repairing && std::fs::read_to_string(&log_path).unwrap().contains("history repaired")
     });
+}
+
+fn deny_first_page(response: &mut serde_json::Value) {
+    let page: Vec<RawBlock> = serde_json::from_value(response["result"]["value"].clone()).unwrap_or_default();
+    if page.first().is_some_and(|block| block.header.height == 1) {
+        deny_method(response);
+    }
+}
+
+#[test]
+fn the_first_blocks_and_the_block_of_the_trusted_set_may_have_different_sources() {
+    let (mut network, mut lagging_source, mut pruned_source) =
+        (start_network(), Archive::new(), Archive::new());
+    lagging_source.start_process(&network.cluster, &[]);
+    lagging_source.wait_until_status(&network, |status| status.finalized_height > 0);
+    lagging_source.kill_process();
+    pruned_source.start_process(&network.cluster, &[]);
+    let proof = retire_genesis_set(&mut network, &mut pruned_source, Slot::GENESIS);
+    network.cluster.kill_all().unwrap();
+    lagging_source.start_process(&network.cluster, &[]);
+    let proxy = Proxy::start(&pruned_source.get_address(), None);
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getRawBlocks", deny_first_page)),
+        ..Faults::default()
+    });
+
+    let mut archive = Archive::new();
+    std::fs::create_dir(archive.get_path("data")).unwrap();
+    write_set_proofs(&archive.get_path("data"), std::slice::from_ref(&proof)).unwrap();
+    archive.extra_settings = format!("trusted_set = '{}'\n", proof.set.compute_hash());
+    archive.start_process(&network.cluster, &[lagging_source.get_address(), proxy.address.clone()]);
+    archive.wait_until_status(&network, |status| status.finalized_slot > proof.set.start_slot);
 }
