@@ -87,6 +87,9 @@ pub struct Restore {
     pub base_id: BlockId,
     /// The base's result.
     pub base_result_hash: Hash,
+    /// The results of the base's parent and of its ancestors, newest first. Without them, the core cannot vote for a
+    /// block whose root is below the base.
+    pub ancestor_result_hashes: Vec<Hash>,
     /// The base's header, then its parent's, for as long as [`Protocol::needs_older_header`] holds.
     /// Empty if the base is genesis. The core verifies them against `base_id`.
     pub headers: Vec<BlockHeader>,
@@ -101,6 +104,7 @@ impl Restore {
             safety_state,
             base_id: BlockId(protocol.chain_id.0),
             base_result_hash: protocol.genesis_result_hash,
+            ancestor_result_hashes: Vec::new(),
             headers: Vec::new(),
             first_stored_height: 1,
         }

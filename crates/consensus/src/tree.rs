@@ -124,7 +124,8 @@ impl BlockTree {
             is_viable: true,
             reputation: Reputation::new(&protocol, blocks.iter().copied()),
         };
-        let (nodes, by_slot, recent_results) = Default::default();
+        let (nodes, by_slot) = Default::default();
+        let recent_results = restore.ancestor_result_hashes.iter().copied().map(Some).collect();
         let mut tree = Self {
             protocol,
             nodes,

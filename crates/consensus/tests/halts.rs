@@ -197,3 +197,26 @@ fn vetoes_of_over_one_third_cause_a_rerun_of_an_uncertified_block() {
     });
     assert_eq!(recheck_counts, [0, 0, 1]);
 }
+
+/// The restart procedure can give up the blocks that finalized a snapshot, so no later block is confirmed yet.
+#[test]
+fn a_validator_on_a_snapshot_votes_for_a_root_below_it() {
+    let HaltedValidator { mut harness, chain, .. } = HaltedValidator::new();
+    let base = &chain[CONFIRMED_HEIGHT - 1];
+    let next = harness.sign_block(&harness.build_template(8, Some(base)), 0);
+    let state = find_persisted_state(&harness.receive_proposal(&next));
+    let genesis_result_hash = Restore::from_genesis(&harness.protocol, None).base_result_hash;
+    let results = chain.iter().rev().map(|proposal| Hash(proposal.block.get_id().0));
+    let restore = Restore {
+        base_id: base.block.get_id(),
+        ancestor_result_hashes: results.skip(1).chain([genesis_result_hash]).collect(),
+        headers: chain.iter().rev().map(|proposal| *proposal.block.get_header()).collect(),
+        ..Restore::from_genesis(&harness.protocol, Some(state))
+    };
+    harness.core = harness.restore_state(restore).unwrap();
+    harness.handle_input(Input::StoredProposal(next.clone()));
+    let mut harness = harness.finish_start();
+    let vote = find_vote(&certify_block(&mut harness, &next)).expect("the validator votes");
+    let expected = (harness.get_genesis_id(), genesis_result_hash);
+    assert_eq!((vote.root_id, vote.root_result_hash), expected);
+}

@@ -180,7 +180,7 @@ impl Core {
         }
     }
 
-    /// Returns `None` before execution, during a dispute (H2), or if the root's result is below the base. In the last
+    /// Returns `None` before execution, during a dispute (H2), or if the root is too far below the base. In the last
     /// case a descendant is already confirmed.
     fn build_vote(&self, node: &Node, root_height: u64) -> Option<Vote> {
         let result_hash = node.result_hash?;
