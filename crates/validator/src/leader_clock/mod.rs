@@ -24,9 +24,11 @@ use mesa_types::{BlockHeader, Slot, ValidatorId};
 pub(crate) use self::ack_rule::SharedClock;
 use self::offsets::{ClockOffsets, ClockStatus};
 
-/// Uncorrected clocks may differ by this much. A pause in the proposals that exceeds two slots by more is an outage,
+/// Uncorrected clocks may differ by this much. A pause in the proposals that exceeds two slots by more can be an outage,
 /// which has passed once block times are this close to its end.
 const CLOCK_TOLERANCE_MS: u64 = 1_000;
+/// In a mesh, a longer pause is an outage however long its suspension lasts.
+const MAX_MESH_PAUSE_MS: u64 = 2_000;
 /// The tolerance instead, once recurring outages have prolonged a suspension. The median never passes all of them.
 const RECURRING_OUTAGE_TOLERANCE_MS: u64 = 10_000;
 /// They prolong it by at most this many blocks first. Two suspensions are also at least this many blocks apart.
@@ -268,12 +270,12 @@ impl LeaderClock {
         height <= self.last_suspended_height + OMISSION_GRACE_BLOCKS
     }
 
-    /// A suspension lasts half a window. In an overlay it must not cost more than its outage, because each dead leader
-    /// costs a whole timeout there, and a few would keep packing suspended.
+    /// A suspension lasts half a window, so a long one needs a longer pause. In an overlay it must not cost more than its
+    /// outage, because each dead leader costs a whole timeout there, and a few would keep packing suspended.
     fn get_min_outage_ms(&self) -> u64 {
         let BlockTimeRule { window, slot_duration_ms } = self.rule;
-        let suspension_ms = if self.is_overlay { window / 2 * slot_duration_ms } else { 0 };
-        CLOCK_TOLERANCE_MS.max(suspension_ms) + 2 * slot_duration_ms
+        let max_pause_ms = if self.is_overlay { u64::MAX } else { MAX_MESH_PAUSE_MS };
+        (window / 2 * slot_duration_ms).clamp(CLOCK_TOLERANCE_MS, max_pause_ms) + 2 * slot_duration_ms
     }
 
     /// A longer difference between two leaders' timestamps is no skew of their clocks.

@@ -648,6 +648,19 @@ fn a_short_gap_misdates_no_payment_by_more_than_clocks_may_differ() {
     }
 }
 
+/// With slots of 400 ms, a leader's crash takes over 2 s, and half a window of empty blocks takes 26 s.
+#[test]
+fn a_pause_of_under_two_seconds_starts_no_long_suspension() {
+    for (slot_duration_ms, pause_ms, expected) in [(10, 1_100, true), (400, 2_700, false), (400, 2_900, true)]
+    {
+        let rule = BlockTimeRule { window: 129, slot_duration_ms };
+        let mut clock = LeaderClock::new(rule, false, ValidatorId(0), START_MS);
+        clock.suspension = None;
+        clock.detect_outage(START_MS + pause_ms);
+        assert_eq!(clock.suspension.is_some(), expected, "{pause_ms} ms with slots of {slot_duration_ms} ms");
+    }
+}
+
 /// The ledger stops until a lagging validator has caught up, so that validator sees no pause.
 #[test]
 fn an_outage_that_ends_with_a_catch_up_misdates_no_payment() {
