@@ -169,9 +169,10 @@ impl Model {
         self.log += &format!("$ {arguments} # to be killed\n");
         let batch_count = count_journaled_batches(&self.shell, &state);
         let mut command = self.shell.build_command(&arguments);
-        let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         while count_journaled_batches(&self.shell, &state) == batch_count {
             if let Some(status) = child.try_wait().unwrap() {
+                self.log += &std::io::read_to_string(child.stderr.take().unwrap()).unwrap();
                 return Some(status.success());
             }
             std::thread::sleep(std::time::Duration::from_millis(2));
