@@ -28,14 +28,21 @@ fn get_state_path(shell: &Shell, state: &str) -> PathBuf {
 }
 
 fn count_journaled_batches(shell: &Shell, state: &str) -> usize {
-    let entries = std::fs::read_dir(get_state_path(shell, state));
-    let count_batches = |entry: std::fs::DirEntry| {
-        let text = std::fs::read_to_string(entry.path()).unwrap_or_default();
-        text.split_inclusive('\n')
-            .filter(|line| line.starts_with("{\"signed\"") && line.ends_with('\n'))
-            .count()
+    let count_batches = |entry: std::fs::DirEntry| match std::fs::read_to_string(entry.path()) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        text => {
+            let text = text.unwrap_or_default();
+            let lines = text.split_inclusive('\n');
+            Some(lines.filter(|line| line.starts_with("{\"signed\"") && line.ends_with('\n')).count())
+        }
     };
-    entries.into_iter().flatten().flatten().map(count_batches).sum()
+    // A running payout renames its journal, which would otherwise be missing from the count.
+    loop {
+        let entries = std::fs::read_dir(get_state_path(shell, state));
+        if let Some(count) = entries.into_iter().flatten().flatten().map(count_batches).sum() {
+            return count;
+        }
+    }
 }
 
 /// Kills a payout of alice that has journaled a batch, before or after its first row applies.

@@ -208,13 +208,27 @@ fn an_empty_disk_refuses_the_exports_of_an_earlier_restart() {
 #[test]
 fn used_exports_fork_nothing_although_both_records_of_their_use_are_lost() {
     let mut network = PaymentCluster::start(build_tuning());
-    // The chain first resumes without validator 1, so validator 0 must not lag behind it.
-    network.cluster.kill_together(2..4).unwrap();
-    let confirmed_slot = get_status(&mut network, 1).confirmed_slot;
-    network.cluster.wait_until_status(0, |status| status.confirmed_slot >= confirmed_slot).unwrap();
-    network.cluster.kill_all().unwrap();
+    // Each of the two survivors must be able to resume the chain without the other, so stop until their logs are equal.
+    let arguments = loop {
+        network.cluster.kill_together(2..4).unwrap();
+        let confirmed_slot = get_status(&mut network, 1).confirmed_slot;
+        network.cluster.wait_until_status(0, |status| status.confirmed_slot >= confirmed_slot).unwrap();
+        network.cluster.kill_all().unwrap();
+        let arguments = network.export_validators([0, 1]);
+        let [first_slot, second_slot] = [0, 1].map(|index| {
+            let bytes =
+                std::fs::read(network.cluster.get_directory().get_path().join(format!("{index}.json")));
+            serde_json::from_slice::<serde_json::Value>(&bytes.unwrap()).unwrap()["certified_slot"]
+                .as_u64()
+                .unwrap()
+        });
+        if first_slot == second_slot {
+            break arguments;
+        }
+        network.cluster.start_stopped().unwrap();
+        network.cluster.wait_until_ready().unwrap();
+    };
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
-    let arguments = network.export_validators([0, 1]);
     for index in 0..VALIDATOR_COUNT {
         assert!(
             network.try_recover(index, "apply", &arguments).unwrap().contains("validator 0 is its witness")
