@@ -7,7 +7,7 @@
 **Cause.** Every start reads the certificates above the hole, and the history may have those blocks, so that disk cannot resume from a lower slot. Nothing could remove them.
 
 **Fix.** The refusal now names `recover export --truncate-log`. It invalidates the log's records above its last hole, shortens the history to it, and declares the signer state lost. A log without a certified block above a hole is left alone.
-The blocks above the hole cannot be kept: no state results from them without the missing one.
+The blocks above the hole are lost, [even if the history has the missing one](bug-restart-ignores-readable-history.md). The option has since [got a slot](bug-repeated-truncation-deletes-held-blocks.md).
 
 - My first version cut the segment file. But a validator that catches up logs low blocks after high ones, and the history refers to their payloads by offset. Overwriting only the frames of the higher records leaves a log with ordinary damage, which every reader handles.
 - Truncating in `apply` would change a disk on the word of exports that may be incomplete.

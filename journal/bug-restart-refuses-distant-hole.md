@@ -6,7 +6,7 @@
 
 **Cause.** An export had only the newest 16,384 headers above the log's last hole, which did not reach the other export. It also omitted the blocks between two holes, which may fill a hole of another log.
 
-**Fix.** Such an export has the header of every logged block above its certificate, up to the 2^20 that a start keeps track of. For the same reason, `--truncate-log` gives up only the blocks above the last hole, not those above the first, and is repeated if necessary.
+**Fix.** Such an export has the header of every logged block above its certificate, up to the 2^20 that a start keeps track of. For the same reason, `--truncate-log` [keeps the blocks above a hole that another export fills](bug-repeated-truncation-deletes-held-blocks.md).
 
 **Cost.** A log with a hole gives a larger export: about 8 MB for 30,000 blocks.
 

@@ -15,7 +15,7 @@ use mesa_types::{BlockHeader, BlockId, ChainId, Slot};
 pub use self::plan::RestartPlan;
 pub use self::stored_chain::{MAX_DETACHED_BLOCKS, StoredChain};
 use crate::message::{DecodeError, Proposal, strip_version};
-use crate::safety_state::MAX_RESTART_BLOCKS;
+use crate::safety_state::{MAX_RESTART_BLOCKS, SafetyState};
 use crate::statement::{Ack, BlockCertificate, TimeoutCertificate, encode};
 use crate::verification::Verifier;
 use crate::window::get_next_slot;
@@ -109,27 +109,23 @@ impl RestartPoint {
         })
     }
 
+    /// Adds the certificate of an unusable signer `state`, so that no plan gives up its block silently.
+    pub fn add_state_certificate(&mut self, state: &SafetyState) {
+        if self.iter_certificates().all(|other| other.get_slot() < state.get_certified_slot()) {
+            self.higher_certificates.push(state.highest_certificate.clone());
+        }
+    }
+
     /// Iterates over every block certificate, whether or not the survivor holds its block.
     pub fn iter_certificates(&self) -> impl Iterator<Item = &BlockCertificate> {
         let attached = self.timeout_certificate.iter().map(|proof| &proof.certificate);
         attached.chain(self.higher_certificates.iter().chain([&self.certificate]).map(Arc::as_ref))
     }
 
-    /// Returns the highest height of `detached_headers` below the hole that precedes the certified block at `min_slot`.
-    pub fn find_height_below_last_hole(&self, chain_id: ChainId) -> Option<u64> {
-        let certificate =
-            self.iter_certificates().find(|certificate| certificate.get_slot() == self.min_slot)?;
-        let (mut expected_id, mut lowest_slot) = (certificate.get_block_id(), self.min_slot);
-        for header in self.detached_headers.iter().rev() {
-            if header.compute_id(&chain_id) == expected_id {
-                (expected_id, lowest_slot) = (header.parent_id, header.slot);
-            }
-        }
-        self.detached_headers
-            .iter()
-            .filter(|header| header.slot < lowest_slot)
-            .map(|header| header.height)
-            .max()
+    /// Returns the highest height of `detached_headers` up to `slot`, or 0.
+    pub fn find_detached_height(&self, slot: Slot) -> u64 {
+        let headers = self.detached_headers.iter().filter(|header| header.slot <= slot);
+        headers.map(|header| header.height).max().unwrap_or(0)
     }
 
     /// Iterates over `headers`, with their ids, for as long as `certificate` proves them.

@@ -233,6 +233,17 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
+    /// Moves `snapshot` of a stopped node to the directory `abandoned-snapshots`, which no node reads.
+    pub fn abandon_snapshot(&self, snapshot: &StoredSnapshot) -> Result<()> {
+        let directory = self.get_path().join("abandoned-snapshots");
+        files::create_directory(&directory)?;
+        let path = directory.join(snapshot.path.file_name().expect("a snapshot is a file"));
+        snapshot.sidecar.write_file(&path.with_extension("sidecar"))?;
+        NamedFile::open(&snapshot.path)?.publish_file(&path)?;
+        files::remove_file(&snapshot.path.with_extension("sidecar"))?;
+        files::sync_parent(&snapshot.path)
+    }
+
     /// Publishes the verified snapshot at `source`, which must be on this file system, and removes those below the
     /// last two that have a valid sidecar.
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {

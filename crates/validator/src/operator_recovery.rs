@@ -17,8 +17,11 @@ use mesa_consensus::{
     CommitteeAuthenticator, Proposal, RestartError, RestartPlan, RestartPoint, SafetyState, StoredChain,
 };
 use mesa_crypto::Committee;
-use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner, LogRecord, find_last_history_block};
-use mesa_types::{Hash, Slot, ValidatorId};
+use mesa_storage::{
+    BlockLog, DataDirectory, DirectoryOwner, LogReader, LogRecord, LogReplay, StoredSnapshot,
+    find_last_history_block,
+};
+use mesa_types::{ChainId, Hash, Slot, ValidatorId};
 use serde::Serialize;
 
 use self::admission::Witness;
@@ -92,50 +95,86 @@ struct Disk {
 }
 
 impl Disk {
-    /// Reads the snapshot and the log that a start would.
+    /// Reads the snapshot and the log that a start would. If the log has no certificate from that snapshot on, the point
+    /// comes from an earlier snapshot or from genesis, and only its `min_slot` from the highest snapshot.
     fn read(directory: &DataDirectory, identity: &Identity) -> anyhow::Result<Self> {
-        match Self::read_files(directory, identity, true) {
-            // A damaged log can keep its state without a block that it has acked. It still contributes its other blocks.
-            Err(error) if matches!(error.downcast_ref(), Some(RestartError::MissingBlock { .. })) => {
-                Self::read_files(directory, identity, false)
-            }
-            result => result,
-        }
-    }
-
-    /// Unless `uses_state`, the signer state counts as lost.
-    fn read_files(directory: &DataDirectory, identity: &Identity, uses_state: bool) -> anyhow::Result<Self> {
         let (chain_id, snapshots) = (identity.chain_id, directory.list_snapshots()?);
-        let base = snapshots.iter().find(|stored| verify_snapshot_file(&stored.path).is_ok());
-        let ancestors = base.iter().flat_map(|stored| stored.sidecar.ancestors.iter().rev());
-        let mut chain = StoredChain::new(chain_id, &Vec::from_iter(ancestors.map(|block| block.header)));
-        if let Some(stored) = snapshots.first() {
-            chain.set_highest_snapshot(stored.header.slot, stored.sidecar.finality.clone());
-        }
-        let (log, stored) = BlockLog::open(directory, base.map_or(0, |stored| stored.header.height))?;
-        let state = decode_safety_state(stored.safety_state, &chain_id)?.filter(|_| uses_state);
-        for record in stored.records {
-            match record? {
-                LogRecord::Proposal { bytes, .. } => chain.add_proposal(&Proposal::decode(&chain_id, bytes)?),
-                LogRecord::Confirmation { confirmation, .. } => chain.add_confirmation(confirmation),
-                LogRecord::SafetyState(_) | LogRecord::ProposalParts { .. } => {}
-            }
-        }
-        let (reader, has_blocks) = (log.get_reader(), chain.has_blocks());
-        let replayed_heights = chain.get_replayed_heights();
-        let read_proposal =
-            |block_id| Proposal::decode(&chain_id, reader.read_proposal(&block_id).ok()??).ok();
-        let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
-        let point =
-            chain.build_point(&identity.build_protocol(), &authenticator, state.as_ref(), read_proposal)?;
+        let valid_snapshots = snapshots.iter().filter(|stored| verify_snapshot_file(&stored.path).is_ok());
+        let mut bases = valid_snapshots.map(Some).chain([None]);
+        let get_height = |base: Option<&StoredSnapshot>| base.map_or(0, |stored| stored.header.height);
+        let base = bases.next().flatten();
+        let (log, stored) = BlockLog::open(directory, get_height(base))?;
+        let state = decode_safety_state(stored.safety_state, &chain_id)?;
         let history_tip = find_last_history_block(directory, u64::MAX)?
             .map(|last| HistoryTip { slot: last.slot, block_id: last.block_id });
-        Ok(Self { log, state, point, has_blocks, history_tip, replayed_heights })
+        let read_chain = |base, records| read_stored_chain(chain_id, base, snapshots.first(), records);
+        let chain = read_chain(base, stored.records)?;
+        let (has_blocks, replayed_heights) = (chain.has_blocks(), chain.get_replayed_heights());
+        let (point, state) = build_point(identity, &chain, &log.get_reader(), state)?;
+        let mut disk = Self { log, state, point, has_blocks, history_tip, replayed_heights };
+
+        while disk.point.certificate.get_slot() == Slot::GENESIS
+            && let Some(base) = bases.next()
+        {
+            let (reader, records) = BlockLog::read_records(directory, get_height(base))?;
+            let chain = read_chain(base, records)?;
+            let (point, state) = build_point(identity, &chain, &reader, disk.state.clone())?;
+            if point.certificate.get_slot() > Slot::GENESIS {
+                disk = Self { point, state, replayed_heights: chain.get_replayed_heights(), ..disk };
+            }
+        }
+        if disk.get_intact_state().is_none() {
+            let mut states = stored.readable_states.iter().rev().flat_map(|bytes| SafetyState::decode(bytes));
+            if let Some(state) = states.find(|state| !state.is_recovering()) {
+                disk.point.add_state_certificate(&state);
+            }
+        }
+        Ok(disk)
     }
 
     /// Returns the signer state, unless it is lost or only marks a recovery (rule R3).
     fn get_intact_state(&self) -> Option<&SafetyState> {
         self.state.as_ref().filter(|state| !state.is_recovering())
+    }
+}
+
+fn read_stored_chain(
+    chain_id: ChainId,
+    base: Option<&StoredSnapshot>,
+    highest_snapshot: Option<&StoredSnapshot>,
+    records: LogReplay,
+) -> anyhow::Result<StoredChain> {
+    let ancestors = base.iter().flat_map(|stored| stored.sidecar.ancestors.iter().rev());
+    let mut chain = StoredChain::new(chain_id, &Vec::from_iter(ancestors.map(|block| block.header)));
+    if let Some(stored) = highest_snapshot {
+        chain.set_highest_snapshot(stored.header.slot, stored.sidecar.finality.clone());
+    }
+    for record in records {
+        match record? {
+            LogRecord::Proposal { bytes, .. } => chain.add_proposal(&Proposal::decode(&chain_id, bytes)?),
+            LogRecord::Confirmation { confirmation, .. } => chain.add_confirmation(confirmation),
+            LogRecord::SafetyState(_) | LogRecord::ProposalParts { .. } => {}
+        }
+    }
+    Ok(chain)
+}
+
+/// Returns the point of `chain`, and `state` unless it counts as lost.
+fn build_point(
+    identity: &Identity,
+    chain: &StoredChain,
+    reader: &LogReader,
+    state: Option<SafetyState>,
+) -> Result<(RestartPoint, Option<SafetyState>), RestartError> {
+    let read_proposal =
+        |block_id| Proposal::decode(&identity.chain_id, reader.read_proposal(&block_id).ok()??).ok();
+    let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
+    match chain.build_point(&identity.build_protocol(), &authenticator, state.as_ref(), read_proposal) {
+        // A damaged log can keep its state without a block that it has acked. It still contributes its other blocks.
+        Err(RestartError::MissingBlock { .. }) if state.is_some() => {
+            build_point(identity, chain, reader, None)
+        }
+        result => Ok((result?, state)),
     }
 }
 

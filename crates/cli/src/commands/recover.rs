@@ -25,9 +25,9 @@ enum Step {
         /// The validator's TOML configuration.
         #[arg(long)]
         config: PathBuf,
-        /// If the log lacks a block, first gives up the later ones and the signer state. Pass it only if `apply` asks for it.
-        #[arg(long = "truncate-log")]
-        truncates_log: bool,
+        /// First gives up the blocks above this slot that follow a hole in the log, and the signer state. Pass only the slot that `apply` names.
+        #[arg(long = "truncate-log", value_name = "SLOT")]
+        truncation_slot: Option<u64>,
         /// The file to write.
         file: PathBuf,
     },
@@ -101,9 +101,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 )
             })
         }
-        Step::Export { config, truncates_log, file } => {
+        Step::Export { config, truncation_slot, file } => {
             let config = Config::load(&config)?;
-            let last_height = if truncates_log { truncate_log(&config)? } else { None };
+            let last_height = truncation_slot.map_or(Ok(None), |slot| truncate_log(&config, Slot(slot)))?;
             let export = export_restart_point(&config)?;
             std::fs::write(&file, serde_json::to_vec_pretty(&export)?)
                 .with_context(|| format!("cannot write {}", file.display()))?;

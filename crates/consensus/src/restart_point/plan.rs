@@ -100,6 +100,12 @@ impl RestartPlan {
         Ok(plan)
     }
 
+    /// Returns the highest slot of a block that `points` together hold with all its ancestors, certified or not.
+    pub fn find_held_slot(chain_id: ChainId, points: &[RestartPoint]) -> Slot {
+        let headers = HeldBlocks::new(chain_id, points).headers;
+        headers.values().map(|header| header.slot).max().unwrap_or(Slot::GENESIS)
+    }
+
     /// Builds a plan without candidates.
     fn from_certificates(chain_id: ChainId, points: &[RestartPoint], held: &HeldBlocks) -> Self {
         let certificates = || points.iter().flat_map(RestartPoint::iter_certificates);

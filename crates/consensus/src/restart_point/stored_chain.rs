@@ -105,7 +105,7 @@ impl StoredChain {
 
     /// Builds the disk's point. `state` is its signer state, if that is readable, and `read_proposal` reads its log.
     pub fn build_point(
-        mut self,
+        &self,
         protocol: &Protocol,
         authenticator: &dyn Authenticator,
         state: Option<&SafetyState>,
@@ -114,9 +114,10 @@ impl StoredChain {
         let authenticators =
             &SetAuthenticators::new(protocol, authenticator).ok_or(RestartError::InvalidSet)?;
         let verifier = Verifier { protocol, authenticators, meter: &Default::default() };
-        self.certificates.sort_by_key(|(certificate, _)| certificate.get_slot());
+        let mut sorted = Vec::from_iter(&self.certificates);
+        sorted.sort_by_key(|(certificate, _)| certificate.get_slot());
         let find_logged = |must_be_linked: bool| {
-            let mut certificates = self.certificates.iter().rev();
+            let mut certificates = sorted.iter().rev();
             let highest = certificates.find(|(certificate, is_verified)| {
                 (!must_be_linked || self.is_linked(certificate.get_block_id()))
                     && (*is_verified || verifier.verify_certificate(certificate))

@@ -22,7 +22,7 @@ use mesa_types::{BlockId, Confirmation};
 use self::format::{BatchEncoder, SegmentHeader, SegmentName, Watermark, pad_to_sector};
 pub use self::reader::{LogReader, LogReplay};
 pub(crate) use self::reader::{RecordLocation, SequentialLogReader};
-use self::scan::LogScan;
+use self::scan::{LogScan, get_min_successor_height};
 use crate::DataDirectory;
 use crate::direct_io::{AppendBuffer, reset_unreadable_blocks};
 use crate::error::{Result, StorageError};
@@ -83,6 +83,8 @@ pub struct RecoveredLog {
     pub safety_state: StoredSafetyState,
     /// The readable proposals and confirmations above the requested height, in append order.
     pub records: LogReplay,
+    /// The last readable state of each scanned segment, oldest first. Any may be outdated, so no signer may use one.
+    pub readable_states: Vec<Bytes>,
 }
 
 /// The segment that receives batches.
@@ -249,7 +251,15 @@ impl BlockLog {
         log.write_watermark()?;
         let records =
             LogReplay { reader: SequentialLogReader::new(reader), locations: scan.locations.into_iter() };
-        Ok((log, RecoveredLog { safety_state, records }))
+        let readable_states = scan.readable_states.into_values().collect();
+        Ok((log, RecoveredLog { safety_state, records, readable_states }))
+    }
+
+    /// Reads the records above `above_height`. Damage or a pruned segment does not cost the safety state here.
+    pub fn read_records(directory: &DataDirectory, above_height: u64) -> Result<(LogReader, LogReplay)> {
+        let reader = LogReader::new(directory);
+        let locations = LogScan::read(directory, above_height, &reader)?.locations.into_iter();
+        Ok((reader.clone(), LogReplay { reader: SequentialLogReader::new(reader), locations }))
     }
 
     /// Returns a handle for reads from other threads.
@@ -298,6 +308,7 @@ impl BlockLog {
             previous_length: self.segment.length,
             ..self.segment.header
         };
+        self.max_height = self.max_height.max(get_min_successor_height(self.segment.name));
         self.segment =
             ActiveSegment::create(&self.path, header, self.max_height, &self.safety_state, &mut self.buffer)
                 .inspect_err(|error| self.failure = Some(error.clone()))?;

@@ -4,6 +4,7 @@
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -26,9 +27,11 @@ pub(super) struct LogScan {
     /// The readable proposals and confirmations above the height.
     pub locations: Vec<RecordLocation>,
     pub safety_state: Option<StoredSafetyState>,
+    /// The last readable [`StoredSafetyState::Intact`] of each segment, by sequence.
+    pub readable_states: BTreeMap<u64, Bytes>,
     /// The last readable segment, and the end of its last valid batch.
     pub tail: Option<(SegmentName, SegmentHeader, u64)>,
-    /// The highest height of any record.
+    /// An upper bound on the height of any record.
     pub max_height: u64,
     /// A sequence that no segment has had.
     pub next_sequence: u64,
@@ -85,6 +88,7 @@ impl LogScan {
             }
             previous_file = Some(file);
         }
+        scan.max_height = scan.max_height.max(names.last().copied().map_or(0, get_min_successor_height));
         scan.next_sequence = expected_sequence.max(watermark.map_or(0, |watermark| watermark.sequence + 1));
         let end = scan.tail.map(|(name, _, length)| Watermark { sequence: name.sequence, length });
         if let Some(Watermark { sequence, length }) = watermark.filter(|_| watermark > end) {
@@ -251,6 +255,9 @@ impl LogScan {
     ) {
         match record {
             DecodedRecord::Safety(state) => {
+                if let StoredSafetyState::Intact(bytes) = &state {
+                    self.readable_states.insert(location.segment.sequence, bytes.clone());
+                }
                 (self.safety_state, self.superseded_defect_count) = (Some(state), self.defects.len())
             }
             DecodedRecord::Chain(record) => {
@@ -262,6 +269,12 @@ impl LogScan {
             }
         }
     }
+}
+
+/// Returns the lowest `prior_height` for a successor of the segment `name` that [`is_skipped`] does not match. After a
+/// restart (rule R4), all records of a segment can be below its own `prior_height`, unless that is 0.
+pub(super) fn get_min_successor_height(name: SegmentName) -> u64 {
+    name.prior_height.saturating_add(u64::from(name.prior_height > 0))
 }
 
 /// Whether an earlier open has continued the log without the records of the segment `name`. A restart (rule R4) may have

@@ -55,7 +55,7 @@ impl Fixture {
     }
 
     fn open(&self, above_height: u64) -> (BlockLog, Recovered) {
-        let (log, RecoveredLog { safety_state, records }) =
+        let (log, RecoveredLog { safety_state, records, .. }) =
             BlockLog::open(&self.directory, above_height).unwrap();
         (log, Recovered { safety_state, records: records.map(Result::unwrap).collect() })
     }
@@ -242,6 +242,41 @@ fn the_records_of_a_segment_that_an_earlier_open_skipped_do_not_return() {
     files.extend(fixture.read_files());
     files.values_mut().nth(1).unwrap()[0] ^= 1;
     assert_eq!(fixture.recover_from(&files).records, [1, 2].map(|height| build_proposal(height, 1200)));
+}
+
+#[test]
+fn a_damaged_header_keeps_records_below_the_prior_height_of_their_segment() {
+    for has_successor in [false, true] {
+        let fixture = Fixture::new();
+        let (mut log, _) = fixture.open(0);
+        let expected = [9, 3].map(|height| build_proposal(height, 1200));
+        log.append_records(&expected[..1]).unwrap();
+        log.start_segment().unwrap();
+        log.append_records(&expected[1..]).unwrap();
+        let path = log.segment.name.get_path(&log.path);
+        if has_successor {
+            log.start_segment().unwrap();
+        }
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+        for _ in 0..2 {
+            assert_eq!(fixture.open(0).1.records, expected);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the intact batches of the segment are unreadable")]
+fn known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment() {
+    let fixture = Fixture::new();
+    let (mut log, _) = fixture.open(0);
+    let expected = [build_proposal(1, 1200)];
+    log.append_records(&expected).unwrap();
+    let mut files = fixture.read_files();
+    files.values_mut().next().unwrap()[..2 * SECTOR_BYTES].fill(0);
+    let actual = fixture.recover_from(&files).records;
+    assert!(actual == expected, "the intact batches of the segment are unreadable");
 }
 
 #[test]

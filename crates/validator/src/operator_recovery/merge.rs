@@ -32,8 +32,15 @@ pub(super) fn merge_exports(
     let exported_sets = merge_sets(identity, exports)?;
     let protocol = Protocol::new(&identity.genesis).with_proofs(exported_sets.list_proofs(1));
     let authenticator = CommitteeAuthenticator::new(exported_sets.get_latest(), identity.keys.clone());
-    let plan = RestartPlan::new(&protocol, &authenticator, &points, options.approved_version)
-        .map_err(|(index, error)| describe_plan_error(&exports[index], error))?;
+    let plan = RestartPlan::new(&protocol, &authenticator, &points, options.approved_version).map_err(
+        |(index, error)| {
+            describe_plan_error(
+                &exports[index],
+                error,
+                RestartPlan::find_held_slot(identity.chain_id, &points),
+            )
+        },
+    )?;
 
     let slot = plan.get_certified_slot();
     let history_slot =
@@ -127,17 +134,18 @@ fn has_quorum(committee: &Committee, exports: &[RestartExport]) -> bool {
     members.map(|member| committee.get_stake(member)).sum::<u64>() >= committee.get_quorum_stake()
 }
 
-fn describe_plan_error(export: &RestartExport, error: RestartError) -> anyhow::Error {
+fn describe_plan_error(export: &RestartExport, error: RestartError, held_slot: Slot) -> anyhow::Error {
     let validator = export.validator;
     match error {
         RestartError::UnprovenRulesVersion { .. } => anyhow!(
             "{error}; every operator must pass --rules-version with the highest version that a quorum approved"
         ),
-        RestartError::AheadOfPlan { .. } => anyhow!(
+        RestartError::AheadOfPlan { actual, .. } => anyhow!(
             "validator {validator} cannot resume: {error}, because no export holds all the blocks between them. Add any \
-             missing export. If it has just downloaded a snapshot, move that out of its snapshots directory and export \
-             it again. Otherwise export it with --truncate-log, which gives up its blocks above its last hole. If that \
-             truncates nothing, empty the data directory of validator {validator} and list it as lost"
+             missing export, or restore the network from an archive that has the later blocks. To give them up, back up \
+             its data directory, which may have their only copy, and export it with --truncate-log {}. If that \
+             truncates nothing, move away the data directory of validator {validator} and list it as lost",
+            held_slot.min(Slot(actual.0 - 1))
         ),
         RestartError::ConflictingChain { .. } => anyhow!(
             "validator {validator} cannot resume: {error}. One of the two chains missed an earlier restart; empty the data \

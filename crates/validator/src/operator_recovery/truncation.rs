@@ -3,25 +3,25 @@
 use super::{Disk, load_exporter, lock_directory};
 use crate::Config;
 use mesa_storage::DirectoryOwner;
+use mesa_types::Slot;
 
-/// If the log of a stopped validator has certified blocks above a hole, gives up those above its last hole and the signer
-/// state, and returns the height of the last block that remains.
-pub fn truncate_log(config: &Config) -> anyhow::Result<Option<u64>> {
+/// If a stopped validator has a certificate or a snapshot above `slot` that its log does not lead to, gives up those, the
+/// blocks above the hole and the signer state. Every logged block up to `slot` remains, so a repeated call changes
+/// nothing. Returns the height of the last block that remains, if anything changed.
+pub fn truncate_log(config: &Config, slot: Slot) -> anyhow::Result<Option<u64>> {
     let identity = load_exporter(config)?;
     let directory = lock_directory(config, &identity)?;
-    let Disk { point, replayed_heights, .. } = Disk::read(&directory, &identity)?;
+    let mut disk = Disk::read(&directory, &identity)?;
     directory.bind_owner(DirectoryOwner::Validator(identity.validator))?;
-    if point.min_slot <= point.certificate.get_slot() {
-        return Ok(None);
+    let (kept_slot, mut is_changed) = (slot.max(disk.point.certificate.get_slot()), false);
+    for snapshot in directory.list_snapshots()?.iter().filter(|stored| stored.header.slot > kept_slot) {
+        directory.abandon_snapshot(snapshot)?;
+        (disk, is_changed) = (Disk::read(&directory, &identity)?, true);
     }
-    // Another export may fill the lower holes.
-    let (base_height, replayed_height) = replayed_heights.into_inner();
-    let hole_height =
-        point.find_height_below_last_hole(identity.chain_id).map(|height| height.max(replayed_height));
-    for last_height in hole_height.into_iter().chain([replayed_height]) {
-        if mesa_storage::truncate_chain(&directory, base_height, last_height)? {
-            return Ok(Some(last_height));
-        }
+    let (base_height, replayed_height) = disk.replayed_heights.into_inner();
+    let last_height = replayed_height.max(disk.point.find_detached_height(slot));
+    if disk.point.min_slot > slot.max(disk.point.certificate.get_slot()) {
+        is_changed |= mesa_storage::truncate_chain(&directory, base_height, last_height)?;
     }
-    Ok(None)
+    Ok(is_changed.then_some(last_height))
 }

@@ -95,3 +95,29 @@ fn a_log_that_keeps_its_state_without_its_last_acked_block_can_be_exported() {
     wait_for_history(&mut network, 0);
     network.assert_votes(0);
 }
+
+#[test]
+fn a_block_that_only_an_unusable_signer_state_certifies_is_given_up_explicitly() {
+    let mut network = PaymentCluster::start(build_replay_tuning());
+    network.wait_for_blocks(0, 20);
+    network.cluster.kill_all().unwrap();
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let [source, target] = [0, 1].map(|index| network.get_data_path(index));
+    (1..VALIDATOR_COUNT).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let (_, recovered) = BlockLog::open(&DataDirectory::open(&source, chain_id).unwrap(), 0).unwrap();
+    let StoredSafetyState::Intact(state) = recovered.safety_state else { panic!("the state is lost") };
+    // The log of validator 1 has the first proposals, a damaged batch, and a state with a higher certificate.
+    let (mut log, _) = BlockLog::open(&DataDirectory::open(&target, chain_id).unwrap(), 0).unwrap();
+    let is_proposal = |record: &LogRecord| matches!(record, LogRecord::Proposal { .. });
+    let records = Vec::from_iter(recovered.records.map(Result::unwrap).filter(is_proposal).take(4));
+    log.append_records(&records).unwrap();
+    for bytes in [b"the damaged batch"[..].into(), state] {
+        log.append_records(&[LogRecord::SafetyState(bytes)]).unwrap();
+    }
+    drop(log);
+    damage_record(&network, 1, b"the damaged batch");
+    // The first export declares the state lost.
+    for _ in 0..2 {
+        assert_refused(network.try_recover(2, "apply", &network.export_validators([1])), "--accept-slot");
+    }
+}

@@ -8,7 +8,7 @@ use mesa_types::Slot;
 use crate::support::*;
 
 /// Returns the number that follows the last `prefix` in `message`.
-fn parse_number_after(message: &str, prefix: &str) -> Option<usize> {
+pub fn parse_number_after(message: &str, prefix: &str) -> Option<usize> {
     message.rsplit_once(prefix)?.1.split(|character: char| !character.is_ascii_digit()).next()?.parse().ok()
 }
 
@@ -64,10 +64,11 @@ impl PaymentCluster {
             if let Some(slot) = parse_number_after(&message, "--accept-slot ") {
                 accepted_slot = format!(" --accept-slot {slot}");
             } else {
-                let index = parse_number_after(&message, "empty the data directory of validator ");
+                let index = parse_number_after(&message, "the data directory of validator ");
                 let index = index.expect(&message);
-                let result = (message.contains("--truncate-log"))
-                    .then(|| self.try_recover(index, "export", &format!("--truncate-log {index}.json")));
+                let result = parse_number_after(&message, "--truncate-log ").map(|slot| {
+                    self.try_recover(index, "export", &format!("--truncate-log {slot} {index}.json"))
+                });
                 println!("export --truncate-log: {result:?}");
                 if !matches!(result, Some(Ok(output)) if output.contains("truncated")) {
                     self.cluster.wipe_validator(index).unwrap();

@@ -1,8 +1,45 @@
 //! Restarts from a log that has lost blocks which no other export has.
 
+use mesa_storage::DataDirectory;
 use mesa_validator::Config;
 
+use super::procedure::parse_number_after;
 use super::*;
+
+/// Returns the slot of `--truncate-log` in the refusal of the exports of the validators at `indexes`.
+fn read_truncation_slot(network: &PaymentCluster, indexes: &[usize]) -> usize {
+    let arguments = network.export_validators(indexes.iter().copied());
+    let message = network.try_recover(0, "apply", &arguments).unwrap_err();
+    parse_number_after(&message, "--truncate-log ").expect(&message)
+}
+
+/// Truncates the log of validator `index` once, asserts that a repetition changes nothing, and applies the exports.
+fn truncate_and_apply(network: &PaymentCluster, index: usize, indexes: &[usize]) {
+    let arguments = format!("--truncate-log {} {index}.json", read_truncation_slot(network, indexes));
+    for expected in [true, false] {
+        let message = network.try_recover(index, "export", &arguments).unwrap();
+        assert_eq!(message.contains("truncated to height"), expected, "{message}");
+    }
+    let mut arguments = network.export_validators(indexes.iter().copied());
+    if let Err(message) = network.try_recover(0, "apply", &arguments) {
+        arguments +=
+            &format!(" --accept-slot {}", parse_number_after(&message, "--accept-slot ").expect(&message));
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+}
+
+/// Damages every record that contains one of `block_ids` in the log of validator `index`.
+fn damage_blocks(network: &PaymentCluster, index: usize, block_ids: &[BlockId]) {
+    for path in list_files(&network.get_data_path(index).join("log"), "segment") {
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(offset) =
+            bytes.windows(32).position(|window| block_ids.iter().any(|id| window == id.0))
+        {
+            bytes[offset] ^= 0xFF;
+        }
+        std::fs::write(&path, bytes).unwrap();
+    }
+}
 
 #[test]
 fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() {
@@ -13,34 +50,20 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(1);
     network.wait_for_blocks(1, 100);
-    let kept_height = network.get_last_payment_height();
-    let expected = wait_for_block_id(&mut network, 1, kept_height);
     let lost_height = get_status(&mut network, 1).finalized_height;
-    let lost_id = wait_for_block_id(&mut network, 1, lost_height);
+    let kept_height = lost_height - 1;
+    let [expected, lost_id] =
+        [kept_height, lost_height].map(|height| wait_for_block_id(&mut network, 1, height));
     network.wait_for_blocks(1, 100);
     network.cluster.kill_all().unwrap();
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
 
     // An intact log keeps its blocks and its signer state.
-    let export_truncated =
-        |network: &PaymentCluster| network.try_recover(1, "export", "--truncate-log 1.json");
-    let message = export_truncated(&network).unwrap();
+    let message = network.try_recover(1, "export", "--truncate-log 0 1.json").unwrap();
     assert!(!message.contains("truncated"), "{message}");
-    let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
-    let mut bytes = std::fs::read(&path).unwrap();
     // Validator 0 fills the lower hole, so the blocks between the two are kept.
-    while let Some(offset) =
-        bytes.windows(32).position(|window| window == lost_id.0 || window == covered_id.0)
-    {
-        bytes[offset] ^= 0xFF;
-    }
-    std::fs::write(&path, bytes).unwrap();
-    let arguments = network.export_validators([0, 1]);
-    assert_refused(network.try_recover(0, "apply", &arguments), "--truncate-log");
-    let message = export_truncated(&network).unwrap();
-    assert!(message.contains("truncated to height"), "{message}");
-    // The votes that name the block as their root are a further hole.
-    network.restart_from_exports();
+    damage_blocks(&network, 1, &[lost_id, covered_id]);
+    truncate_and_apply(&network, 1, &[0, 1]);
     start_validators(&mut network, &[0, 1, 2, 3]);
     for index in 0..VALIDATOR_COUNT {
         assert_eq!(wait_for_block_id(&mut network, index, kept_height), expected);
@@ -52,6 +75,54 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     network.cluster.start_stopped().unwrap();
     wait_for_history(&mut network, 1);
     network.assert_votes(1);
+}
+
+#[test]
+fn a_log_that_ends_below_its_snapshot_keeps_its_blocks() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 100);
+    let height = get_status(&mut network, 0).finalized_height;
+    let path = network.get_data_path(0).join("snapshots");
+    let list_heights = || {
+        let paths = list_files(&path, "snapshot");
+        Vec::from_iter(paths.iter().flat_map(|path| SnapshotHeader::read(path)).map(|header| header.height))
+    };
+    network.cluster.wait_until_status(0, |_| list_heights().last() > Some(&height)).unwrap();
+    network.cluster.kill_all().unwrap();
+    (1..VALIDATOR_COUNT).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let directory = DataDirectory::open(&network.get_data_path(0), chain_id).unwrap();
+    let snapshot = directory.list_snapshots().unwrap().remove(0);
+    let last_height = snapshot.header.height - 1;
+    assert_eq!(mesa_storage::truncate_chain(&directory, 0, last_height), Ok(true));
+    drop(directory);
+
+    truncate_and_apply(&network, 0, &[0]);
+    assert_eq!(list_files(&network.get_data_path(0).join("abandoned-snapshots"), "snapshot").len(), 1);
+    start_validators(&mut network, &[0, 1, 2, 3]);
+    let expected = snapshot.sidecar.ancestors.last().unwrap().header.parent_id;
+    assert_eq!(wait_for_block_id(&mut network, 0, last_height), expected);
+    network.assert_votes(0);
+}
+
+#[test]
+#[should_panic(expected = "the export omits blocks that the history has")]
+fn known_issue_a_restart_does_not_fill_a_log_hole_from_the_history() {
+    let mut network = stop_with_durable_history(100);
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let directory = DataDirectory::open(&network.get_data_path(1), chain_id).unwrap();
+    let height = network.get_last_payment_height();
+    let block = mesa_storage::find_last_history_block(&directory, height).unwrap().unwrap();
+    drop(directory);
+    // The first copy of the id precedes the payload in the block's own record.
+    corrupt_file(&list_files(&network.get_data_path(1).join("log"), "segment")[0], |bytes| {
+        bytes.windows(32).position(|window| window == block.block_id.0).unwrap()
+    });
+    let message = network.try_recover(1, "export", "1.json").unwrap();
+    let slot = parse_number_after(&message, "up to slot ").unwrap() as u64;
+    assert!(slot >= block.slot.0, "the export omits blocks that the history has");
+    network.restart_from_exports();
 }
 
 /// Stops a network in which only validator 1 has the last payments and `block_count` later blocks, also in full
