@@ -10,4 +10,4 @@
 
 **Cost.** The option's syntax changes; no release has it.
 
-**Test.** `a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches` repeats the command, and requires the block directly below the hole. It failed with my first version.
+**Test.** `a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches` repeats the command, and requires the last readable block below the hole. It failed with my first version. A fixed height failed in 3 of 176 runs, because the damaged batch can have earlier proposals too.

@@ -1,6 +1,6 @@
 //! Restarts from a log that has lost blocks which no other export has.
 
-use mesa_storage::DataDirectory;
+use mesa_storage::{BlockLog, DataDirectory};
 use mesa_validator::Config;
 
 use super::procedure::parse_number_after;
@@ -51,9 +51,9 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     network.confirm_payments(1);
     network.wait_for_blocks(1, 100);
     let lost_height = get_status(&mut network, 1).finalized_height;
-    let kept_height = lost_height - 1;
-    let [expected, lost_id] =
-        [kept_height, lost_height].map(|height| wait_for_block_id(&mut network, 1, height));
+    let heights = lost_height - 50..=lost_height;
+    let blocks = Vec::from_iter(heights.map(|height| (height, wait_for_block_id(&mut network, 1, height))));
+    let lost_id = blocks.last().unwrap().1;
     network.wait_for_blocks(1, 100);
     network.cluster.kill_all().unwrap();
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
@@ -63,6 +63,13 @@ fn a_truncated_log_keeps_the_blocks_below_a_hole_that_no_other_export_reaches() 
     assert!(!message.contains("truncated"), "{message}");
     // Validator 0 fills the lower hole, so the blocks between the two are kept.
     damage_blocks(&network, 1, &[lost_id, covered_id]);
+    // A damaged batch may also have had the preceding proposals.
+    let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let directory = DataDirectory::open(&network.get_data_path(1), chain_id).unwrap();
+    let (reader, _) = BlockLog::read_records(&directory, 0).unwrap();
+    let readable = blocks.into_iter().take_while(|(_, id)| reader.read_proposal(id).unwrap().is_some());
+    let (kept_height, expected) = readable.last().unwrap();
+    drop((reader, directory));
     truncate_and_apply(&network, 1, &[0, 1]);
     start_validators(&mut network, &[0, 1, 2, 3]);
     for index in 0..VALIDATOR_COUNT {
