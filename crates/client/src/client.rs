@@ -6,8 +6,8 @@ use std::time::Duration;
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{
-    AddressError, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response, ServedResponse,
-    WalletAddress, WalletName,
+    AddressError, ErrorCode, GenesisInfo, InheritedAddresses, Method, ReadMethod, ReadOptions, Response,
+    ServedResponse, WalletAddress, WalletName,
 };
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{ChainId, Hash, Slot, WalletId};
@@ -189,6 +189,17 @@ impl Client {
             .map(|(_, response)| response)
     }
 
+    /// Like [`Self::read`], but returns `history_unavailable` without a retry, because pruned history does not return.
+    pub async fn read_stored<M: ReadMethod>(
+        &self,
+        method: &M,
+        options: ReadOptions,
+    ) -> Result<Response<M::Output>, ClientError> {
+        let attempt = |connection| self.read_checked(connection, method, options);
+        let is_final = |error: &ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
+        Ok(self.retry_race_until(attempt, is_final).await?.1)
+    }
+
     pub(crate) async fn read_checked<M: ReadMethod>(
         &self,
         connection: Connection,
@@ -243,10 +254,23 @@ impl Client {
         &self,
         attempt: impl Fn(Connection) -> F,
     ) -> Result<(usize, T), ClientError> {
+        self.retry_race_until(attempt, |_| false).await
+    }
+
+    async fn retry_race_until<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+        is_final: fn(&ClientError) -> bool,
+    ) -> Result<(usize, T), ClientError> {
         let deadline = compute_deadline(self.0.options.retry_timeout);
         loop {
             match self.race_calls(&attempt).await {
-                Err(error) if error.is_retryable() && !error.is_permanent() && Instant::now() < deadline => {
+                Err(error)
+                    if error.is_retryable()
+                        && !error.is_permanent()
+                        && !is_final(&error)
+                        && Instant::now() < deadline =>
+                {
                     tokio::time::sleep(RETRY_DELAY).await
                 }
                 result => return result,

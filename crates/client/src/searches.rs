@@ -59,9 +59,8 @@ impl Client {
         let HoldInfo { from, to, hold_id, .. } = *hold;
         let payer = self.read(&GetBalance { account: from }, ReadOptions::CONFIRMED).await?;
         let method = GetTransactionByNonce { wallet: payer.value.wallet, nonce: hold_id };
-        // Pruned history does not return, so a retry would only wait for its timeout.
         let record =
-            self.read_once(&method, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot)).await?.value;
+            self.read_stored(&method, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot)).await?.value;
         let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
             ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
         })?;

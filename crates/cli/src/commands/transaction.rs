@@ -103,8 +103,8 @@ async fn read_stored_value<M: ReadMethod>(
     options: ReadOptions,
 ) -> anyhow::Result<Result<Response<M::Output>, ClientError>> {
     if parse_predecessor(&client.get_genesis().genesis).is_some() {
-        match client.read_once(method, options).await {
-            Err(error) if error.get_code() != Some(ErrorCode::HistoryUnavailable) => {}
+        match client.read_stored(method, options).await {
+            Err(error) if error.get_code() != Some(ErrorCode::HistoryUnavailable) => return Err(error.into()),
             result => return Ok(result),
         }
     }

@@ -1,6 +1,6 @@
 //! Finds the payer's payments with the recipient and the amount of a payout's row, however they were made.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, bail, ensure};
@@ -178,6 +178,8 @@ pub struct NodeCache {
     /// The nodes that failed to connect or to report a finalized slot.
     pub unavailable_addresses: RefCell<HashSet<String>>,
     responsive_client: OnceCell<Client>,
+    /// Whether the nodes outside `responsive_client` have failed to supply the record of a hold.
+    have_slow_nodes_failed: Cell<bool>,
 }
 
 /// A search of the sender's history.
@@ -201,13 +203,10 @@ impl Search<'_> {
     pub async fn read_nonce_record(&self, nonce: u64) -> anyhow::Result<Option<TransactionRecord>> {
         let (client, wallet) = (self.client, self.sender.wallet.get_id());
         let method = GetTransactionByNonce { wallet, nonce };
-        // Pruned history does not return, so a retry would only wait for its timeout.
-        let record = match client.read_once(&method, self.options).await {
+        let record = match client.read_stored(&method, self.options).await {
             Ok(response) => response.value,
-            Err(error)
-                if error.get_code() == Some(ErrorCode::HistoryUnavailable)
-                    && (self.first_height > 1 || !self.sender.state.predecessors.is_empty()) =>
-            {
+            Err(error) if error.get_code() != Some(ErrorCode::HistoryUnavailable) => return Err(error.into()),
+            Err(_) if self.first_height > 1 || !self.sender.state.predecessors.is_empty() => {
                 return Ok(None);
             }
             Err(_) => client.read(&method, self.options).await?.value,
@@ -227,9 +226,21 @@ impl Search<'_> {
             1 => self.client,
             _ => self.node_cache.responsive_client.get_or_try_init(connect_client).await?,
         };
-        let search = Search { client, ..*self };
-        let Some(record) = search.read_nonce_record(hold_id).await? else { return Ok(None) };
-        Ok((!needs_proof || check_against_proof(client, &record).await.is_ok()).then_some(record))
+        let read_record = async |client| {
+            let Some(record) = Search { client, ..*self }.read_nonce_record(hold_id).await? else {
+                return Ok(None);
+            };
+            anyhow::Ok((!needs_proof || check_against_proof(client, &record).await.is_ok()).then_some(record))
+        };
+        let record = read_record(client).await?;
+        let has_slow_node = client.list_addresses().len() < self.client.list_addresses().len();
+        if record.is_some() || !has_slow_node || self.node_cache.have_slow_nodes_failed.get() {
+            return Ok(record);
+        }
+        // The only archive may be one of them.
+        let record = read_record(self.client).await.unwrap_or_default();
+        self.node_cache.have_slow_nodes_failed.set(record.is_none());
+        Ok(record)
     }
 
     /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or

@@ -122,9 +122,11 @@ impl Client {
                 limit: Some(MAX_PAGE_ITEMS as u32),
             };
             'pages: loop {
-                let page = match self.read_once(&request, options).await {
-                    // Pruned history does not return, so a retry would only wait for its timeout.
-                    Err(error) if !can_narrow_search(&error, context.height.saturating_sub(first_height)) => {
+                let page = match self.read_stored(&request, options).await {
+                    Err(error)
+                        if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                            && !can_narrow_search(&error, context.height.saturating_sub(first_height)) =>
+                    {
                         self.read(&request, options).await?.value
                     }
                     response => response?.value,

@@ -131,8 +131,7 @@ async fn read_stored_page(
             history.build_request(heights.clone(), oldest_first, limit, cursor.clone()),
             history.get_options(),
         );
-        // Pruned history does not return, so a retry would only wait for its timeout.
-        match history.client.read_once(&request, options).await {
+        match history.client.read_stored(&request, options).await {
             Ok(response) => return Ok(response.value),
             Err(ClientError::Rpc(error)) if !oldest_first && error.data.pruned_timestamp_ms.is_some() => {
                 let pruned_time_ms = error.data.pruned_timestamp_ms.unwrap_or_default();
@@ -145,6 +144,10 @@ async fn read_stored_page(
                 // One unavailable record fails its whole page.
                 limit /= 2
             }
+            Err(error) if error.get_code() != Some(mesa_api::ErrorCode::HistoryUnavailable) => {
+                return Err(error.into());
+            }
+            // A validator may be about to backfill these blocks.
             Err(_) => return Ok(history.client.read(&request, options).await?.value),
         }
     }

@@ -256,12 +256,13 @@ fn known_issue_capture_pays_a_second_row_after_its_hold_is_pruned() {
     assert!(!is_skipped, "one capture paid two rows");
 }
 
+fn report_no_quorum(response: &mut Value) {
+    response.as_object_mut().unwrap().remove("result");
+    response["error"] = json!(RpcError::new(ErrorCode::QuorumUnavailable, "no quorum"));
+}
+
 /// Returns a node that reports no finalized slot.
 fn start_partitioned_node(shell: &Shell) -> Proxy {
-    let report_no_quorum = |response: &mut Value| {
-        response.as_object_mut().unwrap().remove("result");
-        response["error"] = json!(RpcError::new(ErrorCode::QuorumUnavailable, "no quorum"));
-    };
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy
         .set_faults(Faults { response_alteration: Some(("getSlot", report_no_quorum)), ..Faults::default() });
@@ -289,8 +290,49 @@ fn lookups_of_pruned_holds_exclude_a_partitioned_node() {
     let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
     let command = format!("{command} --skip-paid --first-nonce 1 {since} --rpc {}", partitioned_node.address);
+    partitioned_node.set_faults(Faults {
+        alteration: Some(("getTransactionByNonce", |record| *record = Value::Null)),
+        response_alteration: Some(("getSlot", report_no_quorum)),
+        ..Faults::default()
+    });
     assert_eq!(shell.run_json(&command)["already_paid"], 1);
-    assert_eq!(partitioned_node.list_parameters("getTransactionByNonce").len(), 0);
+    // The unproven and the proven search both look the hold up.
+    assert_eq!(partitioned_node.list_parameters("getTransactionByNonce").len(), 1);
+}
+
+/// Returns a proxy that has pruned an old hold, and the payout of a row that differs from that only in its reference.
+fn prepare_payout_after_pruned_hold(shell: &Shell) -> (Proxy, String) {
+    let record = shell.run_json(HOLD)["record"].take();
+    let since = format_since(&send_later_transfer(shell, &record));
+    let (proxy, command) = prepare_payout(shell);
+    write_list(shell, "pay.csv", &["3,5,EUR,other"]);
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    (proxy, format!("{command} --first-nonce 1 {since}"))
+}
+
+#[test]
+fn node_that_fails_the_probe_still_supplies_a_pruned_hold() {
+    let shell = Shell::start(1);
+    let (_proxy, command) = prepare_payout_after_pruned_hold(&shell);
+    let slow_node = start_partitioned_node(&shell);
+    assert_eq!(shell.run_json(&format!("{command} --rpc {}", slow_node.address))["paid"], 1);
+}
+
+#[test]
+fn briefly_overloaded_node_does_not_fail_the_lookup_of_a_pruned_hold() {
+    static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
+    let shell = Shell::start(1);
+    let (proxy, command) = prepare_payout_after_pruned_hold(&shell);
+    let report_overload_first = |response: &mut Value| {
+        report_pruned_history(response);
+        if REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) < 2 {
+            response["error"] = json!(RpcError::from_full_queue("the queue", 1));
+        }
+    };
+    let response_alteration = Some(("getTransactionByNonce", report_overload_first as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    shell.assert_failure(&command, "line 2:");
 }
 
 /// Pays the row of [`PAYMENT`] by a settlement that Bob sends, which leaves Alice's balance and nonce unchanged.
