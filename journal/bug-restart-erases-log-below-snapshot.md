@@ -10,6 +10,8 @@
 
 **Cost.** Such an export reads more of the log. The blocks between the log's end and the snapshot are given up, with `--accept-slot`.
 
-**Open.** If a segment's header and its first batch are both destroyed, none of its blocks is read, because the salt of its batch checksums is lost. A later batch could supply the salt, but a payload can imitate one. I did not attempt that.
+**A destroyed first sector.** It holds both sources of the salt of the segment's batch checksums, so no batch was readable. Any later frame determines the salt, but a payload can imitate one. The procedure now starts at a record whose offset the history has, follows valid records to their padding, and takes the frame of the next sector if the batch after it agrees. It writes a new first batch with that salt, so every later scan reads the segment. The signer state stays lost. No format changes.
 
-**Tests.** `a_log_that_ends_below_its_snapshot_keeps_its_blocks`, which fails without the second read, and `known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment`.
+**Open.** A start does not recover the salt, and neither does the procedure if no history row refers to the segment. The blocks in the destroyed sector stay lost, so without a snapshot above them or another export, the later ones are still given up.
+
+**Tests.** `a_log_that_ends_below_its_snapshot_keeps_its_blocks`, which fails without the second read, `a_destroyed_first_sector_loses_no_block_above_the_snapshot` and `a_batch_in_the_payload_of_a_damaged_record_is_not_selected`. `known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment` shows the case without a history. `a_later_restart_deletes_the_history_that_an_earlier_one_abandoned` needs an unreadable segment, and now destroys every batch frame.

@@ -103,6 +103,10 @@ impl Disk {
         let mut bases = valid_snapshots.map(Some).chain([None]);
         let get_height = |base: Option<&StoredSnapshot>| base.map_or(0, |stored| stored.header.height);
         let base = bases.next().flatten();
+        BlockLog::recover_salts(directory, get_height(base))?;
+        BlockLog::correct_proposals(directory, get_height(base), |bytes| {
+            Some(Proposal::decode(&chain_id, bytes).ok()?.block.get_id())
+        })?;
         let (log, stored) = BlockLog::open(directory, get_height(base))?;
         let state = decode_safety_state(stored.safety_state, &chain_id)?;
         let history_tip = find_last_history_block(directory, u64::MAX)?

@@ -1,4 +1,6 @@
-//! Finds the end of the history, and removes the blocks above a height from that of a stopped node.
+//! Reads the rows of a stopped node's history, and removes its blocks above a height.
+
+use std::ops::Range;
 
 use super::History;
 use super::manifest::{MANIFEST_FILE, Manifest};
@@ -10,6 +12,27 @@ use crate::{ChainPosition, DataDirectory};
 impl History {
     /// Returns the highest block up to `max_height` that has a valid row, durable or not.
     pub(crate) fn find_last_row(directory: &DataDirectory, max_height: u64) -> Result<Option<ChainPosition>> {
+        Self::search_rows(directory, 0..max_height.saturating_add(1), |row| {
+            Ok(Some(row.get_position(row.height)))
+        })
+    }
+
+    /// Calls `visit` with each valid row above `above_height`, durable or not.
+    pub(crate) fn visit_rows(
+        directory: &DataDirectory,
+        above_height: u64,
+        visit: impl Fn(Row) -> Result<()>,
+    ) -> Result<()> {
+        Self::search_rows(directory, above_height + 1..u64::MAX, |row| visit(row).map(|()| None::<()>))
+            .map(drop)
+    }
+
+    /// Returns the first value of `select` for the valid rows of `heights`, in descending order.
+    pub(crate) fn search_rows<T>(
+        directory: &DataDirectory,
+        heights: Range<u64>,
+        select: impl Fn(Row) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
         let history_path = directory.get_history_path();
         for name in files::list_names(&history_path)?.iter().rev() {
             let Ok(first_height) = name.parse::<u64>() else { continue };
@@ -18,12 +41,16 @@ impl History {
                 result => result?,
             };
             let end_height = first_height + rows.get_length()? / ROW_BYTES as u64;
-            for height in (first_height..end_height.min(max_height.saturating_add(1))).rev() {
+            for height in (first_height.max(heights.start)..end_height.min(heights.end)).rev() {
                 let mut bytes = [0; ROW_BYTES];
                 let result = rows.read_into(&mut bytes, (height - first_height) * ROW_BYTES as u64);
                 match result.and_then(|()| Row::decode(height, &bytes, &rows.path)) {
                     Err(error) if error.is_damage() => {}
-                    result => return Ok(Some(result?.get_position(height))),
+                    result => {
+                        if let Some(value) = select(result?)? {
+                            return Ok(Some(value));
+                        }
+                    }
                 }
             }
         }

@@ -81,16 +81,30 @@ impl SegmentHeader {
     /// Derives a header that validates the batches of `segment` from its first batch, which has exactly one safety state
     /// and so no payload. `previous_length` and `first_intact_sequence` are unknown, and 0.
     pub fn reconstruct(segment: &[u8], chain_id: ChainId, sequence: u64) -> Option<Self> {
-        let (length, checksum) = decode_frame(segment.get(SECTOR_BYTES..)?)?;
+        let (length, _) = decode_frame(segment.get(SECTOR_BYTES..)?)?;
         let (record, record_length) =
             decode_record(&segment[SECTOR_BYTES + FRAME_BYTES..], |_| Bytes::new())?;
         if record_length != length || !matches!(record, DecodedRecord::Safety(_)) {
             return None;
         }
+        Self::from_batch(segment, SECTOR_BYTES, chain_id, sequence)
+    }
+
+    /// Like [`Self::reconstruct`], from the batch frame at `offset`, which must not be part of a payload.
+    pub fn from_batch(segment: &[u8], offset: usize, chain_id: ChainId, sequence: u64) -> Option<Self> {
+        let (length, checksum) = decode_frame(segment.get(offset..)?)?;
         let header = Self { chain_id, sequence, salt: 0, previous_length: 0, first_intact_sequence: 0 };
         // A CRC is linear, so every salt that yields this batch's checksum also yields those of the others.
-        let difference = checksum ^ header.compute_batch_checksum(SECTOR_BYTES, length);
+        let difference = checksum ^ header.compute_batch_checksum(offset, length);
         Some(Self { salt: compute_prefix(difference, size_of::<[u64; 3]>()).into(), ..header })
+    }
+
+    /// Encodes a first batch from which [`Self::reconstruct`] derives this salt. It is shorter than a sector.
+    pub fn encode_replacement_batch(&self) -> Vec<u8> {
+        let body = files::encode(&RecordPrefix::LostState { reason: "the first batch was destroyed".into() });
+        let length = FRAME_BYTES + body.len();
+        let frame = [length as u32, self.compute_batch_checksum(SECTOR_BYTES, length)];
+        [bytemuck::bytes_of(&frame), &encode_frame(&body), &body].concat()
     }
 
     fn compute_batch_checksum(&self, offset: usize, length: usize) -> u32 {
@@ -130,7 +144,7 @@ pub(super) enum DecodedRecord {
     Safety(StoredSafetyState),
 }
 
-fn decode_frame(bytes: &[u8]) -> Option<(usize, u32)> {
+pub(super) fn decode_frame(bytes: &[u8]) -> Option<(usize, u32)> {
     let [length, checksum]: [u32; 2] = bytemuck::pod_read_unaligned(bytes.get(..FRAME_BYTES)?);
     Some((length as usize, checksum))
 }

@@ -2,10 +2,12 @@
 
 mod compacted;
 mod compaction;
+mod correction;
 mod format;
 mod integrity;
 mod packing;
 mod reader;
+mod salt_recovery;
 mod scan;
 #[cfg(test)]
 mod tests;

@@ -303,7 +303,7 @@ pub(super) fn list_chain_records(
 
 /// Decodes the `length` bytes of records at `offset`. Proposals are returned without their bytes.
 /// A batch is atomic: one invalid record invalidates it.
-fn decode_batch(
+pub(super) fn decode_batch(
     segment: &[u8],
     name: SegmentName,
     mut offset: usize,

@@ -59,10 +59,19 @@ fn wait_for_block_id(network: &mut PaymentCluster, index: usize, height: u64) ->
 /// Invalidates the batch at `fraction` of the last log segment of validator `index`. Its first batch has no block.
 fn damage_log(network: &PaymentCluster, index: usize, fraction: f64) {
     let segments = list_files(&network.get_data_path(index).join("log"), "segment");
-    corrupt_file(segments.last().unwrap(), |bytes| {
-        let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
-        ((length as f64 * fraction) as usize / 512).max(1) * 512
+    let path = segments.last().unwrap();
+    let mut bytes = std::fs::read(path).unwrap();
+    let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    let offset = ((length as f64 * fraction) as usize / 512).max(1) * 512;
+    // An export corrects one byte of a proposal, so the batch's frame changes too.
+    let batch_offsets = std::iter::successors(Some(512), |start| {
+        let length = u32::from_le_bytes(*bytes.get(*start..)?.first_chunk()?);
+        Some(start + (8 + length as usize).next_multiple_of(512))
     });
+    let batch_offset = batch_offsets.take_while(|start| *start <= offset).last().unwrap();
+    bytes[offset] ^= 0xFF;
+    bytes[batch_offset + 4] ^= 0xFF;
+    std::fs::write(path, bytes).unwrap();
 }
 
 /// Keeps a start of validator `index` from proving that the signer state after damage is the latest.

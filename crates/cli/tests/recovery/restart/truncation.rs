@@ -35,7 +35,7 @@ fn damage_blocks(network: &PaymentCluster, index: usize, block_ids: &[BlockId]) 
         while let Some(offset) =
             bytes.windows(32).position(|window| block_ids.iter().any(|id| window == id.0))
         {
-            bytes[offset] ^= 0xFF;
+            bytes[offset..offset + 32].iter_mut().for_each(|byte| *byte ^= 0xFF);
         }
         std::fs::write(&path, bytes).unwrap();
     }
@@ -113,23 +113,45 @@ fn a_log_that_ends_below_its_snapshot_keeps_its_blocks() {
     network.assert_votes(0);
 }
 
-#[test]
-#[should_panic(expected = "the export omits blocks that the history has")]
-fn known_issue_a_restart_does_not_fill_a_log_hole_from_the_history() {
-    let mut network = stop_with_durable_history(100);
+/// Changes the bytes at `offsets` from the block id in the only record of the last payment's block, and asserts that
+/// the export has that block.
+fn damage_record_and_export(offsets: &[usize]) -> PaymentCluster {
+    let network = stop_with_durable_history(100);
     let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
     let directory = DataDirectory::open(&network.get_data_path(1), chain_id).unwrap();
     let height = network.get_last_payment_height();
     let block = mesa_storage::find_last_history_block(&directory, height).unwrap().unwrap();
     drop(directory);
-    // The first copy of the id precedes the payload in the block's own record.
-    corrupt_file(&list_files(&network.get_data_path(1).join("log"), "segment")[0], |bytes| {
-        bytes.windows(32).position(|window| window == block.block_id.0).unwrap()
-    });
+    // In the block's own record, the tag 0 and the height precede the id.
+    let prefix = [&[0][..], &height.to_le_bytes(), &block.block_id.0].concat();
+    let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
+    let bytes = std::fs::read(&path).unwrap();
+    let id_offset = bytes.windows(prefix.len()).position(|window| window == prefix).unwrap() + 9;
+    offsets.iter().for_each(|offset| corrupt_file(&path, |_| id_offset + offset));
     let message = network.try_recover(1, "export", "1.json").unwrap();
     let slot = parse_number_after(&message, "up to slot ").unwrap() as u64;
     assert!(slot >= block.slot.0, "the export omits blocks that the history has");
-    network.restart_from_exports();
+    network
+}
+
+/// The offset of a byte of the leader's signature from the block id in a proposal's record.
+const SIGNATURE_BYTE_OFFSET: usize = 180;
+
+#[test]
+fn one_changed_byte_outside_the_payload_of_a_proposal_loses_no_block() {
+    for offset in [0, SIGNATURE_BYTE_OFFSET] {
+        let mut network = damage_record_and_export(&[offset]);
+        let arguments = network.export_validators([0, 1]);
+        (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+        start_validators(&mut network, &[0, 1, 2, 3]);
+        network.assert_votes(1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the export omits blocks that the history has")]
+fn known_issue_a_restart_does_not_fill_a_log_hole_from_the_history() {
+    damage_record_and_export(&[0, SIGNATURE_BYTE_OFFSET]);
 }
 
 /// Stops a network in which only validator 1 has the last payments and `block_count` later blocks, also in full
@@ -158,6 +180,41 @@ fn a_damaged_segment_header_loses_no_block() {
     (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
     start_validators(&mut network, &[0, 1, 2, 3]);
     network.assert_votes(1);
+}
+
+#[test]
+fn a_destroyed_first_sector_loses_no_block_above_the_snapshot() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 100);
+    let height = get_status(&mut network, 0).finalized_height;
+    let path = network.get_data_path(0).join("snapshots");
+    let has_snapshot = |_: &Status| {
+        let paths = list_files(&path, "snapshot");
+        paths.iter().flat_map(|path| SnapshotHeader::read(path)).any(|header| header.height > height)
+    };
+    network.cluster.wait_until_status(0, has_snapshot).unwrap();
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 10);
+    let height = get_status(&mut network, 0).finalized_height;
+    let expected = wait_for_block_id(&mut network, 0, height);
+    network.cluster.kill_all().unwrap();
+    (1..VALIDATOR_COUNT).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let path = list_files(&network.get_data_path(0).join("log"), "segment").remove(0);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[..4096].fill(0);
+    std::fs::write(path, bytes).unwrap();
+
+    let mut arguments = network.export_validators([0]);
+    // Only the lost signer state may certify the last block.
+    if let Err(message) = network.try_recover(0, "apply", &arguments) {
+        arguments +=
+            &format!(" --accept-slot {}", parse_number_after(&message, "--accept-slot ").expect(&message));
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
+    start_validators(&mut network, &[0, 1, 2, 3]);
+    assert_eq!(wait_for_block_id(&mut network, 0, height), expected);
+    network.assert_votes(0);
 }
 
 #[test]
@@ -224,9 +281,15 @@ fn a_validator_that_missed_a_restart_installs_no_snapshot_above_its_abandoned_hi
 #[test]
 fn a_later_restart_deletes_the_history_that_an_earlier_one_abandoned() {
     let mut network = stop_with_durable_history(100);
-    // Without its header and its first batch, a segment is unreadable. The history still reads its payloads.
+    // Without its header and its batch frames, a segment is unreadable. The history still reads its payloads.
     let path = list_files(&network.get_data_path(1).join("log"), "segment").remove(0);
-    [0, 512].into_iter().for_each(|offset| corrupt_file(&path, |_| offset));
+    let (mut bytes, mut offset) = (std::fs::read(&path).unwrap(), 512);
+    bytes[0] ^= 0xFF;
+    while let Some(frame) = bytes.get_mut(offset..offset + 8) {
+        offset += (8 + u32::from_le_bytes(frame[..4].try_into().unwrap()) as usize).next_multiple_of(512);
+        frame.fill(0);
+    }
+    std::fs::write(path, bytes).unwrap();
     let (arguments, abandoned_height) = (network.export_validators([0]), network.get_last_payment_height());
     network.payments.clear();
     [0, 2, 3].into_iter().for_each(|index| drop(network.try_recover(index, "apply", &arguments).unwrap()));
