@@ -8,3 +8,5 @@
 - **Cost.** Two more round trips per resubscription, and 77 bytes per notification. Resuming needs the cursor's block and the headers that date it, so a cursor at the very edge of the pruned history gets `history_unavailable`.
 - **Limits.** A caller that passes only a height, as a 0.3.0 client does, sends the same request for both chains, so nothing can check it. Only the slot is compared if a 0.3.0 validator sent the last notification, or none has arrived yet.
 - **Tests.** `subscription_ends_if_its_block_is_abandoned`, `cursor_without_a_block_id_is_checked_by_its_slot`, `cursor_above_a_validator_is_checked_when_that_reaches_it`, `printed_event_cursor_names_its_block` and `python/tests/test_cursors.py`. They fail in builds without the call of `check_cursor`.
+
+The served-answer check did not compare the new `blockId` at first, which `a_change_to_any_field_of_any_answer_is_reported` showed. It does now.

@@ -121,7 +121,15 @@ fn receive_update(
         json!({"previousHeight": previous_height, "context": {"commitment": view.get_commitment()}});
     compare_json("the notification", notification, &expected)?;
     let height = read_number(&notification["context"], "height")?;
-    session.wait_for_height(height).map(|()| (height, notification["update"].take()))
+    session.wait_for_height(height)?;
+    if let Some(block) = session.window.get_block(height) {
+        compare_json(
+            "the notification",
+            notification,
+            &json!({"blockId": hex::encode(block.head.block_id)}),
+        )?;
+    }
+    Ok((height, notification["update"].take()))
 }
 
 /// Checks that `update` is that of the block at `height`, and that no block since `previous_height` had one.
