@@ -12,4 +12,6 @@ Release 0.3.0 signs nothing and is reached only through an authenticated connect
 
 **Cost.** An archive that starts while the validators are stale is `catching_up`, and then `stalled`, as if they were unreachable. A new one does not record that it has caught up, so a restore from it needs `--accept-height`.
 
+**A regression**, found by a model tester of this fix: `systemctl restart` of an archive did not return during a halt. An archive now ends its start once it serves as a stale node. The tester's script failed before that, and `the_start_of_an_archive_ends_while_the_validators_are_halted` tests it.
+
 **Test.** `reports_of_stale_validators_do_not_make_an_archive_current` got an unmarked answer on the previous build. The check for release 0.3.0 has no test.

@@ -9,7 +9,7 @@
 **Fix.** No check is omitted, and reports still expire after the stall timeout.
 
 - A page at a validator's tip takes two round trips: the page, and then its holders together with the poll for sets. The next source's connection opens before its turn.
-- Confirmed reports are requested without waiting for the previous height, and end a catch-up within half the stall timeout.
+- Confirmed reports are requested without waiting for the previous height, and end a catch-up within [5/8 of the stall timeout](bug-archive-is-ready-for-a-moment.md).
 - A validator of release 0.3.0 is not asked for a signed report again until a request fails.
 
 With a separate round trip for the sets, the age peaked at 1.9 s of the permitted 2 s, and a loaded archive at 300 ms refused most reads.

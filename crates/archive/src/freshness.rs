@@ -5,7 +5,7 @@
 //! A report counts only if the validator has the archive's block at its height, because a restart (rule R4) can abandon blocks.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,8 @@ pub(crate) struct Freshness {
     /// Changes when the store advances.
     publications: watch::Sender<()>,
     confirmed_reports: watch::Sender<ReportTimes>,
+    /// Whether `confirmed_reports` are too old to end a catch-up, although they may not have expired. Their lock guards it.
+    is_lagging: AtomicBool,
     finalized_reports: watch::Sender<ReportTimes>,
     /// By validator, the first confirmed height that it has reported to this process.
     first_reported_heights: Mutex<Vec<Option<u64>>>,
@@ -130,6 +132,7 @@ impl Freshness {
             progress_time: Mutex::new(Instant::now()),
             publications: watch::Sender::new(()),
             confirmed_reports: watch::Sender::new(vec![None; address_count]),
+            is_lagging: AtomicBool::new(false),
             finalized_reports: watch::Sender::new(vec![None; address_count]),
             first_reported_heights: Mutex::new(vec![None; address_count]),
             barrier_time: watch::Sender::new(Instant::now()),
@@ -183,10 +186,24 @@ impl Freshness {
 
     /// Whether the confirmed chain was current within the stall timeout.
     pub fn is_current(&self) -> bool {
-        let now = Instant::now();
-        self.has_reports(&self.confirmed_reports.borrow(), |time| {
-            now.saturating_duration_since(time) <= self.stall_timeout
-        })
+        self.shows_current_chain(&self.confirmed_reports.borrow())
+    }
+
+    fn shows_current_chain(&self, reports: &ReportTimes) -> bool {
+        !self.is_lagging.load(Ordering::SeqCst)
+            && self.has_reports(reports, |time| time.elapsed() <= self.stall_timeout)
+    }
+
+    /// Records that the store has the confirmed height that validator `index` reported after `request_time`.
+    fn record_confirmed_report(&self, index: usize, request_time: Instant) {
+        self.confirmed_reports.send_modify(|reports| {
+            let was_current = self.shows_current_chain(reports);
+            reports[index] = reports[index].max(Some(request_time));
+            // If any of the reports that are needed is about to expire, the catch-up would end only for a moment.
+            let ends_catch_up =
+                self.has_reports(reports, |time| time.elapsed() <= self.stall_timeout * 5 / 8);
+            self.is_lagging.store(!was_current && !ends_catch_up, Ordering::SeqCst);
+        });
     }
 
     /// Fails while the archive is halted or catching up. Without progress it passes, because the server then counts as
@@ -342,13 +359,11 @@ impl Freshness {
         if !has_height || (height > 0 && store.find_block_id(height) != Some(block_id)) {
             return false;
         }
-        let update_time = |reports: &mut ReportTimes| reports[index] = reports[index].max(Some(request_time));
         match level {
-            ReadLevel::Finalized => self.finalized_reports.send_modify(update_time),
-            // A report that is about to expire would end a catch-up only for a moment.
-            ReadLevel::Confirmed if !self.is_current() && request_time.elapsed() > self.stall_timeout / 2 => {
-            }
-            ReadLevel::Confirmed => self.confirmed_reports.send_modify(update_time),
+            ReadLevel::Finalized => self
+                .finalized_reports
+                .send_modify(|reports| reports[index] = reports[index].max(Some(request_time))),
+            ReadLevel::Confirmed => self.record_confirmed_report(index, request_time),
         }
         true
     }
@@ -398,6 +413,17 @@ pub(crate) mod tests {
         assert_eq!(freshness.check_readable(), Ok(()));
         freshness.record_halt("cause".into());
         assert_eq!(freshness.check_readable(), Err(Unavailable::Halted { reason: "cause".into() }));
+    }
+
+    #[test]
+    fn a_catch_up_ends_only_if_no_necessary_report_is_about_to_expire() {
+        let freshness = Freshness { stall_timeout: Duration::from_secs(100), ..build_freshness() };
+        let old_time = Instant::now() - Duration::from_secs(70);
+        freshness.confirmed_reports.send_replace(vec![Some(old_time), None, None, None]);
+        freshness.record_confirmed_report(1, Instant::now());
+        assert!(!freshness.is_current());
+        freshness.record_confirmed_report(0, Instant::now());
+        assert!(freshness.is_current());
     }
 
     #[test]

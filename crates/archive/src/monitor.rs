@@ -41,6 +41,11 @@ impl MonitoredNode for ArchiveMonitor {
         Condition { state, reason }
     }
 
+    /// While the ledger is halted or unreachable, an archive serves its blocks as a stale node.
+    fn serves_before_ready(&self) -> bool {
+        self.node.freshness.check_readable().is_ok()
+    }
+
     fn publish_observations(&self, disk: Option<DiskStatus>) {
         *self.node.disk.lock() = disk;
     }

@@ -40,6 +40,7 @@ struct Archive {
     extra_settings: String,
     /// Further lines of `[tuning]`.
     extra_tuning: &'static str,
+    notify_socket_path: Option<std::path::PathBuf>,
 }
 
 impl Archive {
@@ -51,6 +52,7 @@ impl Archive {
             child: None,
             extra_settings: String::new(),
             extra_tuning: "",
+            notify_socket_path: None,
         }
     }
 
@@ -89,6 +91,7 @@ impl Archive {
         let log = File::options().create(true).append(true).open(self.get_path("log")).unwrap();
         let mut command = Command::new(PROGRAM);
         command.args(["archive", "--config"]).arg(self.get_path("config.toml")).stderr(log);
+        command.envs(self.notify_socket_path.iter().map(|path| ("NOTIFY_SOCKET", path)));
         self.child = Some(spawn_child(command).unwrap());
     }
 

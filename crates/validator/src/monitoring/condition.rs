@@ -217,7 +217,11 @@ pub(super) fn report_condition(Condition { state, reason }: &Condition) {
     if state.ends_start() {
         notifications.push(NotifyState::Ready);
     }
-    if let Err(error) = sd_notify::notify(&notifications) {
+    notify_service_manager(&notifications);
+}
+
+pub(super) fn notify_service_manager(notifications: &[NotifyState<'_>]) {
+    if let Err(error) = sd_notify::notify(notifications) {
         tracing::warn!(%error, "cannot notify the service manager");
     }
 }

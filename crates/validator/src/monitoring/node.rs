@@ -9,7 +9,7 @@ use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory};
 use tokio::net::TcpListener;
 
-use super::condition::{Condition, report_condition};
+use super::condition::{Condition, notify_service_manager, report_condition};
 use super::disk::DiskTracker;
 use super::exporter::Scrape;
 use super::routes;
@@ -39,6 +39,11 @@ pub trait MonitoredNode: Send + Sync {
     /// Returns what the health checks, the log and the service manager report.
     fn get_condition(&self) -> Condition;
 
+    /// Whether the start has ended for the service manager, whatever the condition.
+    fn serves_before_ready(&self) -> bool {
+        false
+    }
+
     /// Receives the state of the `disk` once a second, on a thread that may block.
     fn publish_observations(&self, disk: Option<DiskStatus>);
 
@@ -57,11 +62,15 @@ pub async fn run_monitoring(node: Arc<dyn MonitoredNode>, listener: Option<TcpLi
         tokio::spawn(mesa_rpc::serve_routes(listener, routes::build_routes(node.clone()), MAX_CONNECTIONS));
     }
     tokio::spawn(publish_observations(node.clone()));
-    let mut reported_state = None;
+    let (mut reported_state, mut has_served) = (None, false);
     loop {
         let condition = node.get_condition();
         if reported_state.replace(condition.state) != Some(condition.state) {
             report_condition(&condition);
+        }
+        if !has_served && node.serves_before_ready() {
+            has_served = true;
+            notify_service_manager(&[sd_notify::NotifyState::Ready]);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -72,3 +72,22 @@ fn reports_of_stale_validators_do_not_make_an_archive_current() {
         std::thread::sleep(Duration::from_millis(10));
     }
 }
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn the_start_of_an_archive_ends_while_the_validators_are_halted() {
+    let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
+    crate::guard::halt_validators(&mut network);
+    // The path of the archive's directory can exceed the limit for a socket's.
+    let socket_path = network.cluster.get_directory().get_path().join("notify.sock");
+    let socket = std::os::unix::net::UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    archive.notify_socket_path = Some(socket_path);
+    archive.start_process(&network.cluster, &[]);
+    let mut buffer = [0; 1024];
+    let receive_message = || {
+        let length = socket.recv(&mut buffer).ok()?;
+        Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+    };
+    assert!(std::iter::from_fn(receive_message).any(|message| message.contains("READY=1")));
+}
