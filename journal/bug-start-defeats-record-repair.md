@@ -1,0 +1,7 @@
+# One start defeats the repair of a changed log byte (open)
+
+- **Found by** a model tester of that repair.
+- **Symptom.** One bit changes in a proposal's record of the only surviving log, and the validator starts once before `recover export`. The export corrects nothing, and the remedies gave up 50 to 175 finalized payments. Without the start, none is lost.
+- **Cause.** A start cuts the history's rows back to the durable height, and `BlockLog::correct_proposals` finds records only through those rows.
+- **Not tried yet.** Correct the record at the start too, before the history opens, or find it by walking the batch.
+- **Test.** None yet.
