@@ -167,6 +167,37 @@ fn a_second_trim_frees_the_backfilled_blocks_and_no_kept_one() {
     assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
 }
 
+/// Only the freed rows named the ranges of the backfilled blocks in `data`.
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "a start did not complete the trim")]
+fn known_issue_an_interrupted_trim_does_not_free_the_backfilled_blocks() {
+    let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
+    let path = write_trimmed_directory(&model);
+    let data_path = path.path().join(FIRST_VOLUME).join("data");
+    let count_data_bytes = || data_path.metadata().unwrap().blocks() * 512;
+    let (trimmed_count, backfill_offset) = (count_data_bytes(), data_path.metadata().unwrap().len());
+    complete_backfill(&Node::start(path.path(), &model, build_config()).store, &model);
+    let backfilled_count = count_data_bytes() - trimmed_count;
+    let backfilled_bytes = std::fs::read(&data_path).unwrap().split_off(backfill_offset as usize);
+    let run_trim = || {
+        let node = Node::start(path.path(), &model, build_retention_config(40));
+        node.store.prune_history().unwrap();
+        assert_pruned_below(&node.store, &model, 260);
+        count_data_bytes().saturating_sub(trimmed_count)
+    };
+    assert!(run_trim() < backfilled_count / 2);
+    // A crash just after the rows are freed leaves this state.
+    let file = std::fs::File::options().write(true).open(&data_path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &backfilled_bytes, backfill_offset).unwrap();
+    file.sync_all().unwrap();
+    let actual = run_trim();
+    assert!(
+        actual < backfilled_count / 2,
+        "a start did not complete the trim: {actual} of {backfilled_count} backfilled bytes remain"
+    );
+}
+
 /// A dated statement is refused unless the pruned time precedes its period.
 #[test]
 #[should_panic(expected = "the pruned time covers backfilled blocks")]
