@@ -1,8 +1,10 @@
-# After a log hole, a validator replays instead of installing a snapshot (open)
+# After a log hole, a snapshot was installed too late or too early
 
-- **Found by** a model tester of snapshot installation. The wait for the logged blocks above a hole causes it.
-- **Symptom.** In 5 of 8 runs, a validator with a hole and a slow executor replayed 20,000 blocks in 27 to 41 s, where a snapshot takes 2 to 7 s. It did catch up.
-- **Cause, by reading.** `DetachedBlocks::take_linkable` removes no finalized entry while the core is backlogged, so `update_log_end_height` follows the tip beyond the log's end.
-- **A second lead.** In 1 of 8 runs, a snapshot still skipped the logged blocks above a hole that peers could fill. `is_log_replayed` samples the tip at only two instants.
-- **Not tried yet.** Compare with the last logged height instead of the tip, unless the replay has stalled. The wait stays meanwhile, because without it those blocks were lost.
-- **Test.** None yet.
+- **Found by** a model tester of snapshot installation, in the [wait for the logged blocks](bug-snapshot-discards-history.md) above a hole.
+- **Symptoms.** In 5 of 8 runs, a validator with a hole and a slow executor replayed 20,000 blocks in 27 to 41 s, where a snapshot takes 2 to 7 s. In 1 of 8, a snapshot skipped the logged blocks above a hole that peers could fill.
+- **Causes, by reading.** `DetachedBlocks::take_linkable` removed no finalized entry while the core was backlogged, so the awaited height followed the tip beyond the log's end.
+  And the wait began only once the tip had crossed the hole, so a hole that peers were still filling counted as unfillable.
+- **Fix.** The awaited height ends at the last logged block. Below that, a snapshot waits until the core has requested one five times without a new confirmed block. A timeout would also expire during a pause, or before a peer connects.
+- **Limit.** A snapshot does not wait for a hole of over 30,000 blocks. Otherwise a validator that lost its snapshot file would replay the whole chain.
+- **Cost.** Above an unfillable hole, a snapshot starts at least 4 s later. A peer that supplies the hole slowly prolongs the wait, if no other has those blocks.
+- **Tests.** `a_snapshot_waits_for_no_block_beyond_the_log` and `a_snapshot_waits_for_a_hole_only_while_the_tip_advances` fail with the earlier rule. They test the awaited height, not the race on real processes.

@@ -1,6 +1,7 @@
 //! The blocks above a hole in a damaged log. A replay cannot link them, but after a restart (rule R4) no peer may have them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use mesa_consensus::{Core, MAX_DETACHED_BLOCKS, Proposal};
 use mesa_storage::LogReader;
@@ -13,11 +14,13 @@ pub(crate) struct DetachedBlocks {
     log: LogReader,
     /// The height, the id and the parent's id of each.
     blocks: BTreeSet<(u64, BlockId, BlockId)>,
+    /// The highest recorded height, also after its block is removed.
+    last_height: u64,
 }
 
 impl DetachedBlocks {
     pub fn new(log: LogReader) -> Self {
-        Self { log, blocks: BTreeSet::new() }
+        Self { log, blocks: BTreeSet::new(), last_height: 0 }
     }
 
     /// Notes a logged `block` that `core` is about to replay, if it lacks the parent.
@@ -25,21 +28,22 @@ impl DetachedBlocks {
         let header = block.get_header();
         if !core.has_block(header.parent_id) && self.blocks.len() < MAX_DETACHED_BLOCKS {
             self.blocks.insert((header.height, block.get_id(), header.parent_id));
+            self.last_height = self.last_height.max(header.height);
         }
     }
 
-    /// Returns the height of the lowest block that is not known to be finalized.
-    pub fn get_first_height(&self) -> Option<u64> {
-        self.blocks.first().map(|(height, ..)| *height)
+    /// Returns the heights from the lowest remaining block to the highest recorded one.
+    pub fn get_heights(&self) -> Option<RangeInclusive<u64>> {
+        self.blocks.first().map(|(height, ..)| *height..=self.last_height)
     }
 
     /// Removes and reads the lowest block that `core` lacks and can link now. A damaged one is left to the peers.
     pub fn take_linkable(&mut self, core: &Core, chain_id: &ChainId) -> Option<Proposal> {
-        if self.blocks.is_empty() || !core.can_link_blocks() {
-            return None;
-        }
         while self.blocks.first().is_some_and(|(height, ..)| *height <= core.get_finalized_height()) {
             self.blocks.pop_first();
+        }
+        if self.blocks.is_empty() || !core.can_link_blocks() {
+            return None;
         }
         let is_linkable = |(_, id, parent_id): &&(u64, BlockId, BlockId)| {
             core.has_block(*parent_id) && !core.has_block(*id)

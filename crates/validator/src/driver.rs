@@ -1,7 +1,7 @@
 //! The consensus thread: feeds the replica, and hands each of its effects to the thread that carries it out.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -34,6 +34,11 @@ use crate::state_sync::SyncHandle;
 
 /// The longest time for which the published status may be out of date.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// A hole in the log counts as unfillable after this many snapshot requests without a new confirmed block. The core makes at
+/// most one per second.
+const STALLED_REQUEST_LIMIT: u32 = 5;
+/// A snapshot does not wait for a longer hole. After the loss of a snapshot file, a hole can span the whole chain.
+const MAX_AWAITED_HOLE_BLOCKS: u64 = 30_000;
 
 struct PublishedStore<'a>(&'a ChainStore);
 
@@ -51,8 +56,7 @@ pub(crate) struct Driver {
     pub start: Instant,
     /// The log records that the replica has yet to replay, or `None` once it has.
     pub stored_records: Option<LogReplay>,
-    /// The core's confirmed tip when it was last within the logged blocks.
-    pub replayed_height: u64,
+    pub log_progress: LogProgress,
     /// See [`crate::state_sync::StateSync::log_end_height`].
     pub log_end_height: Arc<AtomicU64>,
     pub detached_blocks: DetachedBlocks,
@@ -91,10 +95,9 @@ impl Driver {
                 self.run_effect(effect)?;
             }
             let has_linked_block = self.replay_detached_blocks()?;
-            let log_end_height = update_log_end_height(
-                &mut self.replayed_height,
+            let log_end_height = self.log_progress.update_log_end_height(
                 self.replica.get_core().get_confirmed_tip_height(),
-                self.detached_blocks.get_first_height(),
+                self.detached_blocks.get_heights(),
                 has_linked_block,
             );
             self.log_end_height.store(log_end_height, Ordering::Relaxed);
@@ -166,7 +169,7 @@ impl Driver {
                 self.detached_blocks.record_block(self.replica.get_core(), &proposal.block);
             }
             self.replica.handle_stored_entry(self.start.elapsed(), entry);
-            self.replayed_height = self.replica.get_core().get_confirmed_tip_height();
+            self.log_progress.replayed_height = self.replica.get_core().get_confirmed_tip_height();
         }
         Ok(())
     }
@@ -181,7 +184,7 @@ impl Driver {
             let batch = LogBatch { entries: vec![LogEntry::Proposal(proposal.clone())], sequence: None };
             self.run_effect(Effect::AppendLog(batch))?;
             self.replica.handle_event(self.start.elapsed(), Event::Input(Input::StoredProposal(proposal)));
-            self.replayed_height = self.replica.get_core().get_confirmed_tip_height();
+            self.log_progress.replayed_height = self.replica.get_core().get_confirmed_tip_height();
             // It ends the wait for events, so the next block follows at once.
             self.inbox.post_local(Input::Tick);
             return Ok(true);
@@ -238,7 +241,10 @@ impl Driver {
                 self.membership.adopt_set(proof.clone())?;
                 self.peer_sender.route_set_proof(&proof);
             }
-            Effect::CompareSnapshots => self.sync.report_lag(),
+            Effect::CompareSnapshots => {
+                self.log_progress.record_snapshot_request();
+                self.sync.report_lag();
+            }
             Effect::VerifyConflict(evidence) => drop(self.conflicts.try_send(*evidence)),
             Effect::HaltChanged(_) => self.health.update_status(self.replica.get_core().get_status()),
         }
@@ -246,42 +252,90 @@ impl Driver {
     }
 }
 
-/// Returns the height that the store must reach before a snapshot is installed. It raises `replayed_height` to the core's
-/// `tip_height` while that is among the logged blocks above a hole, which begin at `first_detached_height`.
-fn update_log_end_height(
-    replayed_height: &mut u64,
+/// Decides how long a snapshot waits for the logged blocks.
+#[derive(Default)]
+pub(crate) struct LogProgress {
+    /// The core's confirmed tip when it was last within the logged blocks.
+    replayed_height: u64,
+    /// The core's confirmed tip at the last update.
     tip_height: u64,
-    first_detached_height: Option<u64>,
-    has_linked_block: bool,
-) -> u64 {
-    // Peers may supply the blocks above a hole first, and still lack the later ones.
-    if first_detached_height.is_some_and(|height| height <= tip_height) {
-        *replayed_height = tip_height;
-    }
-    if has_linked_block { u64::MAX } else { *replayed_height }
+    /// The snapshot requests since `tip_height` changed.
+    stalled_request_count: u32,
 }
 
+impl LogProgress {
+    fn record_snapshot_request(&mut self) {
+        self.stalled_request_count = self.stalled_request_count.saturating_add(1);
+    }
+
+    /// Returns the height that the store must reach before a snapshot is installed. It is `u64::MAX` while the core's
+    /// `tip_height` advances through a hole, or through the logged blocks above it, which are at `detached_heights`.
+    fn update_log_end_height(
+        &mut self,
+        tip_height: u64,
+        detached_heights: Option<RangeInclusive<u64>>,
+        has_linked_block: bool,
+    ) -> u64 {
+        if std::mem::replace(&mut self.tip_height, tip_height) != tip_height {
+            self.stalled_request_count = 0;
+        }
+        if let Some((first_height, last_height)) = detached_heights.map(RangeInclusive::into_inner)
+            && first_height.saturating_sub(tip_height) <= MAX_AWAITED_HOLE_BLOCKS
+        {
+            // Peers may supply the blocks above a hole first, and still lack the later ones.
+            self.replayed_height = self.replayed_height.max(tip_height.min(last_height));
+            if tip_height < last_height && self.stalled_request_count < STALLED_REQUEST_LIMIT {
+                return u64::MAX;
+            }
+        }
+        if has_linked_block { u64::MAX } else { self.replayed_height }
+    }
+}
+
+/// In each test, the log has the heights up to 400, and then a hole.
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The log has the heights up to 400, and from 410 to 15,000.
+    fn build_progress() -> LogProgress {
+        LogProgress { replayed_height: 400, ..LogProgress::default() }
+    }
+
     #[test]
     fn a_snapshot_waits_for_the_logged_blocks_above_a_filled_hole() {
-        let mut replayed_height = 400;
-        for (case, tip_height, first_detached_height, has_linked_block, expected) in [
-            ("the hole is open", 405, Some(410), false, 400),
-            ("a peer's copies arrive first", 1785, Some(1750), false, 1785),
-            ("a logged block is linked", 15_000, Some(14_990), true, u64::MAX),
+        let mut progress = build_progress();
+        for (case, tip_height, detached_heights, has_linked_block, expected) in [
+            ("a peer is filling the hole", 405, Some(410..=15_000), false, u64::MAX),
+            ("a peer's copies arrive first", 1785, Some(1750..=15_000), false, u64::MAX),
+            ("a logged block is linked", 15_000, Some(14_990..=15_000), true, u64::MAX),
             ("the tip is beyond the log", 16_000, None, false, 15_000),
         ] {
-            let actual = update_log_end_height(
-                &mut replayed_height,
-                tip_height,
-                first_detached_height,
-                has_linked_block,
-            );
+            let actual = progress.update_log_end_height(tip_height, detached_heights, has_linked_block);
             assert_eq!(actual, expected, "{case}");
         }
+    }
+
+    #[test]
+    fn a_snapshot_waits_for_no_block_beyond_the_log() {
+        assert_eq!(build_progress().update_log_end_height(15_100, Some(14_990..=15_000), false), 15_000);
+        // These blocks lack a parent because they precede the loaded snapshot.
+        assert_eq!(build_progress().update_log_end_height(500, Some(290..=300), false), 400);
+    }
+
+    #[test]
+    fn a_snapshot_waits_for_a_hole_only_while_the_tip_advances() {
+        let mut progress = build_progress();
+        for tip_height in [400, 405] {
+            for _ in 0..STALLED_REQUEST_LIMIT {
+                assert_eq!(progress.update_log_end_height(tip_height, Some(410..=15_000), false), u64::MAX);
+                progress.record_snapshot_request();
+            }
+            assert_eq!(progress.update_log_end_height(tip_height, Some(410..=15_000), false), tip_height);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_waits_for_no_hole_that_spans_the_chain() {
+        assert_eq!(build_progress().update_log_end_height(405, Some(1_000_000..=1_000_100), false), 400);
     }
 }

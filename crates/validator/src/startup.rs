@@ -17,7 +17,7 @@ use crate::archive_watch::ArchiveWatch;
 use crate::block_timer::BlockTimer;
 use crate::committer::Committer;
 use crate::detached_blocks::DetachedBlocks;
-use crate::driver::Driver;
+use crate::driver::{Driver, LogProgress};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
@@ -195,7 +195,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         validator,
         start: Instant::now(),
         stored_records: Some(records),
-        replayed_height: 0,
+        log_progress: LogProgress::default(),
         log_end_height: Arc::default(),
         detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),

@@ -123,8 +123,8 @@ pub(crate) struct StateSync {
     pub admissions: Sender<bool>,
     /// See [`mesa_consensus::SafetyState::is_original`].
     pub is_state_original: bool,
-    /// The height of the last confirmed block that the core has read from the log, or `u64::MAX` while it links the blocks
-    /// above a hole. No peer may have those blocks, so no snapshot may skip them.
+    /// The height of the last confirmed block that the core has read from the log, or `u64::MAX` while it fills a hole or links
+    /// the blocks above it. No peer may have those blocks, so no snapshot may skip them.
     pub log_end_height: Arc<AtomicU64>,
 }
 
