@@ -8,3 +8,4 @@
 - **Limit.** A snapshot does not wait for a hole of over 30,000 blocks. Otherwise a validator that lost its snapshot file would replay the whole chain.
 - **Cost.** Above an unfillable hole, a snapshot starts at least 4 s later. A peer that supplies the hole slowly prolongs the wait, if no other has those blocks.
 - **Tests.** `a_snapshot_waits_for_no_block_beyond_the_log` and `a_snapshot_waits_for_a_hole_only_while_the_tip_advances` fail with the earlier rule. They test the awaited height, not the race on real processes.
+- **On real processes.** One of four validators had a log up to height 2,535, with 1% or 50% of it overwritten, and lagged by 5,000 blocks. `SIGSTOP` left it 2 ms of every 52 ms. In one run per hole, the earlier build installed a snapshot at heights 259 and 260, and the fixed one at 2,677 and 2,657.
