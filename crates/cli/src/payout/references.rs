@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use icu_normalizer::ComposingNormalizerBorrowed;
 use jiff::ToSpan;
 use mesa_types::{AssetId, WalletId};
 
@@ -56,9 +57,12 @@ fn remove_latin_accents(text: &str) -> String {
 }
 
 fn list_text_readings(text: &str) -> Vec<Reading> {
-    let normalize = |text: &str| Vec::from_iter(text.to_lowercase().split_whitespace()).join(" ");
+    let normalize = |text: &str| {
+        let text = Vec::from_iter(text.to_lowercase().split_whitespace()).join(" ");
+        ComposingNormalizerBorrowed::new_nfc().normalize(&text).into_owned()
+    };
     let mut readings = vec![(Key::Text(normalize(text)), None)];
-    // An export or an editor may drop, or decompose, the accents.
+    // An export or an editor may drop the accents.
     if !text.is_ascii() {
         readings.push((Key::Text(normalize(&remove_latin_accents(text))), None));
     }
@@ -197,6 +201,12 @@ mod tests {
             &["Płace styczeń", "Place styczen"],
             &["Café 7", "Cafe\u{301} 7", "Cafe 7"],
             &["Tiền nhà – 王宇", "Tien nha - 王宇"],
+            &["급여 7", "\u{1100}\u{1173}\u{11b8}\u{110b}\u{1167} 7"],
+            &["ボーナス", "ホ\u{3099}ーナス"],
+            &["Счёт за май", "Сче\u{308}т за маи\u{306}", "СЧЕ\u{308}Т ЗА МАЙ"],
+            &["Μισθός", "Μισθο\u{301}ς"],
+            &["أجر", "\u{627}\u{654}\u{62c}\u{631}"],
+            &["Café май", "Cafe\u{301} маи\u{306}", "Cafe маи\u{306}"],
             &["INV 7", "inv  7", "INV\u{a0}7"],
             &["=A1", "'=A1"],
             &["2027-01-31", "31.01.2027", "1/31/27", "01/31/2027", "Jan 31, 2027", "31-Jan-27", "46418"],
@@ -223,6 +233,8 @@ mod tests {
             ("王宇", "Wang Yu"),
             ("Счёт И-7", "Счёт Й-7"),
             ("Счёт И-7", "Счёт И\u{306}-7"),
+            ("カス", "カ\u{3099}ス"),
+            ("그", "\u{1100}\u{1173}\u{11b8}"),
             ("Дом 7", "Dom 7"),
             ("Τιμολόγιο Ο7", "Τιμολόγιο Ω7"),
             ("ห้อง ข", "ห้อง ค"),

@@ -39,6 +39,15 @@ fn row_that_repeats_another_row_needs_its_own_confirmation() {
 }
 
 #[test]
+fn reference_in_another_normalization_form_matches_its_payment() {
+    let shell = Shell::start(1);
+    transfer_from_other_machine(&shell, 1, "май");
+    write_list(&shell, "pay.csv", &["2,1,EUR,маи\u{306}"]);
+    shell.assert_failure(PAY, "already shows 1 of the 1 unpaid rows");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000001.00");
+}
+
+#[test]
 fn confirmation_covers_no_later_payment() {
     let shell = Shell::start(1);
     transfer_from_other_machine(&shell, 1, "rent");
