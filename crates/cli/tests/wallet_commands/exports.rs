@@ -63,6 +63,19 @@ fn printed_event_cursor_names_its_block() {
     }
 }
 
+#[test]
+fn printed_event_cursor_names_its_block_without_a_replay() {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // With this height as the latest, the command has no block to replay.
+    let set_height: Alteration = |message| message["result"]["context"]["height"] = json!(1);
+    proxy.set_faults(Faults { response_alteration: Some(("getWallet", set_height)), ..Faults::default() });
+    let command = format!("order events 1 --after-height 1 --rpc {}", proxy.address);
+    let output = shell.build_command(&command).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && message.contains("--after-block"), "{message}");
+}
+
 /// Ends the subscription of `order events --follow` as if its history were pruned, and returns the command's error.
 fn interrupt_follower(alteration: Option<(&'static str, Alteration)>) -> String {
     let shell = Shell::start(1);

@@ -48,9 +48,12 @@ impl super::Arguments {
         let (slot, block_id) = (arguments.after_slot.map(Slot), arguments.after_block);
         let mut cursor = arguments.after_height.map(|height| Cursor { height, slot, block_id });
         let mut subscription = client.subscribe_after(Topic::Orders { wallet }, commitment, cursor).await?;
+        // A bare height needs a notification even without a replay, so that the printed cursor names a block.
+        let is_final =
+            |cursor: Cursor| cursor.height >= last_height && cursor != Cursor::from_height(cursor.height);
         let print_notifications = async {
             let mut is_interrupted = false;
-            while arguments.follow || cursor.is_none_or(|cursor| cursor.height < last_height) {
+            while arguments.follow || !cursor.is_some_and(is_final) {
                 let mut notification = match subscription.receive_notification().await {
                     Err(error) if arguments.follow && is_outage(&error) => {
                         if !std::mem::replace(&mut is_interrupted, true) {
