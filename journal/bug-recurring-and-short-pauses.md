@@ -28,6 +28,8 @@ In the reproduction, the longest wait fell from 38.4 to 13.2 s, and no other pay
 With 7 validators, whose window is 225, the first wait is 20.7 s: 128 blocks and three pauses.
 
 **What remains.** Pauses under 1 s and slow blocks add up in the dates, by the argument above. In an overlay, so do pauses under 130 slots: `known_issue_a_short_gap_misdates_a_payment_in_an_overlay`.
+With a window of 129 and a pause every 24 blocks, pauses of 600 ms misdate a payment by 2.0 s (`known_issue_short_pauses_accumulate_in_block_times`), those of 2.6 s by 8.0 s (`known_issue_recurring_pauses_misdate_a_payment`),
+and those of 20 s by 60 s (`known_issue_long_recurring_pauses_misdate_a_payment_by_over_10_s`). One such pause alone misdates none by over 1 s.
 Each restart of all validators begins a new count, because a start cannot tell a suspension's empty blocks from an idle chain's. An overloaded overlay that was restarted every 55 s had only empty blocks for 205 s:
 `known_issue_recurring_restarts_of_all_validators_keep_blocks_empty`. Storing the count was not tried.
 

@@ -101,6 +101,30 @@ async fn subscription_ends_if_its_block_is_abandoned() {
     }
 }
 
+/// The request is equal for both chains, so neither the client nor the server can check it.
+#[tokio::test]
+#[should_panic(expected = "a subscription that resumes by height skips the payment")]
+async fn known_issue_a_subscription_that_resumes_by_height_skips_a_payment() {
+    let (old, new) = start_forked_chains().await;
+    let topic = Topic::Accounts { accounts: vec![AccountId(7)] };
+    let client = Client::connect(&[&old.server.address], build_options()).await.unwrap();
+    let mut subscription = client.subscribe(topic.clone(), Commitment::Confirmed, Some(1)).await.unwrap();
+    let height = receive_change(&mut subscription).await.context.height;
+
+    // Another payment has the height of the abandoned one.
+    assert_eq!(new.chain.confirm_block(&[new.sign_transfer(1, 0, 6)]), height);
+    new.chain.confirm_block(&[new.sign_transfer(1, 1, 7)]);
+    let client = Client::connect(&[&new.server.address], build_options()).await.unwrap();
+    // A refusal would fix the bug too.
+    if let Ok(mut subscription) = client.subscribe(topic, Commitment::Confirmed, Some(height)).await {
+        let first_height = receive_change(&mut subscription).await.context.height;
+        assert!(
+            first_height <= height,
+            "a subscription that resumes by height skips the payment at height {height}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn cursor_without_a_block_id_is_checked_by_its_slot() {
     let fixture = Fixture::start().await;

@@ -784,3 +784,42 @@ fn known_issue_a_short_gap_misdates_a_payment_in_an_overlay() {
     let error_ms = chain.compute_payment_error(first_index);
     assert!(error_ms <= CLOCK_TOLERANCE_MS, "a gap in an overlay misdates a payment by {error_ms} ms");
 }
+
+/// Returns the largest error in a payment's time, in ms, with `pause_count` pauses that are 24 blocks apart.
+fn compute_error_with_pauses(pause_ms: u64, pause_count: usize) -> u64 {
+    let mut chain = TestChain::new(0, &[129]);
+    let first_index = chain.run_start();
+    for _ in 0..pause_count {
+        chain.now_ms += pause_ms;
+        chain.run_blocks(24, &[]);
+    }
+    chain.run_blocks(2 * chain.rule.window, &[]);
+    chain.compute_payment_error(first_index)
+}
+
+/// No pause starts a suspension, and the median lags by the sum of those in half a window.
+#[test]
+#[should_panic(expected = "pauses of 600 ms misdate a payment")]
+fn known_issue_short_pauses_accumulate_in_block_times() {
+    assert!(compute_error_with_pauses(600, 1) <= CLOCK_TOLERANCE_MS);
+    let error_ms = compute_error_with_pauses(600, 12);
+    assert!(error_ms <= CLOCK_TOLERANCE_MS, "pauses of 600 ms misdate a payment by {error_ms} ms");
+}
+
+/// The median never passes them, so the suspension ends at `RECURRING_OUTAGE_TOLERANCE_MS`.
+#[test]
+#[should_panic(expected = "pauses of 2,600 ms misdate a payment")]
+fn known_issue_recurring_pauses_misdate_a_payment() {
+    assert!(compute_error_with_pauses(2_600, 1) <= CLOCK_TOLERANCE_MS);
+    let error_ms = compute_error_with_pauses(2_600, 12);
+    assert!(error_ms <= CLOCK_TOLERANCE_MS, "pauses of 2,600 ms misdate a payment by {error_ms} ms");
+}
+
+/// The suspension ends after two windows, whatever the lag.
+#[test]
+#[should_panic(expected = "pauses of 20 s misdate a payment")]
+fn known_issue_long_recurring_pauses_misdate_a_payment_by_over_10_s() {
+    assert!(compute_error_with_pauses(20_000, 1) <= CLOCK_TOLERANCE_MS);
+    let error_ms = compute_error_with_pauses(20_000, 24);
+    assert!(error_ms <= RECURRING_OUTAGE_TOLERANCE_MS, "pauses of 20 s misdate a payment by {error_ms} ms");
+}
