@@ -149,6 +149,10 @@ impl Replay {
         &self.report
     }
 
+    pub(crate) fn get_chain_id(&self) -> Hash {
+        self.auditor.get_head().chain_id
+    }
+
     /// Returns the height of the last replayed block, verified or not.
     pub fn get_height(&self) -> u64 {
         self.auditor.get_head().height

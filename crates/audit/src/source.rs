@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mesa_api::methods::{GetRawBlocks, Method, ReadMethod};
+use mesa_api::methods::{GetRawBlocks, GetStatus, Method, ReadMethod};
 use mesa_api::{ErrorCode, ReadOptions, Response};
 use mesa_auditor::GenesisError;
 use mesa_client::{ClientError, Connection};
@@ -36,6 +36,10 @@ pub enum AuditError {
         "the validator reports confirmed height {confirmed_height} but served no block at height {height}"
     )]
     MissingBlock { height: u64, confirmed_height: u64 },
+    #[error(
+        "the validator serves chain {actual}, expected {expected}; after a restore, use the new genesis.json"
+    )]
+    WrongChain { expected: String, actual: String },
     #[error("the validator served no confirmation that verifies the state at height {0}")]
     Unconfirmed(u64),
     #[error("0 API answers were compared, expected at least 1; {0} requests were unanswered")]
@@ -63,22 +67,58 @@ impl Method for GetEncodedBlocks {
 
 impl ReadMethod for GetEncodedBlocks {}
 
-type Page = Result<Response<Vec<EncodedBlock>>, ClientError>;
+/// `getStatus`, of whose output only the chain id is decoded.
+#[derive(Deserialize, JsonSchema, Serialize)]
+#[serde(transparent)]
+struct GetChainStatus(GetStatus);
 
-async fn fetch_page(connection: &mut Option<Connection>, address: &str, first_height: u64) -> Page {
+#[derive(Deserialize, JsonSchema, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ChainStatus {
+    chain_id: String,
+}
+
+impl Method for GetChainStatus {
+    const NAME: &str = GetStatus::NAME;
+    type Output = ChainStatus;
+}
+
+type Page = Result<Response<Vec<EncodedBlock>>, AuditError>;
+
+/// Fails unless `address` serves the hexadecimal `chain_id`. A restored chain starts at height 0, so its pages would be empty.
+async fn connect_to_chain(address: &str, chain_id: &str) -> Result<Connection, AuditError> {
+    let connection = Connection::connect(address).await.map_err(AuditError::Client)?;
+    let actual =
+        connection.call(&GetChainStatus(GetStatus {})).await.map_err(AuditError::Client)?.value.chain_id;
+    if actual != chain_id {
+        return Err(AuditError::WrongChain { expected: chain_id.into(), actual });
+    }
+    Ok(connection)
+}
+
+async fn fetch_page(
+    connection: &mut Option<Connection>,
+    address: &str,
+    chain_id: &str,
+    first_height: u64,
+) -> Page {
     let connection = match connection {
         Some(open) if open.is_open() => open,
-        _ => connection.insert(Connection::connect(address).await?),
+        // The replay compares the parent of block 1 with the chain id.
+        _ if first_height == 1 => {
+            connection.insert(Connection::connect(address).await.map_err(AuditError::Client)?)
+        }
+        _ => connection.insert(connect_to_chain(address, chain_id).await?),
     };
     let method = GetEncodedBlocks(GetRawBlocks { first_height, limit: None, omit_receipts: false });
-    connection.read(&method, ReadOptions::CONFIRMED).await
+    connection.read(&method, ReadOptions::CONFIRMED).await.map_err(AuditError::Client)
 }
 
 /// Sends the pages of blocks after `height`, and any errors, until `pages` is closed.
-async fn fetch_pages(address: String, mut height: u64, pages: mpsc::Sender<Page>) {
+async fn fetch_pages(address: String, chain_id: String, mut height: u64, pages: mpsc::Sender<Page>) {
     let mut connection = None;
     while let Ok(permit) = pages.reserve().await {
-        let page = fetch_page(&mut connection, &address, height.saturating_add(1)).await;
+        let page = fetch_page(&mut connection, &address, &chain_id, height.saturating_add(1)).await;
         let delay = match &page {
             Ok(response) => {
                 height = height.saturating_add(response.value.len() as u64);
@@ -109,20 +149,25 @@ pub async fn audit_history(
     let (sender, mut pages) = mpsc::channel(1);
     // Dropping the set aborts the task.
     let mut fetcher = JoinSet::new();
-    fetcher.spawn(fetch_pages(address.to_owned(), replay.get_height(), sender));
+    fetcher.spawn(fetch_pages(
+        address.to_owned(),
+        hex::encode(replay.get_chain_id()),
+        replay.get_height(),
+        sender,
+    ));
     let mut target_height = None;
     loop {
         let Response { context, value: blocks } =
             match pages.recv().await.expect("the fetcher outlives the receiver") {
                 Ok(response) => response,
-                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+                Err(AuditError::Client(error)) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
                     return Err(AuditError::HistoryUnavailable(error));
                 }
-                Err(error) if follow && error.is_retryable() => {
+                Err(AuditError::Client(error)) if follow && error.is_retryable() => {
                     report_progress(Progress::Retrying(&error));
                     continue;
                 }
-                Err(error) => return Err(AuditError::Client(error)),
+                Err(error) => return Err(error),
             };
         tokio::task::block_in_place(|| replay.replay_blocks(&blocks))?;
         report_progress(Progress::Replayed { report: replay.get_report(), served_height: context.height });

@@ -134,6 +134,21 @@ impl History {
 
 /// Answers each request with `respond(firstHeight)`, or closes the connection if that is `None`.
 async fn start_server(mut respond: impl FnMut(u64) -> Option<Value> + Send + 'static) -> String {
+    let chain_id = History::build_chain().heads[0].chain_id;
+    start_rpc_server(move |request| match request["params"]["firstHeight"].as_u64() {
+        Some(first_height) => respond(first_height),
+        None => Some(build_status(chain_id)),
+    })
+    .await
+}
+
+fn build_status(chain_id: [u8; 32]) -> Value {
+    let context = json!({"slot": 0, "height": 0, "commitment": "confirmed"});
+    json!({"result": {"context": context, "value": {"chainId": hex::encode(chain_id)}}})
+}
+
+/// Answers each request with `respond(request)`, or closes the connection if that is `None`.
+async fn start_rpc_server(mut respond: impl FnMut(&Value) -> Option<Value> + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -142,7 +157,7 @@ async fn start_server(mut respond: impl FnMut(u64) -> Option<Value> + Send + 'st
                 tokio_tungstenite::accept_async(listener.accept().await.unwrap().0).await.unwrap();
             while let Some(Ok(message)) = socket.next().await
                 && let Ok(request) = serde_json::from_slice::<Value>(&message.into_data())
-                && let Some(mut response) = respond(request["params"]["firstHeight"].as_u64().unwrap())
+                && let Some(mut response) = respond(&request)
             {
                 (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
                 if socket.send(response.to_string().into()).await.is_err() {
@@ -289,6 +304,28 @@ async fn pruned_history_ends_even_a_following_audit() {
     let outcome =
         audit_history(&mut History::build_chain().start_replay(0).unwrap(), &address, true, |_| ()).await;
     assert!(matches!(outcome, Err(AuditError::HistoryUnavailable(_))), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn following_ends_when_a_restore_replaces_the_chain() {
+    let history = History::build_chain();
+    let (mut replay, mut is_restored) = (history.start_replay(0).unwrap(), false);
+    let address = start_rpc_server(move |request| match request["params"]["firstHeight"].as_u64() {
+        None => Some(build_status(if is_restored { [7; 32] } else { history.heads[0].chain_id })),
+        Some(first_height) if is_restored => Some(history.build_page(first_height, 0)),
+        Some(first_height) => {
+            is_restored = first_height > BLOCK_COUNT;
+            (!is_restored).then(|| history.build_page(first_height, BLOCK_COUNT))
+        }
+    })
+    .await;
+    let check_progress = |progress: Progress| {
+        let is_waiting = matches!(progress, Progress::Replayed { served_height: 0, .. });
+        assert!(!is_waiting, "the audit waits for a block of another chain");
+    };
+    let message = audit_history(&mut replay, &address, true, check_progress).await.unwrap_err().to_string();
+    assert!(message.contains(&format!("serves chain {}", hex::encode([7; 32]))), "{message}");
+    assert_eq!(replay.get_report().confirmed_height, Some(BLOCK_COUNT));
 }
 
 #[test]
