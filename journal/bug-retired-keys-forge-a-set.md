@@ -10,4 +10,6 @@
 - **What remains.** Without the setting, as in a configuration from `mesa genesis`, an empty disk has only the genesis, from which both histories verify. Even with it, retired keys can still sign sets below the trusted one.
   A node that takes those from one of its peers stalls or halts. An archive [stores no blocks of theirs](bug-retired-keys-forge-blocks.md).
 - **Tests.** `retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive`, on real processes. Without either wait, that node stored the forged set. `known_issue_retired_keys_give_a_forged_set_without_a_trusted_set` shows what remains.
-  Forged sets below the trusted one have no test.
+  `known_issue_retired_keys_forge_a_set_below_the_trusted_set` shows, without processes, that the start of a validator or an archive stores a forged set below the trusted one, and then rejects genuine confirmations.
+- **No small fix exists for that.** A set's hash does not cover its predecessor, and that format is released, so the proofs cannot tell the two histories apart. Waiting until all peers agree would let one peer stop every start, and peers have no stake by which to weigh them before the sets are known.
+  A fix has to take the earlier sets from executed blocks that parent hashes link to the trusted set, which changes how archives and backfills verify.

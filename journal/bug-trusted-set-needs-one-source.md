@@ -8,6 +8,6 @@
 
 **Fix.** Every source is asked for the anchor, except an archive that has halted on a conflict. The anchor is verified as before.
 
-**What remains, by reading.** Once a whole set is replaced, its successors prove nothing to a new archive, which weighs them by the previous set's stakes. It then takes no block from a source that has halted on a conflict.
+**What remains, by reading.** Once a whole set is replaced, its successors prove nothing to a new archive, which weighs them by the previous set's stakes. It then took no block from a source that had halted on a conflict, until a [later fix](bug-new-archive-refuses-halted-source.md).
 
 **Test.** `the_first_blocks_and_the_block_of_the_trusted_set_may_have_different_sources`. With the earlier binary, the archive stays at height 0.

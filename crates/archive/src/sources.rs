@@ -300,10 +300,40 @@ impl Sources {
         } else {
             self.poll_sets(blocks[block_count - 1].header.slot, holder_id).await?;
         }
-        let mut blocks = verify_blocks(&sets, first_height, blocks, self.omits_receipts)?;
+        let confirmation = &blocks[last_index].confirmation.as_ref().expect("the last block is confirmed").0;
+        let mut blocks = if block_count < blocks.len() && sets.verify_confirmation(confirmation).is_err() {
+            self.verify_with_other_descendants(&sets, first_height, &blocks[..block_count]).await?
+        } else {
+            verify_blocks(&sets, first_height, blocks, self.omits_receipts)?
+        };
         blocks.truncate(block_count);
         self.is_batching = std::mem::take(&mut self.fork_check.is_unanswered);
         Ok(VerifiedPage { blocks, is_proven })
+    }
+
+    /// Verifies `blocks` together with the next confirmed page of any source. The current source may continue them
+    /// with abandoned blocks, which only an abandoned set has confirmed.
+    async fn verify_with_other_descendants(
+        &mut self,
+        sets: &SetHistory,
+        first_height: u64,
+        blocks: &[RawBlock],
+    ) -> anyhow::Result<Vec<StoredBlock>> {
+        let (index, is_at_tip, mut verified) = (self.index, self.is_at_tip, None);
+        let next_height = first_height + blocks.len() as u64;
+        for other_index in 0..self.endpoints.len() {
+            self.index = other_index;
+            if let Ok(descendants) = self.fetch_confirmed_page(next_height).await
+                && let Ok(page) =
+                    verify_blocks(sets, first_height, [blocks, &descendants].concat(), self.omits_receipts)
+            {
+                verified = Some(page);
+                break;
+            }
+        }
+        (self.index, self.is_at_tip) = (index, is_at_tip);
+        verified
+            .with_context(|| format!("no valid confirmation covers its blocks below height {next_height}"))
     }
 
     /// Extends `blocks`, which start at `first_height`, until the current source's tip, a failure or a batch limit.
@@ -346,7 +376,8 @@ impl Sources {
                     return Ok(prefix);
                 }
                 ensure!(!is_current, "at most 1/3 of the stake reports its block at height {first_height}");
-                if !is_validator {
+                // A validator that had not pruned would supply the ancestors of its block itself.
+                if !is_validator && prefix.holder_id.is_none() {
                     self.check_no_conflict().await?;
                 }
                 if page[0].header.slot < self.trusted_slot {

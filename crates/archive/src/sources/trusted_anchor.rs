@@ -29,9 +29,7 @@ impl Sources {
                         break;
                     }
                     (self.index, self.next_set_poll_slot) = (other_index, Slot(0));
-                    if other_index < self.validator_count || self.check_no_conflict().await.is_ok() {
-                        result = self.fetch_trusted_anchor().await.or(result);
-                    }
+                    result = self.fetch_trusted_anchor().await.or(result);
                 }
                 (self.index, self.is_at_tip) = (index, is_at_tip);
                 result.with_context(|| {
@@ -50,6 +48,9 @@ impl Sources {
 
     /// Returns the verified id of the current source's first block from `trusted_slot` on.
     async fn fetch_trusted_anchor(&mut self) -> anyhow::Result<LinkedIds> {
+        if self.index >= self.validator_count {
+            self.check_no_conflict().await?;
+        }
         let (options, endpoint) =
             (ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS), &mut self.endpoints[self.index]);
         let tip = endpoint.read(&GetSlot {}, options).await?.context;

@@ -1,9 +1,14 @@
 //! An archive that stores blocks which a restart has abandoned (rule R4).
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use mesa_client::api::RawBlock;
 use mesa_client::api::methods::GetBlock;
 use mesa_testnet::ChainParameters;
 
+use super::forged_reports::proxy::{Faults, Proxy};
 use super::history_loss::{find_restore_error, read_first_stored_height};
+use super::retired_keys::deny_first_page;
 use super::*;
 use crate::replacement::{schedule_change, wait_for_set};
 
@@ -196,16 +201,7 @@ fn a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage() {
 /// Validator 0 is a quorum alone in the genesis set, and has half of the stake in the abandoned one.
 #[test]
 fn an_archive_halts_although_its_abandoned_blocks_have_started_another_set() {
-    let parameters =
-        ChainParameters { slot_duration_ms: Some(5), epoch_length_windows: Some(16), ..Default::default() };
-    let layout = TestNetwork {
-        stakes: vec![7_000, 1_000],
-        parameters,
-        tuning: build_tuning(),
-        ..TestNetwork::new_local(2)
-    };
-    let (mut network, mut archive) =
-        (PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new()), Archive::new());
+    let (mut network, mut archive) = (start_unequal_validators(), Archive::new());
     let (data_path, shared_path) = (network.get_data_path(0), archive.get_path("shared"));
     network.cluster.kill_all().unwrap();
     copy_directory(&data_path, &shared_path);
@@ -227,6 +223,114 @@ fn an_archive_halts_although_its_abandoned_blocks_have_started_another_set() {
     }
     archive.start_process(&network.cluster, &[]);
     wait_until_halted(&mut archive, &network);
+}
+
+/// Starts two validators. Validator 0 is a quorum alone, and validator 1 has under 1/3 of the stake.
+fn start_unequal_validators() -> PaymentCluster {
+    let parameters =
+        ChainParameters { slot_duration_ms: Some(5), epoch_length_windows: Some(16), ..Default::default() };
+    let layout = TestNetwork {
+        stakes: vec![7_000, 1_000],
+        parameters,
+        tuning: build_tuning(),
+        ..TestNetwork::new_local(2)
+    };
+    PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new())
+}
+
+/// Removes validator 0, and returns the new set once `archive` has finalized a block of it.
+fn remove_first_validator(network: &PaymentCluster, archive: &mut Archive) -> mesa_types::ValidatorSet {
+    schedule_change(&network.cluster, "removal", "--remove 0", &[0]);
+    let data_path = archive.get_path("data");
+    let read_set = || Some(mesa_storage::read_set_proofs(&data_path).unwrap().first()?.set.clone());
+    archive.wait_until_status(network, |status| {
+        read_set().is_some_and(|set| status.finalized_slot > set.start_slot)
+    });
+    read_set().unwrap()
+}
+
+/// Starts a proxy of validator `index` that serves no page from height 1, like a validator that has pruned.
+fn start_pruned_proxy(network: &PaymentCluster, index: usize) -> Proxy {
+    let proxy = Proxy::start(&network.cluster.get_rpc_address(index), None);
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getRawBlocks", deny_first_page)),
+        ..Faults::default()
+    });
+    proxy
+}
+
+#[test]
+fn a_new_archive_takes_shared_blocks_from_a_halted_one_after_the_genesis_quorum_has_retired() {
+    let (mut network, mut old_archive) = (start_unequal_validators(), Archive::new());
+    old_archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    let set = remove_first_validator(&network, &mut old_archive);
+    let (data_path, shared_path) = (network.get_data_path(1), old_archive.get_path("shared"));
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &shared_path);
+    network.cluster.restart_validator(1).unwrap();
+    let is_ready = |status: &Status| status.node.readiness == Readiness::Ready;
+    let abandoned_height = network.cluster.wait_until_status(1, is_ready).unwrap().confirmed_height + 100;
+    old_archive.wait_until_status(&network, |status| status.finalized_height >= abandoned_height);
+    network.cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&shared_path, &data_path).unwrap();
+    network.cluster.restart_validator(1).unwrap();
+    wait_until_halted(&mut old_archive, &network);
+
+    let proxy = start_pruned_proxy(&network, 1);
+    let validator_addresses = [network.cluster.get_rpc_address(0), proxy.address.clone()];
+    for extra_settings in [String::new(), format!("trusted_set = '{}'\n", set.compute_hash())] {
+        let mut archive = Archive::new();
+        archive.extra_settings = extra_settings;
+        archive.start_with_validators(&network.cluster, &validator_addresses, &[old_archive.get_address()]);
+        archive.assert_has_payments(&network);
+    }
+}
+
+static FIRST_CONFIRMATION_SLOT: AtomicU64 = AtomicU64::new(0);
+
+/// Removes the confirmations of the blocks below `FIRST_CONFIRMATION_SLOT` from `page`.
+fn remove_early_confirmations(page: &mut serde_json::Value) {
+    let mut blocks: Vec<RawBlock> = serde_json::from_value(page.take()).unwrap();
+    for block in &mut blocks {
+        if block.header.slot.0 < FIRST_CONFIRMATION_SLOT.load(Ordering::SeqCst) {
+            block.confirmation = None;
+        }
+    }
+    *page = serde_json::to_value(blocks).unwrap();
+}
+
+#[test]
+fn a_new_archive_takes_shared_blocks_whose_first_confirmation_is_of_an_abandoned_set() {
+    let (mut network, mut old_archive) = (start_unequal_validators(), Archive::new());
+    let (data_path, shared_path) = (network.get_data_path(0), old_archive.get_path("shared"));
+    network.confirm_payments(0);
+    let height = network.get_last_payment_height();
+    network.cluster.wait_until_status(0, |status| status.finalized_height >= height).unwrap();
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &shared_path);
+    resume_validator(&mut network);
+    old_archive.start_process(&network.cluster, &[]);
+    let set = remove_first_validator(&network, &mut old_archive);
+    network.cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&shared_path, &data_path).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    network.cluster.wait_until_status(0, |status| status.node.readiness == Readiness::Ready).unwrap();
+    network.wait_for_blocks(0, 20);
+
+    FIRST_CONFIRMATION_SLOT.store(set.start_slot.0, Ordering::SeqCst);
+    let (validator, source) =
+        (start_pruned_proxy(&network, 0), Proxy::start(&old_archive.get_address(), None));
+    source.set_faults(Faults {
+        alteration: Some(("getRawBlocks", remove_early_confirmations)),
+        ..Faults::default()
+    });
+    let mut archive = Archive::new();
+    let [validator_addresses, source_addresses] = [&validator, &source].map(|proxy| [proxy.address.clone()]);
+    archive.start_with_validators(&network.cluster, &validator_addresses, &source_addresses);
+    archive.assert_has_payments(&network);
 }
 
 #[test]

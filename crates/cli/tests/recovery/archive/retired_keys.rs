@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use mesa_client::api::RawBlock;
+use mesa_consensus::Statement;
+use mesa_crypto::{Committee, SetHistory, ValidatorKeys};
 use mesa_storage::{read_set_proofs, write_set_proofs};
-use mesa_testnet::ChainParameters;
-use mesa_types::SetProof;
+use mesa_testnet::{ChainParameters, NetworkDirectory};
+use mesa_types::validator_set::{SetOpening, wrap_assets_root};
+use mesa_types::{BlockResult, Confirmation, Hash, SetProof, ValidatorId, ValidatorSet, Vote};
+use mesa_validator::node_parts::wait_for_trusted_set;
 
 use super::forged_reports::deny_method;
 use super::forged_reports::proxy::{Faults, Proxy};
@@ -77,7 +81,7 @@ fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
     });
 }
 
-fn deny_first_page(response: &mut serde_json::Value) {
+pub(super) fn deny_first_page(response: &mut serde_json::Value) {
     let page: Vec<RawBlock> = serde_json::from_value(response["result"]["value"].clone()).unwrap_or_default();
     if page.first().is_some_and(|block| block.header.height == 1) {
         deny_method(response);
@@ -107,4 +111,56 @@ fn the_first_blocks_and_the_block_of_the_trusted_set_may_have_different_sources(
     archive.extra_settings = format!("trusted_set = '{}'\n", proof.set.compute_hash());
     archive.start_process(&network.cluster, &[lagging_source.get_address(), proxy.address.clone()]);
     archive.wait_until_status(&network, |status| status.finalized_slot > proof.set.start_slot);
+}
+
+/// Signs `vote` as the only member of `committee`.
+fn sign_vote(committee: &Committee, keys: &ValidatorKeys, vote: Vote) -> Confirmation {
+    let digest = committee.bind_digest(&vote.compute_digest(&committee.get_chain_id()));
+    let share = keys.sign_share(committee.get_scheme(), Vote::DOMAIN, &digest);
+    Confirmation { vote, signature: committee.aggregate_shares(&[(ValidatorId(0), share)]).unwrap() }
+}
+
+/// Appends `set` to `history`, and returns the confirmation of its proof, which `keys` sign.
+fn append_set(history: &SetHistory, keys: &ValidatorKeys, set: ValidatorSet) -> Confirmation {
+    let mut opening = SetOpening::default();
+    opening.commitment.assets.root = wrap_assets_root(&Hash::ZERO, &Hash::ZERO, &set.compute_hash());
+    let (block_id, state_hash) = (Default::default(), opening.commitment.compute_hash());
+    let root =
+        BlockResult { parent_result_hash: Hash::ZERO, block_id, state_hash, receipts_hash: Hash::ZERO };
+    let (slot, root_result_hash) = (Slot(set.start_slot.0 - 1), root.compute_hash());
+    let vote = Vote { slot, block_id, result_hash: Hash::ZERO, root_id: block_id, root_result_hash };
+    let confirmation = sign_vote(&history.get_latest(), keys, vote);
+    let proof = SetProof { set, opening, results: vec![root], confirmation: confirmation.clone() };
+    assert!(history.append_proof(proof.into()).unwrap());
+    confirmation
+}
+
+/// The hash of set 2 does not cover set 1, so the key of set 0 can sign another history that leads to it.
+#[test]
+#[should_panic(expected = "the stored sets reject a confirmation of the genuine set 1")]
+fn known_issue_retired_keys_forge_a_set_below_the_trusted_set() {
+    let temporary = tempfile::tempdir().unwrap();
+    let mut genesis =
+        TestNetwork::new_local(1).write_genesis(&NetworkDirectory::new(temporary.path())).unwrap();
+    let [retired_keys, current_keys] = [[1; 32], [2; 32]].map(ValidatorKeys::from_seed);
+    genesis.validators[0].key = retired_keys.get_public_key();
+    let stored = SetHistory::new(Committee::new(&genesis).unwrap().into());
+    let build_set = |number: u32, keys: &ValidatorKeys| {
+        let start_slot = Slot(4096 * u64::from(number));
+        let mut set = ValidatorSet { number, start_slot, ..ValidatorSet::from_genesis(&genesis) };
+        set.members[0].info.key = keys.get_public_key();
+        set
+    };
+    let trusted_set = build_set(2, &current_keys);
+    let [(forged, _), (genuine, confirmation)] = [&retired_keys, &current_keys].map(|keys| {
+        let history = stored.copy_prefix(0);
+        append_set(&history, &retired_keys, build_set(1, keys));
+        let confirmation = append_set(&history, keys, trusted_set.clone());
+        (history, confirmation)
+    });
+    let fetch_histories = || Ok(vec![forged.clone(), genuine.clone()]);
+    wait_for_trusted_set(&stored, trusted_set.compute_hash(), temporary.path(), fetch_histories).unwrap();
+    stored
+        .verify_confirmation(&confirmation)
+        .expect("the stored sets reject a confirmation of the genuine set 1");
 }
