@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 /// Runs `handler` on its own thread at the first SIGINT or SIGTERM, instead of ending the process.
-pub(crate) fn handle_interrupt(handler: impl FnOnce() + Send + 'static) -> io::Result<()> {
+pub fn handle_interrupt(handler: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (mut interrupt, mut terminate) = {
         let _guard = runtime.enter();

@@ -35,7 +35,7 @@ pub use cluster::LocalCluster;
 pub use description::NetworkDescription;
 pub use directory::NetworkDirectory;
 pub use hosts::{parse_hosts, read_hosts_file};
-pub use interrupt::{defer_interrupts, is_interrupted};
+pub use interrupt::{defer_interrupts, handle_interrupt, is_interrupted};
 pub use joining::JoiningValidator;
 pub use json_lines::JsonLinesReader;
 pub use layout::{StateLayout, TRACE_VERSION};

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -74,6 +75,42 @@ fn printed_event_cursor_names_its_block_without_a_replay() {
     let output = shell.build_command(&command).output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && message.contains("--after-block"), "{message}");
+}
+
+#[test]
+fn following_order_events_prints_its_cursor_after_a_signal() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    let mut cursor = "--after-height 0".to_owned();
+    for (id, signal) in [(1, "INT"), (2, "TERM")] {
+        shell.run_text(&format!("order place --key alice --side buy --quantity 1 --price 10 --id {id}"));
+        let mut command = shell.build_command(&format!("order events alice --follow {cursor}"));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut events = BufReader::new(child.stdout.take().unwrap()).lines();
+        assert!(events.next().unwrap().unwrap().contains(&format!("order {id} ")));
+        let script = format!("kill -{signal} {}", child.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        let output = child.wait_with_output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        cursor = message.trim_end().rsplit_once("pass ").expect("no cursor is printed").1.to_owned();
+        assert!(output.status.success(), "{message}");
+    }
+}
+
+/// The link has 256 kbit/s.
+#[test]
+#[should_panic(expected = "no response to getHistory within")]
+fn known_issue_a_slow_link_fails_a_long_statement() {
+    let shell = Shell::start(1);
+    let rows = Vec::from_iter((0..1000).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
+    shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
+    shell.run_text("payout list.csv --key alice");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let arguments = format!("statement alice --asset EUR --rpc {}", proxy.address);
+    shell.run_text("transfer --key alice --to bob --amount 1 --asset EUR --commitment finalized");
+    assert!(shell.run_text(&arguments).contains("INV-999"));
+    proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 32_000, ..Faults::default() });
+    assert!(shell.run_text(&arguments).contains("INV-999"));
 }
 
 /// Ends the subscription of `order events --follow` as if its history were pruned, and returns the command's error.

@@ -26,6 +26,8 @@ pub struct Faults {
     /// No message reaches the client.
     pub is_frozen: bool,
     pub delay: Duration,
+    /// A further delay for each byte of a message to the client.
+    pub delay_per_byte: Duration,
 }
 
 pub struct Proxy {
@@ -96,37 +98,39 @@ async fn relay_messages(
     loop {
         let due_time = delayed.front().map(|(time, _)| *time);
         tokio::select! {
-            request = client.next() => {
-                let Some(Ok(Message::Text(text))) = request else { return Ok(()) };
-                let request: Value = serde_json::from_str(&text)?;
-                requests.lock().unwrap().push(request.clone());
-                methods.insert(request["id"].as_u64(), request["method"].clone());
-                if get_faults().dropped_method != request["method"].as_str() {
-                    server.send(Message::Text(text)).await?;
+                    request = client.next() => {
+                        let Some(Ok(Message::Text(text))) = request else { return Ok(()) };
+                        let request: Value = serde_json::from_str(&text)?;
+                        requests.lock().unwrap().push(request.clone());
+                        methods.insert(request["id"].as_u64(), request["method"].clone());
+                        if get_faults().dropped_method != request["method"].as_str() {
+                            server.send(Message::Text(text)).await?;
+                        }
+                    }
+                    response = server.next() => {
+                        let Some(Ok(Message::Text(text))) = response else { return Ok(()) };
+                        let (mut message, faults): (Value, _) = (serde_json::from_str(&text)?, get_faults());
+                        let (method, pointer) = match methods.get(&message["id"].as_u64()) {
+                            Some(method) => (method.clone(), "/result/value"),
+                            None => (message["method"].clone(), "/params/update"),
+                        };
+                        if let (Some((name, alter)), Some(value)) = (faults.alteration, message.pointer_mut(pointer))
+                            && method == name
+                        {
+                            alter(value);
+                        }
+                        if let Some((_, alter)) = faults.response_alteration.filter(|(name, _)| method == *name) {
+                            alter(&mut message);
+                        }
+                        if !faults.is_frozen {
+                            let text = message.to_string();
+        let delay = faults.delay + faults.delay_per_byte * text.len() as u32;
+        delayed.push_back((Instant::now() + delay, text));
+                        }
+                    }
+                    () = tokio::time::sleep_until(due_time.unwrap_or_else(Instant::now)), if due_time.is_some() => {
+                        client.send(Message::text(delayed.pop_front().unwrap().1)).await?;
+                    }
                 }
-            }
-            response = server.next() => {
-                let Some(Ok(Message::Text(text))) = response else { return Ok(()) };
-                let (mut message, faults): (Value, _) = (serde_json::from_str(&text)?, get_faults());
-                let (method, pointer) = match methods.get(&message["id"].as_u64()) {
-                    Some(method) => (method.clone(), "/result/value"),
-                    None => (message["method"].clone(), "/params/update"),
-                };
-                if let (Some((name, alter)), Some(value)) = (faults.alteration, message.pointer_mut(pointer))
-                    && method == name
-                {
-                    alter(value);
-                }
-                if let Some((_, alter)) = faults.response_alteration.filter(|(name, _)| method == *name) {
-                    alter(&mut message);
-                }
-                if !faults.is_frozen {
-                    delayed.push_back((Instant::now() + faults.delay, message.to_string()));
-                }
-            }
-            () = tokio::time::sleep_until(due_time.unwrap_or_else(Instant::now)), if due_time.is_some() => {
-                client.send(Message::text(delayed.pop_front().unwrap().1)).await?;
-            }
-        }
     }
 }

@@ -1,5 +1,7 @@
 //! `mesa order events`: prints a wallet's order events.
 
+use std::time::Duration;
+
 use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, MarketSeat, Notification, Topic, Update};
 use mesa_client::{ClientError, Cursor};
@@ -10,6 +12,9 @@ use crate::user::catalog::Catalog;
 use crate::user::format::{escape_for_terminal, format_name};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::CommitmentArgument;
+
+/// After SIGINT or SIGTERM, the time to print the cursor. A full output pipe can prevent that.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct EventArguments {
@@ -75,7 +80,18 @@ impl super::Arguments {
             }
             Ok(())
         };
-        let result = print_notifications.await;
+        let (signal_sender, signal) = tokio::sync::oneshot::channel();
+        if arguments.follow {
+            mesa_testnet::handle_interrupt(move || {
+                let _ = signal_sender.send(());
+                std::thread::sleep(EXIT_TIMEOUT);
+                std::process::exit(1)
+            })?;
+        }
+        let result = tokio::select! {
+            result = print_notifications => result,
+            Ok(()) = signal => Ok(()),
+        };
         if let Some(Cursor { height, slot, block_id }) = cursor {
             // A restore and the restart procedure reuse heights, so the cursor names its block and its chain.
             let slot = slot.map_or(String::new(), |slot| format!(" --after-slot {slot}"));
