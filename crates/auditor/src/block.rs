@@ -12,7 +12,7 @@ use crate::verdict_cache::VerdictCache;
 use crate::{Hash, ZERO};
 
 /// The highest rules version that this crate implements. It implements every one from 1.
-pub const LATEST_RULES_VERSION: u8 = 4;
+pub const LATEST_RULES_VERSION: u8 = 5;
 
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
