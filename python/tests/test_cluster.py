@@ -263,6 +263,7 @@ async def test_errors_name_their_cause(cluster: Cluster, client: Client) -> None
         cluster.kill_validator(0)
         with pytest.raises(OutcomeUnknownError) as unknown:
             await alice.submit_transactions(transactions)
+        assert not unknown.value.is_retryable
         assert unknown.value.transactions == transactions
     with pytest.raises(TransportError):
         await Client.connect(cluster.addresses)

@@ -39,12 +39,17 @@ impl ClientError {
         }
     }
 
-    /// Whether the same request may succeed later or on another validator.
+    /// Whether repeating the call is safe, and may succeed later or on another validator. It is false once a call that
+    /// signs may have sent its transaction, because the repetition would sign a second one.
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Rpc(error) => error.is_retryable(),
-            Self::InvalidInput(_) => false,
-            _ => true,
+            Self::Transport { .. }
+            | Self::InvalidResponse(_)
+            | Self::WrongChain { .. }
+            | Self::AbandonedCursor { .. }
+            | Self::InvalidProof(_) => true,
+            Self::InvalidInput(_) | Self::OutcomeUnknown { .. } | Self::KeyChangeIncomplete(_) => false,
         }
     }
 

@@ -7,9 +7,13 @@ from .transactions import SignedTransaction
 
 
 class MesaError(Exception):
-    """The base class. `is_retryable` says whether the request may succeed later or on another validator."""
+    """The base class."""
 
-    is_retryable = True
+    is_retryable = False
+    """Whether repeating the call is safe, and may succeed later or on another validator.
+
+    It is false once a call that signs may have sent its transaction: the repetition would sign a second one.
+    """
     is_contradiction = False
     """Whether an answer contradicts its request, its proof or itself."""
     is_permanent = False
@@ -33,20 +37,26 @@ class RpcError(MesaError):
 class TransportError(MesaError):
     """A connection failed or timed out."""
 
+    is_retryable = True
+
 
 class InvalidResponseError(MesaError):
     """A validator's message violates the protocol, or contradicts its request or itself."""
 
+    is_retryable = True
     is_contradiction = True
 
 
 class WrongChainError(MesaError):
     """A validator serves another chain."""
 
+    is_retryable = True
+
 
 class AbandonedCursorError(MesaError):
     """The chain lacks the last block that a subscription has reported."""
 
+    is_retryable = True
     is_contradiction = True
 
     def __init__(self, address: str, height: int) -> None:
@@ -60,6 +70,7 @@ class AbandonedCursorError(MesaError):
 class InvalidProofError(MesaError):
     """A proof does not show what it claims."""
 
+    is_retryable = True
     is_contradiction = True
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .connection import Connection, Socket, convert_transport_errors
-from .errors import MesaError, RpcError, TransportError
+from .errors import InvalidResponseError, MesaError, RpcError, TransportError
 from .models import Response, Status
 
 T = TypeVar("T")
@@ -117,7 +117,7 @@ class Endpoints:
         """Returns the connection to a validator, once that has every block that was finalized before."""
         connection = await self.get_connection(index)
         if (await connection.call_method("getStatus", {}, Response[Status])).value.node.is_archive:
-            raise MesaError("the node is an archive, expected a validator")
+            raise InvalidResponseError("the node is an archive, expected a validator")
         await connection.call_method("getSlot", {}, Response[int])
         return connection
 

@@ -134,6 +134,7 @@ async fn stalled_chain_gives_an_unknown_outcome_that_a_resubmission_resolves() {
     let transactions = wallet.sign_instructions([build_transfer(1, 5)]).await.unwrap();
     let error = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap_err();
     assert!(matches!(error, ClientError::OutcomeUnknown { id, .. } if id == transactions[0].id));
+    assert!(!error.is_retryable());
     let client = fixture.connect_client().await;
     let outcomes = fixture
         .run_with_blocks(client.resubmit_transactions(&transactions, Commitment::Confirmed))
