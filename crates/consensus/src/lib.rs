@@ -21,7 +21,6 @@ mod lockout;
 mod message;
 mod pacing;
 mod protocol;
-mod restart_point;
 mod rules;
 mod safety_state;
 mod schedule;
@@ -52,7 +51,6 @@ pub use message::{
     SignedHistory,
 };
 pub use protocol::{Protocol, TOWER_DEPTH};
-pub use restart_point::{MAX_DETACHED_BLOCKS, RestartError, RestartPlan, RestartPoint, StoredChain};
 #[cfg(feature = "fault-injection")]
 pub use rules::SafetyRule;
 pub use safety_state::{HaltReason, SafetyState};

@@ -30,8 +30,9 @@ pub enum HaltReason {
         "the network has certified a block of rules version {certified}, and this build supports up to version {supported}; restart on a newer build"
     )]
     UnsupportedRulesVersion { certified: u8, supported: u8 },
+    /// Only an earlier release stores it. The validator answers no peer, which could adopt that certificate.
     #[error(
-        "over 1/3 of stake has signed the certificate of slot {slot} and is now in an earlier window, so a restart has abandoned this validator's chain; see \"Conflicting chains\" in docs/storage.md"
+        "the certificate of slot {slot} is on a chain that the other validators have abandoned; empty the data directory"
     )]
     AbandonedCertificate { slot: Slot },
 }
@@ -57,9 +58,9 @@ pub struct SafetyState {
     /// waits for an fsync; after a restart it forfeits the reserved slots (P1).
     pub(crate) reserved_slot: Slot,
     pub(crate) tower: Tower,
-    /// No ACK, VOTE or proposal is signed at or below this window (R3, R4).
+    /// No ACK, VOTE or proposal is signed at or below this window (R3).
     pub(crate) fence: Window,
-    pub(crate) restart_blocks: RestartBlocks,
+    pub(crate) unused_acks: UnusedAcks,
     pub(crate) is_recovering: bool,
     pub(crate) halt: Option<HaltReason>,
     /// The last confirmed and finalized heights that were reported before the halt. A restart replays up to them.
@@ -79,7 +80,7 @@ impl SafetyState {
             reserved_slot: Slot::GENESIS,
             tower: Tower::default(),
             fence: 0,
-            restart_blocks: RestartBlocks::default(),
+            unused_acks: UnusedAcks,
             is_recovering: false,
             halt: None,
             halt_confirmed_height: 0,
@@ -107,24 +108,17 @@ impl SafetyState {
         self.highest_certificate.get_slot()
     }
 
-    /// Returns the highest window in which no ACK, VOTE or proposal is signed.
-    pub fn get_fence(&self) -> Window {
-        self.fence
-    }
-
     /// Whether the state only marks a recovery (R3), and may omit signed messages.
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
     }
 
-    /// Whether the validator has kept this state since genesis, without a recovery (R3) or a restart plan (R4).
-    pub fn is_original(&self) -> bool {
-        self.fence == 0 && !self.is_recovering
-    }
-
-    /// Whether a restart plan has set the fence, and no ACK or certificate has passed it (R4).
+    /// Whether an earlier release's `mesa recover apply` has set the fence, and no ACK or certificate has passed it.
+    /// Such a state may omit signed messages, so no core may start from it.
     pub fn is_restart_pending(&self) -> bool {
-        self.last_acked.block_id == BlockId::ZERO && get_window(self.get_certified_slot()) <= self.fence
+        !self.is_recovering
+            && self.last_acked.block_id == BlockId::ZERO
+            && get_window(self.get_certified_slot()) <= self.fence
     }
 
     /// Ends a halt on an operator's decision (H1).
@@ -155,23 +149,21 @@ impl SafetyState {
     }
 }
 
-/// The encoding counts [`RestartBlocks`] in one byte.
-pub(crate) const MAX_RESTART_BLOCKS: usize = u8::MAX as usize;
+/// A list of ACKs with a one-byte count in the encoding. It is written empty, and skipped when read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct UnusedAcks;
 
-/// The blocks of which a restart plan asks us to certify the highest valid one, lowest first (R4).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct RestartBlocks(pub Vec<Ack>);
-
-impl BorshSerialize for RestartBlocks {
+impl BorshSerialize for UnusedAcks {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        u8::try_from(self.0.len()).map_err(std::io::Error::other)?.serialize(writer)?;
-        self.0.iter().try_for_each(|ack| ack.serialize(writer))
+        0u8.serialize(writer)
     }
 }
 
-impl BorshDeserialize for RestartBlocks {
+impl BorshDeserialize for UnusedAcks {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let count = u8::deserialize_reader(reader)?;
-        (0..count).map(|_| Ack::deserialize_reader(reader)).collect::<Result<_, _>>().map(Self)
+        for _ in 0..u8::deserialize_reader(reader)? {
+            Ack::deserialize_reader(reader)?;
+        }
+        Ok(Self)
     }
 }

@@ -9,7 +9,7 @@ pub enum Timer {
     Recovery,
     /// Resends our veto (H1).
     Veto,
-    /// Checks the slot deadline (W5), signs or resends TIMEOUT (W2), or resends the ACK of R4.
+    /// Checks the slot deadline (W5), or signs or resends TIMEOUT (W2).
     Window,
     /// Builds our next block (P1).
     Proposal,

@@ -9,7 +9,7 @@ use crate::budget::Work;
 use crate::message::Proposal;
 use crate::protocol::Protocol;
 use crate::stake::Tally;
-use crate::statement::{BlockCertificate, Statement, Timeout, TimeoutCertificate};
+use crate::statement::{Statement, Timeout, TimeoutCertificate};
 use crate::window::get_window;
 
 /// Stateless checks against the validator set of each statement's window.
@@ -42,16 +42,6 @@ impl Verifier<'_> {
             return self.record_verification(0, false);
         }
         self.verify_aggregate(statement, aggregate)
-    }
-
-    pub fn verify_certificate(&self, certificate: &BlockCertificate) -> bool {
-        match certificate {
-            BlockCertificate::Genesis(block_id) => block_id.0 == self.protocol.chain_id.0,
-            BlockCertificate::Acks(ack, quorum) => self.verify_quorum(ack, quorum),
-            BlockCertificate::Votes(confirmation) => {
-                self.verify_quorum(&confirmation.vote, &confirmation.signature)
-            }
-        }
     }
 
     /// Whether a quorum signed the TIMEOUTs of `proof`. It does not verify `proof.certificate`.

@@ -94,18 +94,6 @@ fn encodings_match_their_fixtures() {
         .find_map(|output| if let Output::Persist { state, .. } = output { Some(&**state) } else { None })
         .unwrap();
     check_format("safety_state", state, &state.encode(), SafetyState::decode);
-    let point = RestartPoint {
-        certificate: harness.build_certificate(&proposal),
-        headers: vec![*proposal.block.get_header()],
-        higher_certificates: Vec::from_iter(proposal.proofs.certificate.clone()),
-        detached_headers: vec![*proposal.block.get_header()],
-        timeout_certificate: proposal.proofs.timeout_certificate.clone(),
-        acked_chain: vec![proposal],
-        is_acked_chain_linked: true,
-        min_slot: Slot(4),
-    };
-    let decode_point = |bytes: &[u8]| RestartPoint::decode(&harness.protocol.get_chain_id(), bytes);
-    check_format("restart_point", &point, &point.encode(), decode_point);
 }
 
 #[test]

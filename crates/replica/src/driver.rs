@@ -57,12 +57,6 @@ impl Replica {
         &self.core
     }
 
-    /// See [`Core::record_admission`].
-    pub fn record_admission(&mut self, now: Duration, is_granted: bool) {
-        self.core.record_admission(is_granted);
-        self.handle_event(now, Event::Input(Input::Tick));
-    }
-
     /// Replaces the core's misbehavior.
     #[cfg(feature = "fault-injection")]
     pub fn set_faults(&mut self, faults: mesa_consensus::Faults) {

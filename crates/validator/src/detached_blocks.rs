@@ -1,12 +1,14 @@
-//! The blocks above a hole in a damaged log. A replay cannot link them, but after a restart (rule R4) no peer may have them.
+//! The blocks above a hole in a damaged log. A replay cannot link them, and no peer may have them.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use mesa_consensus::{Core, MAX_DETACHED_BLOCKS, Proposal};
+use mesa_consensus::{Core, Proposal};
 use mesa_storage::LogReader;
 use mesa_types::{Block, BlockId, ChainId};
 
+/// The limit on the recorded blocks.
+const MAX_DETACHED_BLOCKS: usize = 1 << 20;
 /// The next block is searched among this many of the lowest, which include the unfinalized forks.
 const MAX_SEARCHED_COUNT: usize = 256;
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_replica::{
@@ -76,8 +76,6 @@ pub(crate) struct Driver {
     pub commits: Sender<Commit>,
     pub block_requests: Sender<(ValidatorId, Range<u64>)>,
     pub conflicts: Sender<Evidence>,
-    /// The answer of a restart plan's witness.
-    pub admissions: Receiver<bool>,
 }
 
 impl Driver {
@@ -87,9 +85,6 @@ impl Driver {
         let mut logged_rules = Default::default();
         loop {
             self.replay_stored_records()?;
-            if let Ok(is_granted) = self.admissions.try_recv() {
-                self.replica.record_admission(self.start.elapsed(), is_granted);
-            }
             self.replica.handle_deadline(self.start.elapsed());
             while let Some(effect) = self.replica.poll_effect(&PublishedStore(&self.store))? {
                 self.run_effect(effect)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_consensus::{CommitteeAuthenticator, Core, SafetyState};
+use mesa_consensus::{CommitteeAuthenticator, Core};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
@@ -28,7 +28,6 @@ use crate::mempool_service::{MempoolHandle, MempoolService, create_clock, create
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
-use crate::operator_recovery::AppliedPlan;
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::receipt_repair::ReceiptRepair;
@@ -100,14 +99,9 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     core_config.approved_rules_version = read_approved_version(&config.data_directory)?;
     let approval = RulesApproval { data_directory: config.data_directory.clone(), inbox: inbox.clone() };
     let base_header = restore.headers.first().copied();
-    let applied_plan = Arc::new(AppliedPlan::read(directory.get_path(), validator)?);
-    let is_state_original = restore.safety_state.as_ref().is_some_and(SafetyState::is_original);
     let mut core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
     let shared_clock = create_clock(&identity, &store);
     core.set_timestamp_check(Arc::new(shared_clock.clone()));
-    if applied_plan.get_certified_slot().is_some() {
-        core.record_applied_plan(applied_plan.get_admission_fence());
-    }
     let node = Arc::new(ValidatorNode {
         chain_id,
         validator,
@@ -157,7 +151,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (commits, commit_queue) = crossbeam_channel::bounded(committer::QUEUE_CAPACITY);
     let (block_requests, request_queue) = crossbeam_channel::bounded(block_server::QUEUE_CAPACITY);
     let (conflicts, conflict_queue) = crossbeam_channel::bounded(evidence::QUEUE_CAPACITY);
-    let (admission_sender, admissions) = crossbeam_channel::bounded(1);
     let receipt_service = ReceiptService {
         network: peer_sender.network.clone(),
         store: store.clone(),
@@ -214,7 +207,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         commits,
         block_requests,
         conflicts,
-        admissions,
     };
     let state_sync = StateSync {
         directory: directory.clone(),
@@ -225,9 +217,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         network: peer_sender.network.clone(),
         health: node.health.clone(),
         inbox: inbox.clone(),
-        applied_plan,
-        admissions: admission_sender,
-        is_state_original,
         log_end_height: driver.log_end_height.clone(),
     };
     state_sync.start(sync_queues, &supervisor)?;

@@ -6,8 +6,8 @@ mod catch_up;
 #[cfg(feature = "fault-injection")]
 mod guard;
 mod history;
+mod log_damage;
 mod replacement;
-mod restart;
 mod second_process;
 mod support;
 mod trimming;
@@ -180,32 +180,15 @@ fn a_failed_log_write_stops_the_validator_and_a_restart_resumes_it() {
 }
 
 #[test]
-fn operators_restart_the_ledger_after_half_of_the_disks_are_lost() {
+fn clear_halt_refuses_a_validator_that_runs_or_is_not_halted() {
     let mut network = PaymentCluster::start(build_tuning());
-    network.confirm_payments(0);
     let expect_error = |output: std::process::Output, text: &str| {
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && message.contains(text), "{message}");
     };
-    expect_error(network.run_recover(0, "export", &["0.json"]), "stop the validator first");
+    expect_error(network.run_recover(0, "clear-halt", &[]), "stop the validator first");
     network.cluster.kill_all().unwrap();
-    for index in [2, 3] {
-        network.cluster.wipe_validator(index).unwrap();
-    }
-    expect_error(network.run_recover(2, "export", &["2.json"]), "lost its signer state");
     expect_error(network.run_recover(0, "clear-halt", &[]), "not halted");
-    for (index, file) in [(0, "0.json"), (1, "1.json")] {
-        assert!(network.run_recover(index, "export", &[file]).status.success());
-    }
-    expect_error(network.run_recover(0, "apply", &["--lost", "2,3", "0.json"]), "validator 1 has no export");
-    let arguments = ["--lost", "2,3", "0.json", "1.json"];
-    for index in 0..VALIDATOR_COUNT {
-        assert!(network.run_recover(index, "apply", &arguments).status.success());
-    }
-    network.cluster.start_stopped().unwrap();
-    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
-    network.assert_votes(2);
-    expect_error(network.run_recover(3, "apply", &arguments), "the exports are out of date");
 }
 
 /// The fixture is the disk of a one-validator network that was killed after two batches of payments, the second of

@@ -36,7 +36,6 @@ pub(super) struct Progress {
     halt: Option<Discriminant<HaltReason>>,
     open_dispute_count: usize,
     recovery: (RecoveryPhase, u32),
-    restart_block_count: usize,
     reads: (bool, bool, usize),
 }
 
@@ -52,7 +51,6 @@ impl Core {
             halt: self.state.halt.as_ref().map(std::mem::discriminant),
             open_dispute_count: self.disputes.count_open(),
             recovery: (self.recovery.phase, self.recovery.request_count),
-            restart_block_count: self.state.restart_blocks.0.len(),
             reads: self.reads.summarize_load(),
         }
     }
@@ -78,7 +76,6 @@ impl Core {
         let mut previous = self.summarize_progress();
         loop {
             self.link_orphans();
-            self.link_restart_proposals();
             self.extend_confirmed_chain();
             self.halt_if_unsupported();
             self.run_step(Timer::Recovery, Self::advance_recovery);

@@ -18,6 +18,8 @@ const MAX_UNREQUESTED_PER_SLOT: usize = 2;
 const MAX_FETCHED_PER_SLOT: usize = 8;
 /// Forks and unrequested blocks further below the current window are dropped.
 const RETAINED_WINDOWS: u64 = 4;
+/// A replay keeps this many blocks that precede their parent, as in a log that an earlier release's restart procedure wrote.
+const MAX_UNLINKED_STORED_BLOCKS: usize = 64;
 
 #[derive(Clone)]
 struct Orphan {
@@ -92,9 +94,6 @@ impl Core {
     /// Returns the charge to `from` if its budget admits the proposal, and the block is new and correctly signed.
     fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Option<Work> {
         let header = proposal.block.get_header();
-        if self.is_block_excluded(from, header.slot) {
-            return None;
-        }
         // Otherwise some validators would drop an indebted leader's block, and have to repair it.
         let is_next_block = header.parent_id == self.get_head().id
             && header.slot == get_next_slot(self.get_head().slot)
@@ -107,7 +106,7 @@ impl Core {
         is_new.then_some(work)
     }
 
-    /// An invalid block is logged, but halts nothing: an export may have put it into the log (R4).
+    /// An invalid block is logged, but halts nothing: an earlier release's restart procedure may have stored it.
     pub(super) fn handle_stored_proposal(&mut self, proposal: Proposal) {
         let (block_id, slot) = (proposal.block.get_id(), proposal.block.get_header().slot);
         if !self.authenticate_proposal(self.config.validator, &proposal) {
@@ -119,7 +118,7 @@ impl Core {
         self.link_stored_proposal(proposal);
     }
 
-    pub(super) fn link_stored_proposal(&mut self, proposal: Proposal) {
+    fn link_stored_proposal(&mut self, proposal: Proposal) {
         let (block_id, slot) = (proposal.block.get_id(), proposal.block.get_header().slot);
         if self.tree.get(block_id).is_some() {
             return;
@@ -130,10 +129,21 @@ impl Core {
                 Ok(node) => {
                     // The log does not say which blocks we promised to serve.
                     node.is_acked = true;
-                    return self.link_stored_descendants(block_id);
+                    let is_child = |child: &mut Proposal| child.block.get_header().parent_id == block_id;
+                    for child in Vec::from_iter(self.unlinked_stored_blocks.extract_if(.., is_child)) {
+                        self.link_stored_proposal(child);
+                    }
                 }
                 Err(error @ LinkError::MissingParent) => {
-                    tracing::info!(%block_id, %slot, "a stored block is not replayed: {error}")
+                    tracing::info!(%block_id, %slot, "a stored block is not replayed: {error}");
+                    if self.unlinked_stored_blocks.len() == MAX_UNLINKED_STORED_BLOCKS {
+                        let base_slot = self.tree.get_base().slot;
+                        self.unlinked_stored_blocks
+                            .retain(|stored| stored.block.get_header().slot > base_slot);
+                    }
+                    if self.unlinked_stored_blocks.len() < MAX_UNLINKED_STORED_BLOCKS {
+                        self.unlinked_stored_blocks.push(proposal);
+                    }
                 }
                 Err(error) => {
                     self.counters.invalid_block_count += 1;
@@ -141,7 +151,6 @@ impl Core {
                 }
             }
         }
-        self.retain_restart_proposal(proposal);
     }
 
     /// Returns whether the block is new and signed by the validator that it names. The attached proofs, which cost
@@ -155,8 +164,7 @@ impl Core {
             self.counters.invalid_signature_count += 1;
             return false;
         }
-        // A stored block above the fence of a restart is abandoned, and would send its leader into R3.
-        if is_new && !(from == self.config.validator && self.state.is_restart_pending()) {
+        if is_new {
             self.peers.record_proposal(proposal);
         }
         self.apply_proofs(from, proposal);
@@ -203,12 +211,7 @@ impl Core {
         let window = self.state.get_window();
         let is_recent =
             (window.saturating_sub(RETAINED_WINDOWS)..=window + 1).contains(&get_window(header.slot));
-        let required_tips = [
-            Some(self.state.highest_certificate.get_block_id()),
-            self.get_restart_block().map(|ack| self.restart.find_missing_ancestor(ack.block_id)),
-        ];
-        let mut required =
-            required_tips.into_iter().flatten().flat_map(|tip_id| self.orphans.iter_chain(tip_id));
+        let mut required = self.orphans.iter_chain(self.state.highest_certificate.get_block_id());
         (is_recent && self.count_siblings(proposal) < MAX_UNREQUESTED_PER_SLOT)
             || required.any(|ancestor| ancestor.block.get_id() == id)
     }

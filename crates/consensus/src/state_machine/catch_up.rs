@@ -207,7 +207,6 @@ impl Core {
         let request =
             RangeRequest { tip_id, first_height: heights.start, block_count: heights.end - heights.start };
         self.counters.repair_request_count += 1;
-        self.record_range_peer(peer);
         self.outputs.send_message(peer, Message::RangeRequest(request));
         Some(peer)
     }

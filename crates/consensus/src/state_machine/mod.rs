@@ -1,6 +1,5 @@
 //! The state machine. Each submodule implements one group of rules on the shared [`Core`].
 
-mod abandoned_chain;
 mod advance;
 mod blocks;
 mod catch_up;
@@ -18,7 +17,6 @@ mod peers;
 mod read_barrier;
 mod recovery;
 mod repair;
-mod restart_block;
 mod set_changes;
 mod timeouts;
 mod upgrade;
@@ -30,7 +28,6 @@ use std::time::Duration;
 
 use mesa_types::{BlockId, Slot, ValidatorId, Vote};
 
-pub(crate) use self::restart_block::MAX_UNLINKED_STORED_BLOCKS;
 use crate::activation::Announcement;
 use crate::aggregator::SignatureAggregator;
 use crate::authenticator::{Authenticator, SetAuthenticators};
@@ -38,10 +35,10 @@ use crate::budget::Work;
 use crate::config::{Config, Restore, RestoreError};
 use crate::faults::Faults;
 use crate::interface::{Counters, Input, MemoryUsage, Output, Status};
-use crate::message::Message;
+use crate::message::{Message, Proposal};
 use crate::pacing::Pacing;
 use crate::protocol::Protocol;
-use crate::safety_state::SafetyState;
+use crate::safety_state::{HaltReason, SafetyState};
 use crate::statement::{Ack, PartialSignature, Signed, Statement, Timeout, Veto};
 use crate::timers::{Timer, TimerTable};
 use crate::tree::BlockTree;
@@ -70,7 +67,6 @@ pub struct Core {
     timeouts: SignatureAggregator<Timeout>,
     vetoes: SignatureAggregator<Veto>,
 
-    abandoned: abandoned_chain::AbandonedChain,
     catch_up: catch_up::CatchUp,
     certificates: certificates::Certificates,
     delayed_proposals: misbehavior::DelayedProposals,
@@ -84,8 +80,8 @@ pub struct Core {
     reads: read_barrier::ReadBarrier,
     recovery: recovery::Recovery,
     repair: repair::Repair,
-    restart: restart_block::RestartCandidates,
     timer: timeouts::WindowTimer,
+    unlinked_stored_blocks: Vec<Proposal>,
     upgrade: upgrade::Upgrade,
     voting: voting::Voting,
 }
@@ -117,11 +113,11 @@ impl Core {
             votes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
             timeouts: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
             vetoes: SignatureAggregator::new(protocol.clone(), authenticators.clone()),
-            abandoned: abandoned_chain::AbandonedChain::new(&state),
             catch_up: Default::default(),
             certificates: certificates::Certificates::new(tree.get_base()),
             delayed_proposals: Default::default(),
             pacing: Pacing::new(&protocol),
+            unlinked_stored_blocks: Vec::new(),
             upgrade: upgrade::Upgrade::new(&config),
             disputes: Default::default(),
             execution: execution::Execution::new(tree.get_base(), &state),
@@ -132,7 +128,6 @@ impl Core {
             reads: read_barrier::ReadBarrier::new(&config),
             recovery: recovery::Recovery::new(&state, now),
             repair: repair::Repair::new(restore.first_stored_height),
-            restart: Default::default(),
             timer: Default::default(),
             voting: voting::Voting::new(&state),
             config: Arc::new(config),
@@ -154,7 +149,8 @@ impl Core {
         self.pacing.advance_clock(elapsed, self.has_overdue_work());
         let (always_runs_rules, progress) = (self.always_runs_rules(&input), self.summarize_progress());
         match input {
-            Input::Message { .. } | Input::Proposal { .. } if self.is_chain_abandoned() => {}
+            Input::Message { .. } | Input::Proposal { .. }
+                if matches!(self.state.halt, Some(HaltReason::AbandonedCertificate { .. })) => {}
             Input::Message { from, message } if self.is_peer(from) => self.handle_peer_message(from, message),
             Input::Proposal { from, proposal } if self.has_row(from) => self.handle_proposal(from, proposal),
             Input::Certificate(message @ (Message::Certificate(_) | Message::TimeoutCertificate(_))) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_types::{BlockId, QuorumSignature, Slot, ValidatorId};
+use mesa_types::{Slot, ValidatorId};
 
 use super::Core;
 
@@ -14,7 +14,7 @@ use crate::message::{Message, RestartReply, SignedHistory};
 use crate::rules::{SafetyRule, check_resumption, compute_fence};
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
-use crate::statement::{BlockCertificate, Signed, Statement};
+use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_last_slot, get_next_slot, get_window};
 
 /// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
@@ -40,10 +40,6 @@ pub(super) struct Recovery {
     grace_deadline: Option<Duration>,
     /// The highest certificate on disk at the start. No vote of ours is above it, unless the disk is stale.
     stored_certificate_slot: Slot,
-    /// A restart plan replaced a lost state (R4), and the validator has not run since.
-    is_rebuilt: bool,
-    /// The fence of the plan whose witness has yet to admit the rebuilt state (R4).
-    admission_fence: Option<Window>,
 }
 
 impl Recovery {
@@ -61,17 +57,11 @@ impl Recovery {
             next_request_at: now,
             grace_deadline: None,
             stored_certificate_slot: state.highest_certificate.get_slot(),
-            is_rebuilt: state.is_restart_pending() && state.tower.get_root_height().is_none(),
-            admission_fence: None,
         }
     }
 
     pub fn forget_peer(&mut self, peer: ValidatorId) {
         self.replied.remove(&peer);
-    }
-
-    pub fn has_replied(&self, peer: ValidatorId) -> bool {
-        self.replied.contains(&peer)
     }
 
     pub fn is_active(&self) -> bool {
@@ -90,34 +80,11 @@ impl Recovery {
 }
 
 impl Core {
-    /// States that the disk has applied a restart plan, now or earlier (R4). With `admission_fence`, the fence that
-    /// the plan has set, the validator signs nothing until [`Self::record_admission`], or until a certificate passes it.
-    pub fn record_applied_plan(&mut self, admission_fence: Option<Window>) {
-        self.abandoned.has_applied_plan = true;
-        self.recovery.admission_fence = admission_fence;
-    }
-
-    /// Applies the answer of the plan's witness. The next [`Input::Tick`](crate::Input::Tick) runs the rules that it enables.
-    pub fn record_admission(&mut self, is_granted: bool) {
-        if self.recovery.admission_fence.take().is_some() && !is_granted && !self.state.is_recovering {
-            self.enter_recovery();
-        }
-    }
-
-    fn is_awaiting_admission(&self) -> bool {
-        // `update_rebuilt_fence` raises the state's own fence above the certificate of a chain that has resumed.
-        self.recovery
-            .admission_fence
-            .is_some_and(|fence| get_window(self.state.get_certified_slot()) <= fence)
-            && self.recovery.phase == RecoveryPhase::Starting
-            && self.state.is_restart_pending()
-    }
-
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
         self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
-        if (self.state.is_recovering && !self.is_restart_peer(from)) || self.is_awaiting_admission() {
-            return; // R3, R4
+        if self.state.is_recovering && !self.is_restart_peer(from) {
+            return; // R3
         }
         let reply = RestartReply {
             // R3: with the inverted nonce, a reply shows only that this neighbor accepts the requesting process.
@@ -132,18 +99,9 @@ impl Core {
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
         self.recovery.has_recovering_neighbor |=
             reply.nonce == !self.config.nonce_seed && self.is_restart_peer(from);
-        if reply.nonce != self.config.nonce_seed
-            || self.recovery.replied.contains(&from)
-            || self.detect_reset_signer(from, reply)
-        {
+        if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
             return;
         }
-        for (from, reply) in self.release_replies(from, reply) {
-            self.apply_restart_reply(from, &reply);
-        }
-    }
-
-    fn apply_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
         self.apply_certificate(&reply.certificate);
         reply.timeout_certificate.iter().for_each(|proof| self.apply_timeout_certificate(proof));
         // Certificates of a validator set that we lack raise no fence, so such a reply must be repeated.
@@ -155,9 +113,7 @@ impl Core {
         }
         self.recovery.replied.insert(from);
         // A reply that arrives after we have started to sign proves a stale disk all the same.
-        if !self.state.is_recovering
-            && (self.is_ahead_of_disk(&reply.history) || self.is_plan_outdated(Some(reply)))
-        {
+        if !self.state.is_recovering && self.is_ahead_of_disk(&reply.history) {
             self.enter_recovery();
         }
     }
@@ -165,55 +121,11 @@ impl Core {
     /// Discards the signer state, which does not account for all that we have signed (R3).
     fn enter_recovery(&mut self) {
         self.recovery.phase = RecoveryPhase::CollectingReplies;
-        self.recovery.is_rebuilt = false;
         self.state.is_recovering = true;
         self.state.tower = Tower::default();
         self.voting.voted_root_height = None;
         self.outputs.discard_held();
         self.outputs.request_persist();
-    }
-
-    /// Whether a certificate in `reply` or in our rebuilt state has a signature of ours that the state does not account
-    /// for. We have then applied the plan before, and lost the state that followed it (R4).
-    fn is_plan_outdated(&self, reply: Option<&RestartReply>) -> bool {
-        let (state, verifier) = (&self.state, self.get_verifier());
-        let is_signer =
-            |quorum: &QuorumSignature| quorum.signers.iter().any(|id| id == self.config.validator);
-        let has_unrecorded_signature = |certificate: &BlockCertificate| match certificate {
-            BlockCertificate::Genesis(_) => false,
-            BlockCertificate::Acks(ack, quorum) => ack.slot > state.last_acked.slot && is_signer(quorum),
-            BlockCertificate::Votes(confirmation) => {
-                confirmation.vote.slot > self.get_vote_limit() && is_signer(&confirmation.signature)
-            }
-        };
-        let mut certificates =
-            reply.map(|reply| &reply.certificate).into_iter().chain([&state.highest_certificate]);
-        let mut timeout_certificates = reply
-            .into_iter()
-            .flat_map(|reply| &reply.timeout_certificate)
-            .chain(&state.highest_timeout_certificate);
-        self.recovery.is_rebuilt
-            && (certificates.any(|certificate| {
-                has_unrecorded_signature(certificate) && verifier.verify_certificate(certificate)
-            }) || timeout_certificates.any(|proof| {
-                proof.window > state.last_timeout_window.max(state.fence)
-                    && proof.groups.iter().any(|(_, group)| is_signer(group))
-                    && verifier.verify_timeout_groups(proof)
-            }))
-    }
-
-    /// Raises the fence of a rebuilt state that the chain has passed without us (R4). If we have applied the plan
-    /// before, we may have signed messages that are in no certificate.
-    fn update_rebuilt_fence(&mut self) {
-        let state = &mut self.state;
-        if self.recovery.is_rebuilt
-            && state.last_acked.block_id == BlockId::ZERO
-            && !state.is_restart_pending()
-        {
-            state.raise_fence(state.get_window() + 1);
-            self.leader.forfeit_up_to(state.reserved_slot);
-            self.outputs.request_persist();
-        }
     }
 
     /// Returns the highest slot for which the disk accounts for a vote of ours.
@@ -279,13 +191,8 @@ impl Core {
                     *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
                 if !has_all_replies && deadline > self.now {
                     grace_deadline = Some(deadline);
-                } else if self.recovery.is_replayed && !self.is_awaiting_admission() {
-                    if self.recovery.admission_fence.is_some() && self.is_plan_outdated(None) {
-                        self.enter_recovery();
-                    } else {
-                        self.update_rebuilt_fence();
-                        self.start_signing();
-                    }
+                } else if self.recovery.is_replayed {
+                    self.start_signing();
                 }
             }
             RecoveryPhase::AwaitingCertificate { fence } => self.resume_above(fence),

@@ -134,9 +134,6 @@ impl Core {
                     .filter(|_| fetch.attempt_count == 1)
                     .or_else(|| self.choose_repair_peer())?;
                 self.counters.repair_request_count += 1;
-                if matches!(request, Message::RangeRequest(_)) {
-                    self.record_range_peer(peer);
-                }
                 self.outputs.send_message(peer, request.clone());
             }
             let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;
@@ -185,14 +182,11 @@ impl Core {
             .rev()
             .map(|orphan| (orphan.block.get_id(), orphan.block.get_header().slot, false));
         let orphans = orphans.filter(|(_, slot, _)| (window..=window + 1).contains(&get_window(*slot)));
-        let restart_block = self
-            .get_restart_block()
-            .map(|ack| (self.restart.find_missing_ancestor(ack.block_id), ack.slot, false));
         let leader_ack = self.get_stalled_leader().and_then(|leader| self.peers.get_latest_ack(leader));
         let announced = leader_ack
             .filter(|ack| get_window(ack.slot) == window)
             .map(|ack| (ack.block_id, ack.slot, false));
-        std::iter::once(certified).chain(restart_block).chain(orphans).chain(announced).find_map(
+        std::iter::once(certified).chain(orphans).chain(announced).find_map(
             |(block_id, slot, is_certified)| {
                 let lowest = self.orphans.iter_chain(block_id).last().map(|orphan| orphan.block.get_header());
                 let (block_id, slot_bound) =
@@ -211,10 +205,7 @@ impl Core {
 
     pub(super) fn serve_range(&mut self, to: ValidatorId, request: RangeRequest) {
         let RangeRequest { tip_id, first_height, block_count } = request;
-        // A plan relies on every block of an export, and has replaced the certificates of the last ones (R4).
-        let get_own_tip =
-            || if self.state.is_restart_pending() { self.get_head() } else { self.get_anchor() };
-        let tip = self.tree.get(tip_id).unwrap_or_else(get_own_tip);
+        let tip = self.tree.get(tip_id).unwrap_or_else(|| self.get_anchor());
         let first_stored_height = self.repair.first_stored_height.clamp(1, self.tree.get_base().height + 1);
         let block_count =
             if first_height < first_stored_height { 0 } else { block_count.min(MAX_RANGE_BLOCKS) };

@@ -73,9 +73,6 @@ impl Core {
         if !self.can_sign() {
             return None;
         }
-        if let Some(ack) = self.get_restart_block() {
-            return self.ack_restart_block(ack);
-        }
         let window = self.state.get_window();
         if !self.is_set_known(window) {
             return Some(self.await_set());

@@ -1,4 +1,4 @@
-//! Restarts, disk loss (R1 to R4), halts (H1) and dissent (H2).
+//! Restarts, disk loss (R1 to R3), halts (H1) and dissent (H2).
 
 use std::time::Duration;
 
@@ -78,7 +78,7 @@ fn a_stale_disk_is_never_active_before_it_is_detected() {
 }
 
 #[test]
-fn losing_a_third_of_the_disks_halts_until_operators_apply_a_restart_point() {
+fn losing_a_third_of_the_disks_halts_the_ledger() {
     for lost in [vec![0, 1], vec![0, 1, 2]] {
         let mut simulation = start_network(Scenario::new(4, 4));
         run_steps(&mut simulation, [(Fault::Wipe(lost.clone()), 100), (Fault::Start(lost), 100)]);
@@ -86,41 +86,7 @@ fn losing_a_third_of_the_disks_halts_until_operators_apply_a_restart_point() {
         simulation.run_for(from_millis(5_000)).unwrap();
         assert_eq!(simulation.list_confirmed_headers().len(), confirmed_count);
         assert_eq!(get_phase(&simulation, 0), RecoveryPhase::CollectingReplies);
-        run_steps(&mut simulation, [(Fault::ApplyRestartPoint, 0), (Fault::Start(vec![0, 1, 2, 3]), 0)]);
-        simulation.check_liveness().unwrap();
     }
-}
-
-/// The survivor's last moments vary: it often holds a confirmed block without its certificate.
-#[test]
-fn a_restart_point_keeps_a_confirmed_block_whose_certificates_are_all_lost() {
-    let mut uncertified_count = 0;
-    for seed in 0..40 {
-        let mut simulation = start_network(Scenario::new(seed, 4));
-        simulation.run_for(from_millis(seed) / 2).unwrap();
-        let height = simulation.list_confirmed_headers().len();
-        run_steps(&mut simulation, [(Fault::Partition(vec![3]), 6)]);
-        while simulation.list_confirmed_headers().len() == height {
-            simulation.run_for(from_millis(1)).unwrap();
-        }
-        let confirmed_slot = simulation.list_confirmed_headers().last().unwrap().slot;
-        let survivor = simulation.get_status(3).unwrap();
-        if survivor.last_acked_slot < confirmed_slot {
-            continue;
-        }
-        uncertified_count += u32::from(survivor.certified_slot < confirmed_slot);
-        run_steps(
-            &mut simulation,
-            [
-                (Fault::Wipe(vec![0, 1, 2]), 0),
-                (Fault::HealNetwork, 0),
-                (Fault::ApplyRestartPoint, 0),
-                (Fault::Start(vec![0, 1, 2, 3]), 0),
-            ],
-        );
-        simulation.check_liveness().unwrap();
-    }
-    assert!(uncertified_count > 0);
 }
 
 #[test]

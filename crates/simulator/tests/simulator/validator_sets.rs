@@ -123,16 +123,13 @@ fn removed_validators_repeat_the_entry_proof_that_the_new_set_missed() {
 
 /// Half of the new stake first starts after the boundary, which is like a loss of its disks.
 #[test]
-fn operators_restart_a_set_whose_joining_validators_missed_its_start() {
+fn a_set_whose_joining_validators_missed_its_start_confirms_nothing() {
     let mut simulation = Simulation::new(build_scenario(4, Some(2..6)));
     let start_window = simulation.run_to_adoption(1).unwrap();
     simulation.run_to_window(start_window - 8).unwrap();
     simulation.inject_fault(Fault::Wipe(vec![4, 5])).unwrap();
     simulation.run_for(from_millis(1_500)).unwrap();
     assert_eq!(simulation.get_confirmed_window(), start_window - 1);
-    simulation.inject_fault(Fault::ApplyRestartPoint).unwrap();
-    simulation.inject_fault(Fault::Start(vec![2, 3, 4, 5])).unwrap();
-    simulation.check_liveness().unwrap();
 }
 
 /// Validator 3 misses the whole change, and the new set has no quorum without it.

@@ -23,11 +23,11 @@ mod row;
 pub(crate) mod run;
 pub(crate) mod scrub;
 mod sort;
+pub(crate) mod stored_rows;
 #[cfg(test)]
 mod tests;
 mod trimmed_backfill;
 mod trimming;
-mod truncation;
 mod volume;
 
 use std::ops::Range;

@@ -99,14 +99,6 @@ impl SegmentHeader {
         Some(Self { salt: compute_prefix(difference, size_of::<[u64; 3]>()).into(), ..header })
     }
 
-    /// Encodes a first batch from which [`Self::reconstruct`] derives this salt. It is shorter than a sector.
-    pub fn encode_replacement_batch(&self) -> Vec<u8> {
-        let body = files::encode(&RecordPrefix::LostState { reason: "the first batch was destroyed".into() });
-        let length = FRAME_BYTES + body.len();
-        let frame = [length as u32, self.compute_batch_checksum(SECTOR_BYTES, length)];
-        [bytemuck::bytes_of(&frame), &encode_frame(&body), &body].concat()
-    }
-
     fn compute_batch_checksum(&self, offset: usize, length: usize) -> u32 {
         compute_checksum(bytemuck::bytes_of(&[self.salt, offset as u64, length as u64]))
     }

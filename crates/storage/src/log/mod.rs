@@ -2,17 +2,14 @@
 
 mod compacted;
 mod compaction;
-mod correction;
 mod format;
 mod integrity;
 mod packing;
 mod reader;
-mod salt_recovery;
 mod scan;
 #[cfg(test)]
 mod tests;
 mod thinning;
-mod truncation;
 mod unsynced_tail;
 
 use std::path::{Path, PathBuf};
@@ -85,8 +82,6 @@ pub struct RecoveredLog {
     pub safety_state: StoredSafetyState,
     /// The readable proposals and confirmations above the requested height, in append order.
     pub records: LogReplay,
-    /// The last readable state of each scanned segment, oldest first. Any may be outdated, so no signer may use one.
-    pub readable_states: Vec<Bytes>,
 }
 
 /// The segment that receives batches.
@@ -253,15 +248,7 @@ impl BlockLog {
         log.write_watermark()?;
         let records =
             LogReplay { reader: SequentialLogReader::new(reader), locations: scan.locations.into_iter() };
-        let readable_states = scan.readable_states.into_values().collect();
-        Ok((log, RecoveredLog { safety_state, records, readable_states }))
-    }
-
-    /// Reads the records above `above_height`. Damage or a pruned segment does not cost the safety state here.
-    pub fn read_records(directory: &DataDirectory, above_height: u64) -> Result<(LogReader, LogReplay)> {
-        let reader = LogReader::new(directory);
-        let locations = LogScan::read(directory, above_height, &reader)?.locations.into_iter();
-        Ok((reader.clone(), LogReplay { reader: SequentialLogReader::new(reader), locations }))
+        Ok((log, RecoveredLog { safety_state, records }))
     }
 
     /// Returns a handle for reads from other threads.

@@ -4,7 +4,6 @@
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
 
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -27,8 +26,6 @@ pub(super) struct LogScan {
     /// The readable proposals and confirmations above the height.
     pub locations: Vec<RecordLocation>,
     pub safety_state: Option<StoredSafetyState>,
-    /// The last readable [`StoredSafetyState::Intact`] of each segment, by sequence.
-    pub readable_states: BTreeMap<u64, Bytes>,
     /// The last readable segment, and the end of its last valid batch.
     pub tail: Option<(SegmentName, SegmentHeader, u64)>,
     /// An upper bound on the height of any record.
@@ -255,9 +252,6 @@ impl LogScan {
     ) {
         match record {
             DecodedRecord::Safety(state) => {
-                if let StoredSafetyState::Intact(bytes) = &state {
-                    self.readable_states.insert(location.segment.sequence, bytes.clone());
-                }
                 (self.safety_state, self.superseded_defect_count) = (Some(state), self.defects.len())
             }
             DecodedRecord::Chain(record) => {

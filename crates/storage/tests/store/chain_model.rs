@@ -58,21 +58,9 @@ impl ChainModel {
     }
 
     pub fn with_rules_version(rules_version: u8, block_count: u64, max_entry_count: u32) -> Self {
-        Self::build_blocks(rules_version, block_count, max_entry_count, u64::MAX)
-    }
-
-    /// Like [`Self::new`], with other blocks from `fork_height` on.
-    pub fn with_fork(block_count: u64, max_entry_count: u32, fork_height: u64) -> Self {
-        Self::build_blocks(1, block_count, max_entry_count, fork_height)
-    }
-
-    fn build_blocks(rules_version: u8, block_count: u64, max_entry_count: u32, fork_height: u64) -> Self {
         let mut model = Self { blocks: Vec::new(), states: vec![StateTables::default()] };
         let (mut random, mut nonce) = (Random(1), 0);
         for height in 1..=block_count {
-            if height == fork_height {
-                (random, nonce) = (Random(2), nonce + 1_000_000);
-            }
             let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());
             for _ in 0..random.draw_below(max_entry_count + 1) {
                 nonce += 1;

@@ -12,4 +12,3 @@ mod state;
 mod state_sync;
 mod time_descents;
 mod trimming;
-mod truncation;

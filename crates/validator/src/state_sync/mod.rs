@@ -17,13 +17,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use mesa_consensus::{Input, Protocol, RecoveryPhase};
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use mesa_consensus::{Input, Protocol};
 use mesa_crypto::SetHistory;
 use mesa_network::{Channel, NetworkHandle};
 use mesa_replica::{REPLAY_SAMPLE_DURATION, ReplaySample};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::ValidatorId;
 use rand::seq::IteratorRandom;
 
 pub use self::backfill::verification::{verify_batch, verify_batch_without_receipts};
@@ -31,17 +31,14 @@ use self::backfill::{Backfill, LocalHistory};
 use self::chain_conflict::{ChainConflict, Witnesses, check_peer_chains};
 pub use self::chain_conflict::{LocalChain, check_adjacent_blocks};
 use self::fetcher::Fetcher;
-use self::fetcher::transfer::Transfers;
 use self::link::SendFrame;
 pub(crate) use self::link::{SyncHandle, SyncQueues};
 pub use self::linked_ids::{Link, LinkKind, LinkedIds};
 pub use self::protocol::BatchBlock;
-use self::protocol::Object;
 use self::server::SyncServer;
 use self::snapshot_download::{SnapshotDownload, collect_offers};
 use crate::health::Health;
 use crate::inbox::Inbox;
-use crate::operator_recovery::AppliedPlan;
 use crate::restore::verify_snapshot_file;
 use crate::threads::Supervisor;
 
@@ -49,8 +46,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A backfill that waits for a catch-up checks at this interval whether it has ended.
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A rebuilt validator asks for its admission at this interval.
-const ADMISSION_INTERVAL: Duration = Duration::from_millis(100);
 /// A catch-up without a new block for this long compares its chain with a peer's.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -118,11 +113,6 @@ pub(crate) struct StateSync {
     pub network: NetworkHandle,
     pub health: Arc<Health>,
     pub inbox: Inbox,
-    pub applied_plan: Arc<AppliedPlan>,
-    /// Passes the witness's answer to the consensus thread.
-    pub admissions: Sender<bool>,
-    /// See [`mesa_consensus::SafetyState::is_original`].
-    pub is_state_original: bool,
     /// The height of the last confirmed block that the core has read from the log, or `u64::MAX` while it fills a hole or links
     /// the blocks above it. No peer may have those blocks, so no snapshot may skip them.
     pub log_end_height: Arc<AtomicU64>,
@@ -144,19 +134,14 @@ impl StateSync {
     }
 
     fn run_client(self, mut fetcher: Fetcher, lag_reports: Receiver<()>) -> anyhow::Result<()> {
-        if let Some((witness, _)) = self.applied_plan.get_request() {
-            tracing::info!("waiting for validator {witness}, the witness of the restart plan");
-        }
-        let mut backfill = Backfill::new(self.validator, self.applied_plan.get_lowest_slot());
+        let mut backfill = Backfill::new(self.validator, None);
         // The speed of the link is unknown, and a start's catch-up may end before the first poll.
         backfill.throttle.record_catch_up(Duration::ZERO);
         let target = LocalHistory { store: &self.store, health: &self.health };
         let (mut next_backfill, mut first_stored_height) = (Instant::now() + POLL_INTERVAL, 0);
         let (mut confirmed_height, mut progress_time) = (0, Instant::now());
         loop {
-            let interval =
-                if self.request_admission(&mut fetcher)? { ADMISSION_INTERVAL } else { POLL_INTERVAL };
-            match lag_reports.recv_deadline(next_backfill.min(Instant::now() + interval)) {
+            match lag_reports.recv_deadline(next_backfill.min(Instant::now() + POLL_INTERVAL)) {
                 Ok(()) if backfill.throttle.is_replay_preferred(Instant::now()) => fetcher.discard_replies(),
                 // A halted validator must replay the disputed block, not skip it.
                 Ok(()) if self.health.get_status().halt.is_none() => self
@@ -197,34 +182,6 @@ impl StateSync {
                 next_backfill = Instant::now() + delay;
             }
         }
-    }
-
-    /// Asks the witness of the restart plan to admit the rebuilt signer state. Returns whether an answer is still needed.
-    fn request_admission(&self, fetcher: &mut Fetcher) -> anyhow::Result<bool> {
-        let Some((witness, request)) = self.applied_plan.get_request() else { return Ok(false) };
-        match self.health.get_status().recovery {
-            RecoveryPhase::Starting => {}
-            RecoveryPhase::Active => return self.applied_plan.clear_request().map(|()| false),
-            _ => return Ok(false),
-        }
-        // In an overlay, the request makes the transport dial the witness.
-        let deadline = (!self.network.is_connected(witness)).then(|| Instant::now() + ADMISSION_INTERVAL);
-        let mut transfers = Transfers::new(fetcher);
-        transfers.start_transfer(witness, Object::Admission(request));
-        let bytes = transfers.wait_for_completion(deadline).and_then(|completion| completion.bytes.ok());
-        let Some(is_granted) = bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()) else {
-            return Ok(true);
-        };
-        let _ = self.admissions.try_send(is_granted);
-        if is_granted {
-            self.applied_plan.clear_request()?;
-        } else {
-            tracing::error!(
-                "validator {witness} has admitted this validator with the same exports before it lost its signer state; \
-                 recovering from peers before signing. If the ledger is down, repeat the restart procedure with new exports"
-            );
-        }
-        Ok(false)
     }
 
     /// Halts the validator if `error` is a [`ChainConflict`], and fails with any other.
@@ -280,8 +237,7 @@ impl StateSync {
                 peers: self.list_peers(),
                 last_acked_slot: self.health.get_status().last_acked_slot,
                 certified_slot: self.health.get_status().certified_slot,
-                restart_slot: (self.applied_plan.get_certified_slot())
-                    .or((!self.is_state_original).then_some(Slot::GENESIS)),
+                restart_slot: None,
             },
             sets,
             protocol,

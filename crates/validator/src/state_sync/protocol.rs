@@ -7,8 +7,6 @@ use bytes::Bytes;
 use mesa_storage::BlockSummary;
 use mesa_types::{BlockResult, Confirmation};
 
-use crate::operator_recovery::AdmissionRequest;
-
 const VERSION: u8 = 1;
 /// The length of every chunk of an object except the last.
 pub(super) const CHUNK_BYTES: u64 = 1 << 20;
@@ -26,8 +24,8 @@ pub(super) enum Object {
     Blocks { heights: Range<u64> },
     /// A list of the headers of a suffix of `heights`, newest first.
     Headers { heights: Range<u64> },
-    /// Whether the witness of a restart plan admits the requester's rebuilt signer state, as a `bool`.
-    Admission(AdmissionRequest),
+    /// An unused tag.
+    Reserved,
     /// The lowest slot from which a restart plan of the server has resumed, as an `Option<Slot>`.
     RestartSlot,
     /// Like `Headers`, for the blocks' results.

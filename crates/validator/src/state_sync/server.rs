@@ -11,7 +11,7 @@ use mesa_consensus::{HaltReason, Proposal};
 use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
 };
-use mesa_types::{BlockHeader, ChainId, ValidatorId};
+use mesa_types::{BlockHeader, ChainId};
 
 use super::StateSync;
 use super::chain_conflict::LocalChain;
@@ -21,7 +21,6 @@ use super::protocol::{
     BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, Object, Reply, Request, SnapshotOffer, SyncMessage, encode,
 };
 use crate::health::Health;
-use crate::operator_recovery::AppliedPlan;
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
@@ -49,7 +48,6 @@ pub(super) struct SyncServer {
     directory: DataDirectory,
     store: Arc<ChainStore>,
     health: Arc<Health>,
-    applied_plan: Arc<AppliedPlan>,
     /// The least recently used comes first.
     cache: VecDeque<CachedObject>,
     /// The size of the object that the current request made the server read. It counts even if the reply is short.
@@ -63,7 +61,6 @@ impl SyncServer {
             directory: sync.directory.clone(),
             store: sync.store.clone(),
             health: sync.health.clone(),
-            applied_plan: sync.applied_plan.clone(),
             cache: VecDeque::new(),
             loaded_bytes: 0,
         }
@@ -74,7 +71,7 @@ impl SyncServer {
             match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
                 Ok((peer, request)) => {
                     let start = Instant::now();
-                    let frame = SyncMessage::Reply(self.answer_request(peer, &request)).encode();
+                    let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
                     let byte_count = frame.len().max(std::mem::take(&mut self.loaded_bytes));
                     let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
                     send_frame(peer, frame);
@@ -87,14 +84,14 @@ impl SyncServer {
         }
     }
 
-    fn answer_request(&mut self, peer: ValidatorId, request: &Request) -> Reply {
-        let chunk = self.read_chunk(peer, &request.object, request.offset).inspect_err(|error| {
+    fn answer_request(&mut self, request: &Request) -> Reply {
+        let chunk = self.read_chunk(&request.object, request.offset).inspect_err(|error| {
             tracing::debug!(object = ?request.object, "cannot serve a sync request: {error:#}");
         });
         Reply { id: request.id, chunk: chunk.ok() }
     }
 
-    fn read_chunk(&mut self, peer: ValidatorId, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
+    fn read_chunk(&mut self, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
         if let Some(reason @ HaltReason::AbandonedCertificate { .. }) = self.health.get_status().halt {
             return Err(reason.into());
         }
@@ -102,7 +99,7 @@ impl SyncServer {
         let mut content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
             None => {
-                let content = self.load_object(peer, object)?;
+                let content = self.load_object(object)?;
                 if let Content::Encoded(bytes) = &content {
                     self.loaded_bytes = bytes.len();
                 }
@@ -130,7 +127,7 @@ impl SyncServer {
         Ok(Chunk { object_length, bytes })
     }
 
-    fn load_object(&self, peer: ValidatorId, object: &Object) -> anyhow::Result<Content> {
+    fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
         Ok(Content::Encoded(match object {
             Object::Snapshot { height } => {
                 return Ok(Content::File(DirectReader::open(&self.directory.get_snapshot_path(*height))?));
@@ -147,8 +144,8 @@ impl SyncServer {
                     heights.map_while(|height| Some(self.store.find_summary(height)?.result)),
                 ))
             }
-            Object::Admission(request) => encode(&self.applied_plan.admit_validator(peer, *request)?),
-            Object::RestartSlot => encode(&self.applied_plan.get_lowest_slot()),
+            Object::Reserved => anyhow::bail!("the object's tag is unused"),
+            Object::RestartSlot => encode(&None::<mesa_types::Slot>),
             Object::Offers => {
                 let build_offer = |height| {
                     Some(SnapshotOffer {
