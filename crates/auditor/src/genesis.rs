@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use crate::auditor::Head;
 use crate::cursor::Cursor;
+use crate::predecessor::Predecessor;
 use crate::signatures::{SignedDigest, verify_signatures_with_library};
 use crate::validators::{BlsIdentity, Member, ValidatorSet};
 use crate::{Hash, ZERO, hash_parts};
@@ -22,7 +23,9 @@ const BLS_POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 pub enum GenesisError {
     #[error("malformed genesis: {0}")]
     Json(#[from] serde_json::Error),
-    #[error("genesis has version {0}, expected 1")]
+    #[error(
+        "genesis has version {0}, expected 1 without rules_version and predecessor, or 2 with rules_version"
+    )]
     Version(u32),
     #[error("genesis has no validator with stake")]
     NoStake,
@@ -104,6 +107,8 @@ struct GenesisFile {
     max_block_bytes: u32,
     #[serde(flatten)]
     validators: GenesisValidators,
+    rules_version: Option<u8>,
+    predecessor: Option<Predecessor>,
 }
 
 impl GenesisFile {
@@ -118,6 +123,10 @@ impl GenesisFile {
         hasher.update(&(validators.len() as u32).to_le_bytes());
         for validator in validators {
             hasher.update(&validator.encode_validator());
+        }
+        if let Some(rules_version) = self.rules_version {
+            hasher.update(&[rules_version, self.predecessor.is_some().into()]);
+            self.predecessor.iter().for_each(|predecessor| predecessor.hash_fields(&mut hasher));
         }
         hasher.finalize().into()
     }
@@ -162,7 +171,8 @@ impl Genesis {
     /// Like [`Self::parse_json`], for a caller that has already verified the BLS proofs of possession.
     pub fn parse_verified_json(json: &[u8]) -> Result<Self, GenesisError> {
         let file: GenesisFile = serde_json::from_slice(json)?;
-        if file.version != 1 {
+        if !matches!((file.version, file.rules_version, &file.predecessor), (1, None, None) | (2, Some(_), _))
+        {
             return Err(GenesisError::Version(file.version));
         }
         let set = file.validators.build_set();

@@ -28,6 +28,7 @@ mod invariants;
 mod merkle;
 mod message_hash;
 mod order_heap;
+mod predecessor;
 mod prefetch;
 mod programs;
 mod queries;
