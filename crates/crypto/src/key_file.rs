@@ -1,8 +1,8 @@
 //! Secret keys on disk.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use mesa_types::{PublicKey, WalletId};
@@ -86,7 +86,7 @@ impl KeyFile {
 
     /// Creates a file with mode 0600 at `path` and makes it durable. Fails if `path` exists.
     pub fn write(&self, path: &Path) -> Result<(), KeyFileError> {
-        self.create_file(path).and_then(|()| sync_parent_directory(path)).map_err(|cause| {
+        mesa_files::create_file(path, &self.encode_json(), mesa_files::PRIVATE_MODE).map_err(|cause| {
             match cause.kind() {
                 io::ErrorKind::AlreadyExists => KeyFileError::AlreadyExists { path: path.into() },
                 _ => KeyFileError::Io { path: path.into(), cause },
@@ -97,32 +97,19 @@ impl KeyFile {
     /// Atomically sets the wallet id in the existing file at `path`. The key is preserved.
     pub fn record_wallet(path: &Path, wallet: WalletId) -> Result<Self, KeyFileError> {
         let key_file = Self { wallet: Some(wallet), ..Self::read(path)? };
-        let replace_file = || {
-            let target_path = path.canonicalize()?;
-            let temporary_path = target_path.with_added_extension(format!("{:08x}", rand::random::<u32>()));
-            key_file.create_file(&temporary_path)?;
-            fs::rename(&temporary_path, &target_path)?;
-            sync_parent_directory(&target_path)
-        };
-        replace_file().map_err(|cause| KeyFileError::Io { path: path.into(), cause })?;
+        mesa_files::replace_file(path, &key_file.encode_json())
+            .map_err(|cause| KeyFileError::Io { path: path.into(), cause })?;
         Ok(key_file)
     }
 
-    fn create_file(&self, path: &Path) -> io::Result<()> {
+    fn encode_json(&self) -> Vec<u8> {
         let fields = KeyFileFields {
             version: KEY_FILE_VERSION,
             public_key: self.key.get_public_key(),
             seed: self.key.get_seed(),
             wallet: self.wallet,
         };
-        let text = serde_json::to_string_pretty(&fields)? + "\n";
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
+        (serde_json::to_string_pretty(&fields).expect("the fields are strings and integers") + "\n")
+            .into_bytes()
     }
-}
-
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }

@@ -5,12 +5,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use mesa_files::TEMPORARY_SUFFIX;
 
 use crate::checksum::compute_checksum;
 use crate::error::{IoContext, Result, StorageError};
-
-/// The suffix of a file that is not published yet.
-pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// An open file with the path that its errors name.
 #[derive(Debug)]
@@ -100,30 +98,25 @@ pub(crate) fn raise_descriptor_limit() {
 
 /// Makes the directory entry of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
-    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    sync_directory(parent)
+    mesa_files::sync_parent(path).add_context("fsync the directory of", path)
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<()> {
-    File::open(path).and_then(|directory| directory.sync_all()).add_context("fsync", path)
+    mesa_files::sync_directory(path).add_context("fsync", path)
 }
 
 pub(crate) fn rename_durably(source: &Path, target: &Path) -> Result<()> {
-    fs::rename(source, target).add_context("rename", source)?;
-    sync_parent(target)
+    mesa_files::rename_durably(source, target).add_context("rename", source)
 }
 
 /// Replaces the content of `path` with `bytes`, atomically and durably.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let file = NamedFile::create_temporary(path)?;
-    file.write_at(bytes, 0)?;
-    file.publish_file(path).map(drop)
+    mesa_files::replace_file(path, bytes).add_context("write", path)
 }
 
 /// Creates `path` if it is absent, and makes its directory entry durable.
 pub fn create_directory(path: &Path) -> Result<()> {
-    fs::create_dir_all(path).add_context("create", path)?;
-    sync_parent(path)
+    mesa_files::create_directory(path).add_context("create", path)
 }
 
 pub(crate) fn remove_file(path: &Path) -> Result<()> {

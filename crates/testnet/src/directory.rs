@@ -147,7 +147,6 @@ impl NetworkDirectory {
             tuning: tuning.clone(),
         };
         config.save(&path)?;
-        sync_file(&path)?;
         Config::load(&path)
     }
 }
@@ -170,18 +169,10 @@ pub(crate) fn select_peer_bind_address(host: &str) -> IpAddr {
 }
 
 pub(crate) fn create_directory(path: &Path) -> anyhow::Result<()> {
-    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+    mesa_files::create_directory(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
-    fs::write(path, serde_json::to_string_pretty(value)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    sync_file(path)
-}
-
-/// Makes a new file and its name durable, so that a validator can restart after a power loss.
-fn sync_file(path: &Path) -> anyhow::Result<()> {
-    let sync = |path: &Path| fs::File::open(path)?.sync_all();
-    (sync(path).and_then(|()| std::path::absolute(path)?.parent().map_or(Ok(()), sync)))
-        .with_context(|| format!("cannot sync {}", path.display()))
+    mesa_files::replace_file(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -19,7 +19,7 @@ const INCIDENT_VERSION: u32 = 1;
 /// Discards the derived data if a mismatch asked for that. Call it before the store is opened.
 pub fn run_pending_rebuild(settings: &NodeSettings<'_>, directory: &DataDirectory) -> anyhow::Result<()> {
     let pending_path = settings.get_incident_directory().join(PENDING_REBUILD_FILE);
-    if pending_path.exists() {
+    if pending_path.try_exists().with_context(|| format!("cannot read {}", pending_path.display()))? {
         tracing::warn!("rebuilding the chain store and the history indexes after a wrong answer");
         directory.discard_derived_data()?;
         std::fs::remove_file(&pending_path)
@@ -51,13 +51,13 @@ impl IncidentLog {
     }
 
     fn write_files(&self, mismatch: &Mismatch) -> io::Result<()> {
-        std::fs::create_dir_all(&self.directory)?;
-        std::fs::write(self.directory.join(PENDING_REBUILD_FILE), [])?;
+        mesa_files::create_directory(&self.directory)?;
+        mesa_files::replace_file(&self.directory.join(PENDING_REBUILD_FILE), &[])?;
         let time_us = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
         let incident = serde_json::json!({"version": INCIDENT_VERSION, "mismatch": mismatch});
-        std::fs::write(
-            self.directory.join(format!("{INCIDENT_PREFIX}{time_us}.json")),
-            serde_json::to_vec_pretty(&incident)?,
+        mesa_files::replace_file(
+            &self.directory.join(format!("{INCIDENT_PREFIX}{time_us}.json")),
+            &serde_json::to_vec_pretty(&incident)?,
         )
     }
 }

@@ -60,6 +60,12 @@ class SigningKey:
             json.dump(fields, file, indent=2)
             file.flush()
             os.fsync(file.fileno())
+        if os.name == "posix":
+            directory = os.open(Path(path).parent, os.O_RDONLY)
+            try:
+                os.fsync(directory)
+            finally:
+                os.close(directory)
 
     @property
     def public_key(self) -> str:

@@ -64,7 +64,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     member.insert("address".into(), validator.address.into());
     let (config_path, member_path) =
         (directory.get_config_path(index), directory.get_validator_path(index).join("member.toml"));
-    std::fs::write(&member_path, member.to_string())
+    mesa_files::replace_file(&member_path, member.to_string().as_bytes())
         .with_context(|| format!("cannot write {}", member_path.display()))?;
     let result = json!({"config": config_path, "member": member_path, "key": member["key"], "trustedSet": trusted_set});
     output.print_result(&result, || {

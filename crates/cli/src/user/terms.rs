@@ -1,6 +1,5 @@
 //! Describes a draft to the people who sign it.
 
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
@@ -21,7 +20,7 @@ pub async fn create_draft_file(
     path: &Path,
     output: OutputFormat,
 ) -> anyhow::Result<()> {
-    let write = || std::fs::File::create_new(path)?.write_all(&draft.encode_json());
+    let write = || mesa_files::create_file(path, &draft.encode_json(), mesa_files::DEFAULT_MODE);
     write().with_context(|| format!("cannot create {}", path.display()))?;
     let (object, text) = describe_terms_with(client, catalog, draft).await?;
     output.print_result(&object, || text)

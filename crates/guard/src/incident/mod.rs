@@ -3,7 +3,6 @@
 mod records;
 mod replay;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -113,7 +112,7 @@ impl Incident {
             None => (1, borsh::to_vec(self)?),
         };
         let bytes = [&MAGIC[..], &version.to_le_bytes(), &Hash::digest(&[&body]).0, &body].concat();
-        std::fs::create_dir_all(directory)?;
+        mesa_files::create_directory(directory)?;
         let (slot, mut number) = (self.header.slot, 1);
         let mut path = directory.join(format!("slot-{slot}.incident"));
         while path.try_exists()? {
@@ -123,13 +122,7 @@ impl Incident {
             number += 1;
             path = directory.join(format!("slot-{slot}-{number}.incident"));
         }
-        // A kill or a full disk must leave no truncated bundle.
-        let temporary_path = directory.join("incident.tmp");
-        let mut file = std::fs::File::create(&temporary_path)?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        std::fs::rename(&temporary_path, &path)?;
-        std::fs::File::open(directory)?.sync_all()?;
+        mesa_files::replace_file(&path, &bytes)?;
         Ok(path)
     }
 

@@ -162,13 +162,13 @@ fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded(
     };
     let mut node = Node::start(path.path(), &model, config.clone());
     node.advance_to_snapshot(&model, 90);
-    let temporary_path = path.path().join("history/pruned-range.tmp");
-    std::os::unix::fs::symlink("/dev/full", &temporary_path).unwrap();
+    let record_path = path.path().join("history/pruned-range");
+    std::os::unix::fs::symlink("/dev/full", &record_path).unwrap();
     node.store.set_archived_heights(vec![(1..91).into()]);
     assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
     assert_eq!(path.path().join("history/0000000000000001/data").metadata().unwrap().len(), 0);
     drop(node);
-    std::fs::remove_file(temporary_path).unwrap();
+    std::fs::remove_file(record_path).unwrap();
     let mut node = Node::start(path.path(), &model, StoreConfig { prunes_only_archived: false, ..config });
     let last_pruned_height = node.store.list_history_gaps()[0].end - 1;
     assert!(node.store.get_pruned_time(1..=last_pruned_height).is_some());

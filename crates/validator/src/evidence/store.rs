@@ -60,7 +60,10 @@ impl EvidenceStore {
             if let Some(EvidenceFile { slot, .. }) = file
                 && sets.get_committee(slot).get_key(validator) != sets.get_latest().get_key(validator)
             {
-                fs::rename(self.path.join(&name), self.path.join(format!("former-{slot}-{name}")))?;
+                mesa_files::rename_durably(
+                    &self.path.join(&name),
+                    &self.path.join(format!("former-{slot}-{name}")),
+                )?;
             }
         }
         Ok(())

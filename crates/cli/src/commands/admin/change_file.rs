@@ -1,6 +1,5 @@
 //! The files that operators exchange to change the validator set.
 
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -82,8 +81,8 @@ impl ChangeFile {
 
     /// An existing file is never overwritten.
     pub fn write_json(&self, path: &Path) -> anyhow::Result<()> {
-        let text = serde_json::to_string_pretty(self)?;
-        let result = std::fs::File::create_new(path).and_then(|mut file| writeln!(file, "{text}"));
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        let result = mesa_files::create_file(path, text.as_bytes(), mesa_files::DEFAULT_MODE);
         result.with_context(|| format!("cannot create {}", path.display()))?;
         eprintln!("Wrote {}", path.display());
         Ok(())

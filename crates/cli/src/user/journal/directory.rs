@@ -84,16 +84,7 @@ impl StateDirectory {
 
     /// Creates the file `name` if needed, and waits for its lock.
     fn lock_file(&self, name: &str) -> anyhow::Result<File> {
-        let create_directory = || {
-            let missing_count = self.path.ancestors().position(Path::exists).unwrap_or(0);
-            std::fs::create_dir_all(&self.path)?;
-            self.path
-                .ancestors()
-                .skip(1)
-                .take(missing_count)
-                .try_for_each(|parent| File::open(parent)?.sync_all())
-        };
-        create_directory()
+        mesa_files::create_directory(&self.path)
             .with_context(|| format!("cannot create {}; set --state-dir", self.path.display()))?;
         let file = create_file(&self.path.join(name))?;
         file.lock()?;

@@ -185,7 +185,7 @@ impl Journal {
             file.set_len(contents.byte_count as u64)?;
             // The writer may have died between its write and its sync.
             file.sync_all()?;
-            sync_parent(&path)?;
+            mesa_files::sync_parent(&path)?;
             anyhow::Ok(contents)
         };
         let contents = read_contents().with_context(|| format!("cannot use journal {}", path.display()))?;
@@ -218,9 +218,9 @@ impl Journal {
 
     fn set_extension(&mut self, extension: &str, state: &StateDirectory) -> anyhow::Result<()> {
         let (_lock, path) = (state.lock_names()?, self.path.with_extension(extension));
-        std::fs::rename(&self.path, &path)?;
+        mesa_files::rename_durably(&self.path, &path)?;
         self.path = path;
-        sync_parent(&self.path)
+        Ok(())
     }
 
     /// Makes a payout count as interrupted if its process ends before [`Self::mark_reported`].
@@ -236,11 +236,6 @@ impl Journal {
             self.set_extension(ENDED_EXTENSION, state).ok();
         }
     }
-}
-
-fn sync_parent(path: &Path) -> anyhow::Result<()> {
-    let parent = path.parent().with_context(|| format!("{} has no parent directory", path.display()))?;
-    Ok(File::open(parent)?.sync_all()?)
 }
 
 #[cfg(test)]

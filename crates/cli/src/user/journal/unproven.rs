@@ -21,7 +21,7 @@ impl Journal {
 
 /// Makes the unproven journal at `path` count as interrupted.
 fn reopen_journal(path: &Path) -> anyhow::Result<()> {
-    allow_missing(std::fs::rename(path, path.with_extension(PENDING_EXTENSION)))
+    allow_missing(mesa_files::rename_durably(path, &path.with_extension(PENDING_EXTENSION)))
         .with_context(|| format!("cannot rename {}", path.display()))?;
     Ok(())
 }
