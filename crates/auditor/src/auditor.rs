@@ -76,7 +76,7 @@ impl BlockResult {
     }
 
     /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets,
-    /// policies, and then the seats and the orders of each market.
+    /// policies, trade sequences, and then the seats and the orders of each market.
     pub fn iter_changes(&self) -> impl Iterator<Item = TableChanges<'_>> {
         self.changes.iter_tables()
     }

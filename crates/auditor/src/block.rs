@@ -22,6 +22,8 @@ const DECODE_ENTRY_COUNT: usize = 1024;
 const PREFETCH_BYTES: usize = 2048;
 const SIGNATURE_COST: u64 = 100;
 const OPEN_ACCOUNT_COST: u64 = 2000;
+const FREEZE_WALLET_COST: u64 = 2_000;
+const FREEZE_WALLET_FEE_UNITS: usize = 50;
 const FILL_OR_KILL_COST: u64 = 1000;
 const APPROVE_CHANGE_COST: u64 = 20_000;
 const APPROVE_CHANGE_FEE_UNITS: usize = 50;
@@ -100,6 +102,7 @@ pub(crate) struct Entry {
 impl Entry {
     fn decode(bytes: &[u8], version: u8) -> Self {
         let transaction = match TransactionView::decode(bytes) {
+            Some(view) if version < 5 && view.requires_version_5() => None,
             Some(view) if version > 2 || !view.requires_version_3() => Some(view.transaction),
             _ => None,
         };
@@ -107,6 +110,7 @@ impl Entry {
             transaction.as_ref().map_or((0, 0), |transaction| match transaction.instruction {
                 Instruction::OpenAccount { .. } => (OPEN_ACCOUNT_COST, 0),
                 Instruction::ApproveChange(_) => (APPROVE_CHANGE_COST, APPROVE_CHANGE_FEE_UNITS),
+                Instruction::FreezeWallet { .. } => (FREEZE_WALLET_COST, FREEZE_WALLET_FEE_UNITS),
                 _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
                 _ => (0, 0),
             });

@@ -27,7 +27,7 @@ pub fn hash_market(market: &Market, seats: Commit, orders: Commit) -> Hash {
 /// `governance_hashes` are the result of `Governance::compute_hashes`.
 pub fn hash_state(
     global: &Global,
-    [wallets, accounts, mut assets, holds, mut markets, policies]: [Commit; 6],
+    [wallets, accounts, mut assets, mut holds, mut markets, policies, trade_sequences]: [Commit; 7],
     governance_hashes: Option<[Hash; 2]>,
 ) -> Hash {
     let extend_root = |commit: &mut Commit, prefix: &[u8], suffix: &[u8]| {
@@ -39,6 +39,9 @@ pub fn hash_state(
     }
     if policies[..4] != [0; 4] {
         extend_root(&mut markets, b"mesa-policies", &policies);
+    }
+    if trade_sequences[..4] != [0; 4] {
+        extend_root(&mut holds, b"mesa-trade-sequences", &trade_sequences);
     }
     hash_parts(&[b"mesa-state", bytemuck::bytes_of(global), &wallets, &accounts, &assets, &holds, &markets])
 }
@@ -120,6 +123,7 @@ impl BookTrees {
 pub struct MinorTrees {
     governance_hashes: Option<[Hash; 2]>,
     policies: TableTree,
+    trade_sequences: TableTree,
     assets: TableTree,
     holds: TableTree,
     books: Vec<BookTrees>,
@@ -133,6 +137,7 @@ impl MinorTrees {
             self.governance_hashes = state.governance.as_deref().map(Governance::compute_hashes);
         }
         self.policies.update_records(&state.policies, &changes.policies.indexes);
+        self.trade_sequences.update_records(&state.trade_sequences, &changes.trade_sequences.indexes);
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
@@ -169,6 +174,7 @@ impl Commitment {
         let minor = MinorTrees {
             governance_hashes: state.governance.as_deref().map(Governance::compute_hashes),
             policies: TableTree::from_table(&state.policies),
+            trade_sequences: TableTree::from_table(&state.trade_sequences),
             assets: TableTree::from_table(&state.assets),
             holds: TableTree::from_table(&state.holds),
             markets: TableTree::from_records(&market_leaves, Market::MAX_COUNT),
@@ -191,7 +197,15 @@ impl Commitment {
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {
         let (wallets, accounts, minor) = (self.wallets.lock(), self.accounts.lock(), self.minor.lock());
-        let tables = [&*wallets, &accounts, &minor.assets, &minor.holds, &minor.markets, &minor.policies];
+        let tables = [
+            &*wallets,
+            &accounts,
+            &minor.assets,
+            &minor.holds,
+            &minor.markets,
+            &minor.policies,
+            &minor.trade_sequences,
+        ];
         hash_state(global, tables.map(TableTree::get_commit), minor.governance_hashes)
     }
 }

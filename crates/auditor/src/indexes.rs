@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::order_heap::OrderHeap;
-use crate::records::{Account, BUY, Hold, Order, Seat, is_vacant};
+use crate::records::{Account, BUY, Hold, Order, Seat, TradeSequence, is_vacant};
 use crate::table::Index;
 use crate::vacancy_set::VacancySet;
 
@@ -69,6 +69,25 @@ impl Index<Hold> for HoldIndex {
 
     fn has_same_keys(old: &Hold, new: &Hold) -> bool {
         old == new
+    }
+}
+
+#[derive(Default)]
+pub struct TradeSequenceIndex {
+    pub by_wallet: BTreeMap<u32, u32>,
+}
+
+impl Index<TradeSequence> for TradeSequenceIndex {
+    fn insert(&mut self, index: u32, sequence: &TradeSequence) {
+        self.by_wallet.insert(sequence.wallet, index);
+    }
+
+    fn remove(&mut self, _: u32, sequence: &TradeSequence) {
+        self.by_wallet.remove(&sequence.wallet);
+    }
+
+    fn has_same_keys(old: &TradeSequence, new: &TradeSequence) -> bool {
+        old.wallet == new.wallet
     }
 }
 

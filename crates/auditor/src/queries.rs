@@ -1,7 +1,7 @@
 //! Reads of the auditor's state after the head block, against which served answers are checked.
 
 use crate::auditor::Auditor;
-use crate::records::{Account, Global, NONE, Policy, Wallet};
+use crate::records::{Account, Global, NONE, Policy, TradeSequence, Wallet};
 use crate::state::{RecordChange, StateChanges, Table};
 use crate::validators::Governance;
 
@@ -45,6 +45,11 @@ impl Auditor {
     /// Returns `None` until an `approve_change` has applied.
     pub fn find_governance(&self) -> Option<&Governance> {
         self.state.governance.as_deref()
+    }
+
+    /// Returns the trade sequence of `wallet`, or `None` if it has none.
+    pub fn find_trade_sequence(&self, wallet: u32) -> Option<&TradeSequence> {
+        self.state.trade_sequences.find_record(self.state.find_trade_sequence(wallet)?)
     }
 
     /// Returns the policy of `wallet`, or `None` if it has none.

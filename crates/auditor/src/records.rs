@@ -8,6 +8,7 @@ pub const BUY: u8 = 0;
 pub const SELL: u8 = 1;
 pub const ACTIVE: u32 = 1;
 pub const FROZEN: u32 = 2;
+pub const TRADE_NONCES: std::ops::Range<u64> = 1 << 52..1 << 53;
 
 /// The most wallets, and the most accounts.
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
@@ -34,6 +35,7 @@ implement_record! {
     Wallet: MAX_TABLE_LENGTH,
     Account: MAX_TABLE_LENGTH,
     Policy: MAX_TABLE_LENGTH,
+    TradeSequence: MAX_TABLE_LENGTH,
     Asset: MAX_ASSETS,
     Hold: MAX_LIVE_HOLDS,
     Market: MAX_MARKETS,
@@ -70,6 +72,16 @@ pub struct Policy {
     pub requires_approval: u8,
     pub pad: u8,
     pub guardians: [u32; 7],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct TradeSequence {
+    pub wallet: u32,
+    pub is_granted: u8,
+    pub pad: [u8; 3],
+    pub nonce: u64,
+    pub end_pad: [u8; 16],
 }
 
 impl Policy {

@@ -7,8 +7,10 @@ use bytemuck::Pod;
 use crate::Hash;
 use crate::column::Column;
 use crate::genesis::GenesisValidators;
-use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, iter_payer_wallets};
-use crate::records::{Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, Wallet};
+use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, TradeSequenceIndex, iter_payer_wallets};
+use crate::records::{
+    Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, TradeSequence, Wallet,
+};
 use crate::table::{Changes, LoggedTable};
 use crate::validators::Governance;
 
@@ -31,6 +33,8 @@ pub enum Table {
     Orders(u32),
     /// 32-byte policy records.
     Policies,
+    /// 32-byte trade sequence records.
+    TradeSequences,
 }
 
 /// The part of the state outside the tables that a block can change.
@@ -130,6 +134,7 @@ pub struct State {
     /// The values at the start of the block.
     pub old_settings: Settings,
     pub policies: LoggedTable<Policy>,
+    pub trade_sequences: LoggedTable<TradeSequence, TradeSequenceIndex>,
     pub wallets: LoggedTable<Wallet>,
     pub accounts: LoggedTable<Account>,
     pub assets: LoggedTable<Asset>,
@@ -162,6 +167,7 @@ pub struct MinorChanges {
     /// Before and after the block.
     pub settings: [Settings; 2],
     pub policies: Changes<Policy>,
+    pub trade_sequences: Changes<TradeSequence>,
     pub assets: Changes<Asset>,
     pub holds: Changes<Hold>,
     pub markets: Changes<Market>,
@@ -172,6 +178,11 @@ pub struct MinorChanges {
 impl State {
     pub fn find_policy(&self, wallet: u32) -> Option<&Policy> {
         self.policies.find_record(self.wallets.find_record(wallet)?.policy.checked_sub(1)?)
+    }
+
+    /// Returns the index of the trade sequence of `wallet`.
+    pub fn find_trade_sequence(&self, wallet: u32) -> Option<u32> {
+        self.trade_sequences.get_lookup().by_wallet.get(&wallet).copied()
     }
 
     fn get_settings(&self) -> Settings {
@@ -194,6 +205,7 @@ impl State {
         MinorChanges {
             settings: [self.old_settings.clone(), self.get_settings()],
             policies: self.policies.list_changes(),
+            trade_sequences: self.trade_sequences.list_changes(),
             assets: self.assets.list_changes(),
             holds: self.holds.list_changes(),
             markets,
@@ -205,6 +217,7 @@ impl State {
     pub fn clear_logs(&mut self) {
         self.old_settings = self.get_settings();
         self.policies.clear_log();
+        self.trade_sequences.clear_log();
         self.wallets.clear_log();
         self.accounts.clear_log();
         self.assets.clear_log();
@@ -226,6 +239,7 @@ impl State {
         (self.global.min_fee, self.governance) =
             (self.old_settings.min_fee, self.old_settings.governance.clone());
         self.policies.revert_changes(&changes.minor.policies);
+        self.trade_sequences.revert_changes(&changes.minor.trade_sequences);
         self.wallets.revert_changes(&changes.wallets);
         self.accounts.revert_changes(&changes.accounts);
         self.assets.revert_changes(&changes.minor.assets);
@@ -249,6 +263,7 @@ impl State {
             Table::Wallets => view_records(&self.wallets),
             Table::Accounts => view_records(&self.accounts),
             Table::Policies => view_records(&self.policies),
+            Table::TradeSequences => view_records(&self.trade_sequences),
             Table::Assets => view_records(&self.assets),
             Table::Holds => view_records(&self.holds),
             Table::Markets => view_records(&self.markets),
@@ -268,6 +283,7 @@ impl StateChanges {
             TableChanges::new(Table::Holds, &self.minor.holds),
             TableChanges::new(Table::Markets, &self.minor.markets),
             TableChanges::new(Table::Policies, &self.minor.policies),
+            TableChanges::new(Table::TradeSequences, &self.minor.trade_sequences),
         ];
         let book_tables = self.minor.books.iter().flat_map(|BookChanges { market, seats, orders }| {
             [

@@ -92,6 +92,9 @@ pub enum Instruction {
     ReduceOrder { market: u32, client_order_id: u64, quantity: u64 },
     // Boxed, so that it does not enlarge every transaction.
     PlaceExpiringOrder { order: Box<NewOrder>, expiry_slot: u64 },
+    GrantTradeKey { key: [u8; 32] },
+    RevokeTradeKey { key: [u8; 32] },
+    FreezeWallet { asset: u32, account: u32, is_frozen: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +129,10 @@ pub struct TransactionView<'a> {
     pub instruction_tag: u8,
     /// Empty if the instruction has no such field.
     pub reference: &'a [u8],
+    pub version: u8,
+    /// 0 below transaction version 3, like `reserved_nonce_count`.
+    pub salt: u32,
+    pub reserved_nonce_count: u16,
 }
 
 impl<'a> TransactionView<'a> {
@@ -138,11 +145,18 @@ impl<'a> TransactionView<'a> {
             || self.transaction.is_fill_or_kill()
     }
 
+    /// Whether the transaction is malformed under rules versions 1 to 4.
+    #[inline]
+    pub fn requires_version_5(&self) -> bool {
+        self.version > 2 || self.instruction_tag > 28
+    }
+
     /// Returns `None` if `entry` is malformed under the latest rules version.
     #[inline]
     pub fn decode(entry: &'a [u8]) -> Option<Self> {
         let cursor = &mut Cursor(entry);
-        let is_sponsored = cursor.read_u8().filter(|version| matches!(version, 1 | 2))? == 2;
+        let version = cursor.read_u8().filter(|version| matches!(version, 1..=4))?;
+        let is_sponsored = matches!(version, 2 | 4);
         let wallet = cursor.read_u32()?;
         let (nonce, expiry_slot, fee) = (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
         let fee_account = cursor.read_u32()?;
@@ -154,6 +168,8 @@ impl<'a> TransactionView<'a> {
         let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21);
         let reference_length = if has_reference { cursor.read_bounded(64)? } else { 0 };
         let reference = cursor.read_bytes(reference_length.into())?;
+        let (salt, reserved_nonce_count) =
+            if version > 2 { (cursor.read_u32()?, u16::from_le_bytes(cursor.read_array()?)) } else { (0, 0) };
         let body = &entry[..entry.len() - cursor.0.len()];
         let sender = Signer { wallet, key: cursor.read_array()? };
         cursor.read_bytes(64)?;
@@ -180,7 +196,17 @@ impl<'a> TransactionView<'a> {
             is_declared,
             instruction,
         };
-        Some(Self { transaction, body, writes, reads, instruction_tag, reference })
+        Some(Self {
+            transaction,
+            body,
+            writes,
+            reads,
+            instruction_tag,
+            reference,
+            version,
+            salt,
+            reserved_nonce_count,
+        })
     }
 }
 
@@ -323,6 +349,13 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
             order: Box::new(read_new_order(cursor, false)?),
             expiry_slot: cursor.read_u64()?,
         },
+        29 => GrantTradeKey { key: cursor.read_array()? },
+        30 => RevokeTradeKey { key: cursor.read_array()? },
+        31 => FreezeWallet {
+            asset: cursor.read_u32()?,
+            account: cursor.read_u32()?,
+            is_frozen: cursor.read_bool()?,
+        },
         _ => return None,
     };
     Some(instruction)
@@ -369,7 +402,12 @@ impl Declarations<'_> {
             | CreateAsset { .. }
             | CreateMarket { .. }
             | ApproveChange(_)
-            | SetGuardians { .. } => self.can_write(REGISTRY, 0),
+            | SetGuardians { .. }
+            | GrantTradeKey { .. }
+            | RevokeTradeKey { .. } => self.can_write(REGISTRY, 0),
+            FreezeWallet { asset, account, .. } => {
+                self.can_write(REGISTRY, 0) && self.can_write(ACCOUNT, account) && self.can_read(ASSET, asset)
+            }
             FreezeAccount { asset, account, .. } => {
                 self.can_write(ACCOUNT, account) && self.can_read(ASSET, asset)
             }

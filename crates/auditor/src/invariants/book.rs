@@ -18,6 +18,8 @@ pub struct ExpectedSeat {
     /// The frozen flags, in the order of `free`.
     pub frozen_flags: [u8; 2],
     pub cancel_at_slot: u64,
+    /// False until the deposit that appends it.
+    pub exists: bool,
 }
 
 impl ExpectedSeat {
@@ -30,6 +32,7 @@ impl ExpectedSeat {
             frozen_flags,
             order_count: seat.order_count.into(),
             cancel_at_slot: seat.cancel_at_slot,
+            exists: true,
         }
     }
 
@@ -90,8 +93,11 @@ impl<'a> ExpectedBook<'a> {
         if let Some(changes) = changes {
             seats.reserve(changes.seats.indexes.len());
             for (index, before, after) in changes.seats.iter_pairs() {
-                let keeps_owner = index >= changes.seats.old_length || before.wallet == after.wallet;
-                let is_unique = seats.insert(after.wallet, ExpectedSeat::new(index, before)).is_none();
+                let exists = index < changes.seats.old_length;
+                let keeps_owner = !exists || before.wallet == after.wallet;
+                let is_unique = seats
+                    .insert(after.wallet, ExpectedSeat { exists, ..ExpectedSeat::new(index, before) })
+                    .is_none();
                 ensure_invariant!(5, keeps_owner && is_unique, "a seat changed from {before:?} to {after:?}");
             }
             orders.reserve(2 * changes.orders.indexes.len());

@@ -10,7 +10,7 @@ use crate::block::CheckedBlock;
 use crate::events::{Event, Receipt};
 use crate::genesis::GenesisValidators;
 use crate::receipts::Receipts;
-use crate::records::{Account, Asset, Global, Market, Policy, Wallet};
+use crate::records::{Account, Asset, Global, Market, Policy, TRADE_NONCES, TradeSequence, Wallet};
 use crate::state::State;
 use crate::transaction::Instruction;
 
@@ -37,6 +37,7 @@ pub struct StateExcerpt {
     pub global: Global,
     pub wallets: TableExcerpt<Wallet>,
     pub policies: TableExcerpt<Policy>,
+    pub trade_sequences: TableExcerpt<TradeSequence>,
     pub accounts: TableExcerpt<Account>,
     pub assets: TableExcerpt<Asset>,
     pub markets: Vec<Market>,
@@ -51,6 +52,7 @@ impl StateExcerpt {
             global: state.global,
             wallets: TableExcerpt::new(&state.wallets),
             policies: TableExcerpt::new(&state.policies),
+            trade_sequences: TableExcerpt::new(&state.trade_sequences),
             accounts: TableExcerpt::new(&state.accounts),
             assets: TableExcerpt::new(&state.assets),
             markets: state.markets.to_vec(),
@@ -64,15 +66,28 @@ impl StateExcerpt {
             for cosigner in &transaction.cosigners {
                 excerpt.wallets.add_record(&state.wallets, cosigner.wallet);
             }
+            if TRADE_NONCES.contains(&transaction.nonce) {
+                excerpt.wallets.add_record(&state.wallets, transaction.sender.wallet);
+            }
             match transaction.instruction {
+                // No trade key signs it, and it changes none.
+                Instruction::Transfer(_) => continue,
+                Instruction::RecoverWallet { wallet, .. } => excerpt.add_trade_sequence(state, wallet),
                 Instruction::VoidHold { hold } => excerpt.accounts.add_record(&state.accounts, hold.to),
-                Instruction::FreezeAccount { asset, .. } | Instruction::FreezeSeat { asset, .. } => {
-                    excerpt.assets.add_record(&state.assets, asset)
-                }
+                Instruction::FreezeAccount { asset, .. }
+                | Instruction::FreezeSeat { asset, .. }
+                | Instruction::FreezeWallet { asset, .. } => excerpt.assets.add_record(&state.assets, asset),
                 _ => {}
             }
+            excerpt.add_trade_sequence(state, transaction.sender.wallet);
         }
         excerpt
+    }
+
+    fn add_trade_sequence(&mut self, state: &State, wallet: u32) {
+        if let Some(index) = state.find_trade_sequence(wallet) {
+            self.trade_sequences.add_record(&state.trade_sequences, index);
+        }
     }
 
     /// Copies the policies of `written_wallets` and of the copied wallets.

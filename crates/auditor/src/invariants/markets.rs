@@ -23,6 +23,8 @@ const MATCH_QUOTA: usize = 4096;
 struct Activity<'a> {
     /// With their entry indexes.
     transactions: Vec<(usize, &'a Transaction)>,
+    /// For each `freeze_wallet` by entry index, the events that follow this market's `seat_frozen`.
+    freeze_events: BTreeMap<usize, Events<'a>>,
     /// The block receipt's events, each with whether it is an `order_expired`.
     removals: Vec<(OrderEvent, bool)>,
 }
@@ -52,6 +54,8 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
         if let Some((market, transaction)) = find_market(&execution.block.entries[index]) {
             prefetch_item(&execution.receipts.offsets, index);
             activities.entry(market).or_default().transactions.push((index, transaction));
+        } else if let Some(transaction) = &execution.block.entries[index].transaction {
+            add_wallet_freeze(execution, index, transaction, &mut activities)?;
         }
     }
     for event in execution.get_block_receipt()?.iter_events() {
@@ -67,6 +71,81 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
         }
     }
     activities.iter().try_for_each(|(market, activity)| check_market(execution, summaries, *market, activity))
+}
+
+/// Adds an applied `freeze_wallet` to each market in which its wallet has a seat with its asset.
+fn add_wallet_freeze<'a>(
+    execution: Execution<'a>,
+    index: usize,
+    transaction: &'a Transaction,
+    activities: &mut BTreeMap<u32, Activity<'a>>,
+) -> Verdict {
+    let Instruction::FreezeWallet { asset, account, .. } = transaction.instruction else { return Ok(()) };
+    let receipt = execution.get_receipt(index)?;
+    if receipt.code != Code::Applied as u16 {
+        return Ok(());
+    }
+    let wallet = get_owner(execution, account)?;
+    for ((id, market), book) in (0..).zip(execution.state.markets.iter()).zip(&execution.state.books) {
+        if [market.base_asset, market.quote_asset].contains(&asset)
+            && book.seats.get_lookup().by_wallet.contains_key(&wallet)
+        {
+            activities.entry(id).or_default().transactions.push((index, transaction));
+        }
+    }
+    let mut events = receipt.iter_events();
+    while let Some(event) = events.next() {
+        if let Event::SeatFrozen { market, .. } = event {
+            let is_expected = activities.get_mut(&market).is_some_and(|activity| {
+                activity.transactions.last().is_some_and(|last| last.0 == index)
+                    && activity.freeze_events.insert(index, events).is_none()
+            });
+            ensure_invariant!(
+                7,
+                is_expected,
+                "entry {index} repeats {event:?}, or it names no seat with asset {asset}"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn get_owner(execution: Execution, account: u32) -> Verdict<u32> {
+    match execution.state.accounts.find_record(account) {
+        Some(record) => Ok(record.wallet),
+        None => violate_invariant!(7, "account {account} does not exist"),
+    }
+}
+
+/// A seat that exists is named, which gives `events`. Once frozen, it has no order or is suspended.
+fn follow_wallet_freeze(
+    book: &mut ExpectedBook,
+    wallet: u32,
+    asset: u32,
+    is_frozen: bool,
+    events: Option<Events>,
+) -> Verdict {
+    let (id, slot, side) = (book.id, book.get_slot(), usize::from(asset == book.market.base_asset));
+    let is_suspended = book.is_suspended(wallet)?;
+    let seat = book.get_seat(wallet)?;
+    ensure_invariant!(
+        7,
+        events.is_some() == seat.exists,
+        "the freeze of wallet {wallet} disagrees with its seat in market {id}"
+    );
+    let Some(mut events) = events else { return Ok(()) };
+    seat.frozen_flags[side] = is_frozen.into();
+    if is_frozen && matches!(events.peek_event(), Some(Event::OrderCancelled(_))) {
+        for _ in 0..seat.order_count {
+            follow_cancellation(book, wallet, |_| true, &mut events)?;
+        }
+    } else if is_frozen && seat.order_count > 0 && !is_suspended {
+        seat.cancel_at_slot = slot;
+    }
+    match events.peek_event() {
+        Some(Event::SeatFrozen { .. }) => Ok(()),
+        _ => expect_no_event(events),
+    }
 }
 
 fn check_market(execution: Execution, summaries: &Summaries, market: u32, activity: &Activity) -> Verdict {
@@ -91,7 +170,13 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
         }
         execution.check_entry(index, |receipt| match receipt.code {
             _ if !is_checked(receipt) => Ok(()),
-            0 => follow_instruction(execution, &mut book, transaction, receipt),
+            0 => match transaction.instruction {
+                Instruction::FreezeWallet { asset, account, is_frozen } => {
+                    let events = activity.freeze_events.get(&index).copied();
+                    follow_wallet_freeze(&mut book, get_owner(execution, account)?, asset, is_frozen, events)
+                }
+                _ => follow_instruction(execution, &mut book, transaction, receipt),
+            },
             _ => check_overflow(&book, &transaction.instruction, receipt.index),
         })?;
     }
@@ -140,6 +225,7 @@ fn follow_instruction(
             seat.frozen_flags[usize::from(side)] == 0,
             "wallet {sender} moved frozen seat funds"
         );
+        seat.exists = true;
         seat.add_funds(side, amount)
     };
     match transaction.instruction {

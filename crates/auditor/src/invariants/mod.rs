@@ -14,6 +14,7 @@ mod payments;
 mod priority;
 mod signers;
 mod summaries;
+mod trade_sequences;
 
 use crate::block::CheckedBlock;
 use crate::events::{Event, Events, Receipt};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::expected_records::ExpectedRecords;
 use super::governance::{compare_settings, follow_approval};
 use super::signers::{compare_wallets, follow_signers, has_guardian_quorum};
+use super::trade_sequences::ExpectedSequences;
 use super::{
     Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
 };
@@ -29,6 +30,7 @@ struct PaymentCheck<'a> {
     accounts: ExpectedRecords<'a, Account>,
     assets: ExpectedRecords<'a, Asset>,
     policies: ExpectedRecords<'a, Policy>,
+    trade_sequences: ExpectedSequences<'a>,
     governance: Option<Arc<Governance>>,
     market_count: u32,
     /// The live holds among those that the block places or closes.
@@ -53,6 +55,7 @@ pub fn check_payments(
         accounts: ExpectedRecords::new("account", &state.accounts, accounts),
         assets: ExpectedRecords::new("asset", &state.assets, &changes.assets),
         policies: ExpectedRecords::new("policy", &state.policies, &changes.policies),
+        trade_sequences: ExpectedSequences::new(&state.trade_sequences, &changes.trade_sequences),
         governance: changes.settings[0].governance.clone(),
         market_count: changes.markets.old_length,
         holds: collect_live_holds(&changes.holds.before),
@@ -73,6 +76,7 @@ pub fn check_payments(
     check.follow_block_receipt(execution.get_block_receipt()?.iter_events())?;
     compare_wallets(&check.wallets)?;
     check.policies.compare_records(|_, _| 5)?;
+    check.trade_sequences.compare_records()?;
     compare_settings(execution, &check.governance)?;
     check.assets.compare_records(|_, _| 1)?;
     check.accounts.compare_records(|actual, expected| {
@@ -105,7 +109,14 @@ impl PaymentCheck<'_> {
         let (min_fee, version) =
             (self.execution.changes.settings[0].min_fee, self.execution.block.header.version);
         let exact_fee = if version < 4 { min_fee } else { min_fee.saturating_mul(entry.fee_units.into()) };
-        let is_approved = follow_signers(&mut self.wallets, &self.policies, transaction, exact_fee, version)?;
+        let is_approved = follow_signers(
+            &mut self.wallets,
+            &self.policies,
+            &mut self.trade_sequences,
+            transaction,
+            exact_fee,
+            version,
+        )?;
         let code = receipt.code;
         ensure_invariant!(
             5,
@@ -135,7 +146,9 @@ impl PaymentCheck<'_> {
         let id = transaction.fee_account;
         let fee = transaction.fee.saturating_sub(Fault::WrongFee.is_enabled(self.execution.fault).into());
         let is_exit = match &transaction.instruction {
-            Instruction::Withdraw { .. } | Instruction::CancelOrder { .. } => true,
+            Instruction::Withdraw { .. }
+            | Instruction::CancelOrder { .. }
+            | Instruction::RevokeTradeKey { .. } => true,
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
         } && transaction.fee == exact_fee
@@ -270,17 +283,41 @@ impl PaymentCheck<'_> {
             RotateKey { key } => {
                 let wallet = self.wallets.get_written_record(sender)?;
                 (wallet.key, wallet.trade_key) = (key, ZERO);
+                self.trade_sequences.end_grant(sender)?;
             }
-            SetTradeKey { key } => self.wallets.get_written_record(sender)?.trade_key = key,
+            SetTradeKey { key } => {
+                self.wallets.get_written_record(sender)?.trade_key = key;
+                self.trade_sequences.end_grant(sender)?;
+            }
+            GrantTradeKey { key } => {
+                ensure_invariant!(6, key != ZERO, "wallet {sender} granted no key");
+                self.wallets.get_written_record(sender)?.trade_key = key;
+                self.trade_sequences.open_sequence(sender)?.is_granted = 1;
+            }
+            RevokeTradeKey { key } => {
+                let revoked_key = std::mem::take(&mut self.wallets.get_written_record(sender)?.trade_key);
+                ensure_invariant!(7, revoked_key == key, "wallet {sender} revoked another key than it named");
+                self.trade_sequences.end_grant(sender)?;
+            }
             ApproveChange(ref approval) => {
                 follow_approval(self.execution, &mut self.governance, approval, events)?
             }
-            FreezeAccount { asset, account, is_frozen } => {
+            FreezeAccount { asset, account, is_frozen } | FreezeWallet { asset, account, is_frozen } => {
                 self.check_freeze_authority(transaction, asset)?;
                 let record = self.accounts.get_written_record(account)?;
                 ensure_invariant!(7, record.asset == asset, "the issuer of asset {asset} froze {record:?}");
                 record.status = if is_frozen { FROZEN } else { ACTIVE };
                 expect_event(events, Event::AccountFrozen { account, is_frozen })?;
+                // `markets` checks which seats are named, and their cancellations.
+                while let (FreezeWallet { .. }, Some(Event::SeatFrozen { market, .. })) =
+                    (&transaction.instruction, events.peek_event())
+                {
+                    expect_event(
+                        events,
+                        Event::SeatFrozen { market, wallet: record.wallet, asset, is_frozen },
+                    )?;
+                    events.skip_order_events();
+                }
             }
             FreezeSeat { asset, market, wallet, is_frozen } => {
                 self.check_freeze_authority(transaction, asset)?;
@@ -307,6 +344,7 @@ impl PaymentCheck<'_> {
                 let is_approved = policy.is_some_and(|policy| has_guardian_quorum(policy, is_signer));
                 ensure_invariant!(5, is_approved, "wallet {wallet} was recovered without its guardians");
                 (record.key, record.trade_key) = (key, ZERO);
+                self.trade_sequences.end_grant(wallet)?;
                 expect_event(events, Event::WalletRecovered { wallet })?;
             }
         }

@@ -416,3 +416,31 @@ fn approval_by_a_trade_key_is_detected() {
     case.chain.version = 4;
     case.assert_bug_violates(5, |_, block| block.header.version = 3);
 }
+
+#[test]
+fn freeze_that_misses_a_seat_is_detected() {
+    let mut case = Case::from_draft(&[], encode_freeze_wallet(1, 4, true), |draft| {
+        draft.fee = 51;
+        draft.signers.push((0, 0));
+    });
+    case.chain.version = 5;
+    case.assert_transaction_bug_violates(7, |transaction| {
+        transaction.instruction = Instruction::FreezeAccount { asset: 1, account: 4, is_frozen: true }
+    });
+}
+
+#[test]
+fn trade_sequence_changes_only_as_signed() {
+    let (mut chain, key) = (Chain { version: 5, ..Chain::with_version_3() }, derive_key(9));
+    chain.apply_instruction(3, encode_grant_trade_key(key));
+    let trade = Draft { signers: vec![(3, 9)], nonce: 1 << 52, ..chain.draft_transaction(3, encode_noop()) };
+    let mut case = Case { entries: vec![chain.sign_draft(&trade)], chain };
+    // The trade consumes a wallet nonce, so it could run again.
+    case.assert_transaction_bug_violates(8, |transaction| {
+        (transaction.sender.key, transaction.nonce) = (derive_key(3), 1)
+    });
+    case.entries = vec![case.chain.sign_draft(&case.chain.draft_transaction(3, encode_set_trade_key(key)))];
+    case.assert_transaction_bug_violates(6, |transaction| {
+        transaction.instruction = Instruction::GrantTradeKey { key }
+    });
+}

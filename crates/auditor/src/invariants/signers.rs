@@ -2,9 +2,10 @@
 //! and approved as their policies require.
 
 use super::expected_records::ExpectedRecords;
-use super::{Verdict, ensure_invariant};
+use super::trade_sequences::ExpectedSequences;
+use super::{Verdict, ensure_invariant, violate_invariant};
 use crate::ZERO;
-use crate::records::{Policy, Wallet};
+use crate::records::{Policy, TRADE_NONCES, Wallet};
 use crate::transaction::{Instruction, NewOrder, Transaction};
 
 /// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce. Returns whether
@@ -13,6 +14,7 @@ use crate::transaction::{Instruction, NewOrder, Transaction};
 pub fn follow_signers(
     wallets: &mut ExpectedRecords<Wallet>,
     policies: &ExpectedRecords<Policy>,
+    sequences: &mut ExpectedSequences,
     transaction: &Transaction,
     exact_fee: u64,
     version: u8,
@@ -36,7 +38,6 @@ pub fn follow_signers(
         ensure_invariant!(5, wallet.is_some(), "the key of cosigner {} did not sign", cosigner.wallet);
         is_approved &= wallet.is_some_and(has_approval);
     }
-    let wallet = wallets.get_written_record(id)?;
     let moves_no_account_funds = || {
         matches!(
             transaction.instruction,
@@ -48,21 +49,37 @@ pub fn follow_signers(
                 | ScheduleCancel { .. }
         )
     };
-    let has_key = *key == wallet.key
-        || (*key == wallet.trade_key
-            && *key != ZERO
-            && transaction.fee == exact_fee
-            && moves_no_account_funds());
+    let is_trade = |wallet: &Wallet| {
+        *key == wallet.trade_key && *key != ZERO && transaction.fee == exact_fee && moves_no_account_funds()
+    };
+    if version > 4 && TRADE_NONCES.contains(&transaction.nonce) {
+        let wallet = wallets.find_record(id).filter(|wallet| match sequences.is_granted(id) {
+            true => is_trade(wallet),
+            false => *key == wallet.key && matches!(transaction.instruction, RevokeTradeKey { .. }),
+        });
+        let Some(wallet) = wallet else {
+            violate_invariant!(5, "the key of sender {id} may not sign with a trade nonce")
+        };
+        advance_nonce(&mut sequences.open_sequence(id)?.nonce, transaction)?;
+        return Ok(is_approved && (has_approval(wallet) || *key != wallet.key));
+    }
+    let wallet = wallets.get_written_record(id)?;
+    let has_key = *key == wallet.key || (is_trade(wallet) && !sequences.is_granted(id));
     ensure_invariant!(5, has_key, "the key of sender {id} did not sign");
+    advance_nonce(&mut wallet.nonce, transaction)?;
+    Ok(is_approved && (has_approval(wallet) || *key != wallet.key))
+}
+
+#[inline]
+fn advance_nonce(next_nonce: &mut u64, transaction: &Transaction) -> Verdict {
+    let (id, nonce) = (transaction.sender.wallet, transaction.nonce);
     ensure_invariant!(
         6,
-        transaction.nonce == wallet.nonce && wallet.nonce != u64::MAX,
-        "wallet {id} used nonce {}, expected {}",
-        transaction.nonce,
-        wallet.nonce
+        nonce == *next_nonce && nonce != u64::MAX,
+        "wallet {id} used nonce {nonce}, expected {next_nonce}"
     );
-    wallet.nonce += 1;
-    Ok(is_approved && (has_approval(wallet) || *key != wallet.key))
+    *next_nonce += 1;
+    Ok(())
 }
 
 pub fn has_guardian_quorum(policy: &Policy, is_approver: impl Fn(u32) -> bool) -> bool {

@@ -1,9 +1,26 @@
-//! `freeze_account` and `freeze_seat`.
+//! `freeze_account`, `freeze_seat` and `freeze_wallet`.
 
+use super::book::MarketContext;
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{Code, EventTag};
 use crate::records::{ACTIVE, FROZEN};
 use crate::transaction::Transaction;
+
+/// After cancelling this many orders, `freeze_wallet` suspends the remaining seats instead.
+const CANCELLATION_QUOTA: usize = 4096;
+
+/// Sets the flag for `asset` on the seat of `wallet`, and returns the seat's index.
+fn set_seat_flag(context: &mut MarketContext, wallet: u32, asset: u32, is_frozen: bool) -> Outcome<u32> {
+    let is_base = asset == context.market.base_asset;
+    require_condition(is_base || asset == context.market.quote_asset, Code::AssetMismatch)?;
+    let (seat_index, _) = context.find_seat(wallet)?;
+    context.book.seats.update_record(seat_index, |seat| match is_base {
+        true => seat.is_base_frozen = is_frozen.into(),
+        false => seat.is_quote_frozen = is_frozen.into(),
+    });
+    context.receipts.emit_freeze(EventTag::SeatFrozen, &[context.market_id, wallet, asset], is_frozen);
+    Ok(seat_index)
+}
 
 impl Interpreter<'_> {
     fn check_freeze_authority(&self, transaction: &Transaction, asset: u32) -> Outcome {
@@ -40,16 +57,36 @@ impl Interpreter<'_> {
     ) -> Outcome {
         self.check_freeze_authority(transaction, asset)?;
         let mut context = self.get_market_context(market)?;
-        let is_base = asset == context.market.base_asset;
-        require_condition(is_base || asset == context.market.quote_asset, Code::AssetMismatch)?;
-        let (seat_index, _) = context.find_seat(wallet)?;
-        context.book.seats.update_record(seat_index, |seat| match is_base {
-            true => seat.is_base_frozen = is_frozen.into(),
-            false => seat.is_quote_frozen = is_frozen.into(),
-        });
-        context.receipts.emit_freeze(EventTag::SeatFrozen, &[market, wallet, asset], is_frozen);
+        let seat_index = set_seat_flag(&mut context, wallet, asset, is_frozen)?;
         if is_frozen {
             context.cancel_seat_orders(seat_index, |_| true);
+        }
+        Ok(())
+    }
+
+    pub(super) fn freeze_wallet(
+        &mut self,
+        transaction: &Transaction,
+        asset: u32,
+        account: u32,
+        is_frozen: bool,
+    ) -> Outcome {
+        self.freeze_account(transaction, asset, account, is_frozen)?;
+        let (wallet, slot) = (self.state.accounts[account as usize].wallet, self.slot);
+        let (mut market, mut cancelled_count) = (0, 0);
+        while let Ok(mut context) = self.get_market_context(market) {
+            market += 1;
+            let Ok(seat_index) = set_seat_flag(&mut context, wallet, asset, is_frozen) else { continue };
+            let seat = context.book.seats[seat_index as usize];
+            if !is_frozen || seat.order_count == 0 {
+                continue;
+            }
+            if cancelled_count < CANCELLATION_QUOTA {
+                cancelled_count += usize::from(seat.order_count);
+                context.cancel_seat_orders(seat_index, |_| true);
+            } else if !seat.is_cancel_due(slot) {
+                context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = slot);
+            }
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod freezing;
 mod governance;
 mod guardians;
 mod holds;
+mod keys;
 mod markets;
 mod payments;
 mod quotes;
@@ -127,11 +128,13 @@ impl Interpreter<'_> {
         let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
         require_condition(entry.has_valid_signatures, Code::InvalidSignature)?;
         self.check_admission(transaction, entry.fee_units)?;
-        let has_policy = self.state.wallets.update_record(transaction.sender.wallet, |wallet| {
-            wallet.nonce += 1;
-            wallet.policy != 0
-        });
-        if has_policy || !transaction.cosigners.is_empty() {
+        let sender = transaction.sender.wallet;
+        if self.has_trade_nonce(transaction) {
+            self.update_trade_sequence(sender, |sequence| sequence.nonce += 1);
+        } else {
+            self.state.wallets.update_record(sender, |wallet| wallet.nonce += 1);
+        }
+        if self.state.wallets[sender as usize].policy != 0 || !transaction.cosigners.is_empty() {
             self.check_approvals(transaction)?;
         }
         self.take_fee(transaction, entry.fee_units)?;
@@ -159,16 +162,13 @@ impl Interpreter<'_> {
             cosigner_keys_match &=
                 wallets.find_record(cosigner.wallet).ok_or(Code::UnknownSigner)?.key == cosigner.key;
         }
-        let sender_key_matches = transaction.sender.key == sender.key
-            || (transaction.sender.key == sender.trade_key
-                && sender.trade_key != ZERO
-                && self.has_exact_fee(transaction, fee_units)
-                && permits_trade_key(&transaction.instruction));
+        let sender_key_matches = self.is_sender_key_permitted(transaction, sender, fee_units);
         require_condition(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
-        require_condition(
-            transaction.nonce == sender.nonce && transaction.nonce != u64::MAX,
-            Code::WrongNonce,
-        )
+        let next_nonce = match self.has_trade_nonce(transaction) {
+            true => self.get_trade_sequence(transaction.sender.wallet).nonce,
+            false => sender.nonce,
+        };
+        require_condition(transaction.nonce == next_nonce && transaction.nonce != u64::MAX, Code::WrongNonce)
     }
 
     fn take_fee(&mut self, transaction: &Transaction, fee_units: u8) -> Outcome {
@@ -190,7 +190,12 @@ impl Interpreter<'_> {
     fn is_exit(&self, transaction: &Transaction, fee_units: u8) -> bool {
         let leaves_market = match &transaction.instruction {
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
-            other => matches!(other, Instruction::Withdraw { .. } | Instruction::CancelOrder { .. }),
+            other => matches!(
+                other,
+                Instruction::Withdraw { .. }
+                    | Instruction::CancelOrder { .. }
+                    | Instruction::RevokeTradeKey { .. }
+            ),
         };
         self.version > 1 && leaves_market && self.has_exact_fee(transaction, fee_units)
     }
@@ -223,6 +228,11 @@ impl Interpreter<'_> {
             VoidHold { hold } => self.void_hold(transaction, hold),
             RotateKey { key } => self.rotate_key(sender, key),
             SetTradeKey { key } => self.set_trade_key(sender, key),
+            GrantTradeKey { key } => self.grant_trade_key(sender, key),
+            RevokeTradeKey { key } => self.revoke_trade_key(sender, key),
+            FreezeWallet { asset, account, is_frozen } => {
+                self.freeze_wallet(transaction, asset, account, is_frozen)
+            }
             ApproveChange(ref approval) => self.approve_change(approval),
             FreezeAccount { asset, account, is_frozen } => {
                 self.freeze_account(transaction, asset, account, is_frozen)
@@ -266,14 +276,5 @@ impl Interpreter<'_> {
             account.balance
         });
         self.receipts.emit_event(EventTag::Credit, &[id], &[amount, balance]);
-    }
-}
-
-fn permits_trade_key(instruction: &Instruction) -> bool {
-    use Instruction::*;
-    match instruction {
-        PlaceOrder(order) => order.funding_accounts.is_none(),
-        PlaceExpiringOrder { .. } | ReduceOrder { .. } => true,
-        other => matches!(other, Noop | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. }),
     }
 }

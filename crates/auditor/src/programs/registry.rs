@@ -112,16 +112,4 @@ impl Interpreter<'_> {
         self.receipts.emit_event(EventTag::MarketCreated, &[market], &[]);
         Ok(())
     }
-
-    pub(super) fn rotate_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
-        require_condition(!is_weak_key(key), Code::InvalidKey)?;
-        self.state.wallets.update_record(sender, |wallet| (wallet.key, wallet.trade_key) = (key, ZERO));
-        Ok(())
-    }
-
-    pub(super) fn set_trade_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
-        require_condition(key == ZERO || !is_weak_key(key), Code::InvalidKey)?;
-        self.state.wallets.update_record(sender, |wallet| wallet.trade_key = key);
-        Ok(())
-    }
 }

@@ -14,7 +14,9 @@ use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_sta
 use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
-use crate::records::{Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Policy, Record, Wallet};
+use crate::records::{
+    Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Policy, Record, TradeSequence, Wallet,
+};
 use crate::state::{Book, Settings, State, Table};
 use crate::table::LoggedTable;
 use crate::validators::Governance;
@@ -91,7 +93,7 @@ impl<R: Read> Source<R> {
         let magic: [u8; 8] = self.read_value()?;
         ensure_format!(magic == MAGIC, "it starts with \"{}\", expected \"MESASNAP\"", magic.escape_ascii());
         let version: u32 = self.read_value()?;
-        ensure_format!(matches!(version, 1 | 2), "version is {version}, expected 1 or 2");
+        ensure_format!(matches!(version, 1..=3), "version is {version}, expected 1 to 3");
         let head = Head {
             chain_id: self.read_value()?,
             slot: self.read_value()?,
@@ -162,10 +164,19 @@ impl<R: Read> Source<R> {
         let governance = Governance::decode(&bytes).map(Arc::new);
         ensure_format!(governance.is_some() || bytes.is_empty(), "the governance record is invalid");
         ensure_format!(
-            governance.is_some() || !policies.is_empty(),
+            version > 2 || governance.is_some() || !policies.is_empty(),
             "version is 2 without a policy or a governance record"
         );
         Ok((policies, governance))
+    }
+
+    fn read_trade_sequences(&mut self, version: u32) -> Result<Column<TradeSequence>, SnapshotError> {
+        if version < 3 {
+            return Ok(Column::new(TradeSequence::MAX_COUNT));
+        }
+        let sequences = self.read_table(MAX_TABLE_LENGTH)?;
+        ensure_format!(!sequences.is_empty(), "version is 3 without a trade sequence");
+        Ok(sequences)
     }
 
     fn check_end(&mut self) -> Result<(), SnapshotError> {
@@ -203,7 +214,7 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
 pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let mut source = Source(reader);
     let (version, head, global) = source.read_header()?;
-    let (mut scan, mut scan_result) = (Scan::new(global), Ok(()));
+    let (mut scan, mut scan_result) = (Scan::new(global, head.slot), Ok(()));
     let mut continue_scan = |visit: &mut dyn FnMut() -> Result<(), SnapshotError>| {
         if scan_result.is_ok() {
             scan_result = visit();
@@ -221,6 +232,7 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
         market_leaves.push(hash_market(market, compute_commit(&seats), compute_commit(&orders)));
     }
     let (policies, governance) = source.read_extension(version)?;
+    let trade_sequences = source.read_trade_sequences(version)?;
     source.check_end()?;
     let commits = [
         wallets,
@@ -229,6 +241,7 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
         holds,
         compute_commit(&market_leaves),
         compute_commit(&policies),
+        compute_commit(&trade_sequences),
     ];
     check_state_hash(
         &head,
@@ -236,6 +249,7 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     )?;
     scan_result?;
     scan.visit_policies(&policies)?;
+    scan.visit_trade_sequences(&trade_sequences)?;
     scan.check_totals(&assets)?;
     Ok(head)
 }
@@ -251,7 +265,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
-    let mut scan = Scan::new(global);
+    let mut scan = Scan::new(global, head.slot);
     // A book must be valid before it is indexed, and so before the state hash is known.
     let to_malformed = |error: SnapshotError| SnapshotError::Malformed(error.to_string());
     scan.visit_wallets(&wallets).map_err(to_malformed)?;
@@ -262,6 +276,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         books.push(Book::new(seats, orders));
     }
     let (policies, governance) = source.read_extension(version)?;
+    let trade_sequences = source.read_trade_sequences(version)?;
     source.check_end()?;
     let mut wallet_hold_counts = Counts::default();
     iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
@@ -272,6 +287,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         global,
         governance,
         policies: LoggedTable::new(policies),
+        trade_sequences: LoggedTable::new(trade_sequences),
         wallets,
         accounts,
         assets,
@@ -287,12 +303,19 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
     scan_result?;
     scan.visit_policies(&state.policies)?;
+    scan.visit_trade_sequences(&state.trade_sequences)?;
     scan.check_totals(&state.assets)?;
     Ok((head, state, commitment))
 }
 
 pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) -> io::Result<()> {
-    let version: u32 = if state.policies.is_empty() && state.governance.is_none() { 1 } else { 2 };
+    let version: u32 = if !state.trade_sequences.is_empty() {
+        3
+    } else if state.policies.is_empty() && state.governance.is_none() {
+        1
+    } else {
+        2
+    };
     let header: [&[u8]; 10] = [
         &MAGIC,
         &version.to_le_bytes(),
@@ -309,15 +332,23 @@ pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) ->
     let book_tables =
         (0..state.books.len() as u32).flat_map(|market| [Table::Seats(market), Table::Orders(market)]);
     let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
-    for table in tables.into_iter().chain(book_tables).chain((version == 2).then_some(Table::Policies)) {
-        let (bytes, record_size) = state.get_table_bytes(table);
-        writer.write_all(&((bytes.len() / record_size) as u32).to_le_bytes())?;
-        writer.write_all(bytes)?;
+    for table in tables.into_iter().chain(book_tables) {
+        write_table(&mut writer, state, table)?;
     }
-    if version == 2 {
+    if version > 1 {
+        write_table(&mut writer, state, Table::Policies)?;
         let bytes = state.governance.as_deref().map(Governance::encode).unwrap_or_default();
         writer.write_all(&(bytes.len() as u32).to_le_bytes())?;
         writer.write_all(&bytes)?;
     }
+    if version > 2 {
+        write_table(&mut writer, state, Table::TradeSequences)?;
+    }
     writer.flush()
+}
+
+fn write_table(writer: &mut impl Write, state: &State, table: Table) -> io::Result<()> {
+    let (bytes, record_size) = state.get_table_bytes(table);
+    writer.write_all(&((bytes.len() / record_size) as u32).to_le_bytes())?;
+    writer.write_all(bytes)
 }

@@ -3,10 +3,11 @@
 use rustc_hash::FxHashMap;
 
 use super::SnapshotError;
+use crate::ZERO;
 use crate::invariants::ensure_invariant;
 use crate::records::{
     ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, Market, NONE, Order, Policy, SELL, Seat,
-    Wallet, is_vacant,
+    TRADE_NONCES, TradeSequence, Wallet, is_vacant,
 };
 
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
@@ -28,6 +29,7 @@ struct AccountList {
 /// Visit the wallets first, and the accounts before the holds.
 pub struct Scan {
     global: Global,
+    slot: u64,
     lists: Vec<AccountList>,
     /// (wallet, asset) of the accounts that `asset_mask` does not cover.
     high_asset_accounts: Vec<(u32, u32)>,
@@ -39,6 +41,8 @@ pub struct Scan {
     hold_keys: Vec<(u32, u32, u64)>,
     /// (`policy`, id) of each wallet that has a policy.
     policy_owners: Vec<(u32, u32)>,
+    /// The ascending ids of the wallets that have a trade key.
+    trade_key_owners: Vec<u32>,
 }
 
 fn find_duplicate<T: Copy + Ord>(mut items: Vec<T>) -> Option<T> {
@@ -47,9 +51,10 @@ fn find_duplicate<T: Copy + Ord>(mut items: Vec<T>) -> Option<T> {
 }
 
 impl Scan {
-    pub fn new(global: Global) -> Self {
+    pub fn new(global: Global, slot: u64) -> Self {
         Self {
             global,
+            slot,
             lists: Vec::new(),
             high_asset_accounts: Vec::new(),
             account_count: 0,
@@ -57,6 +62,7 @@ impl Scan {
             unexplained_held: FxHashMap::default(),
             hold_keys: Vec::new(),
             policy_owners: Vec::new(),
+            trade_key_owners: Vec::new(),
         }
     }
 
@@ -79,6 +85,9 @@ impl Scan {
         for wallet in wallets {
             if wallet.policy != 0 {
                 self.policy_owners.push((wallet.policy, self.lists.len() as u32));
+            }
+            if wallet.trade_key != ZERO {
+                self.trade_key_owners.push(self.lists.len() as u32);
             }
             self.lists.push(AccountList {
                 last_account: wallet.last_account,
@@ -176,8 +185,8 @@ impl Scan {
             );
             ensure_invariant!(
                 5,
-                !seat.is_frozen() || seat.order_count == 0,
-                "frozen seat {index} of market {id} has orders"
+                !seat.is_frozen() || seat.order_count == 0 || seat.is_cancel_due(self.slot),
+                "frozen seat {index} of market {id} has orders, and is not suspended"
             );
             let actual: [u128; 3] =
                 [seat.order_count.into(), seat.base.locked.into(), seat.quote.locked.into()];
@@ -233,6 +242,24 @@ impl Scan {
                 && find_duplicate(policy.iter_guardians().chain([wallet]).collect()).is_none();
             ensure_consistent!(is_valid, "the policy of wallet {wallet} is invalid: {policy:?}");
         }
+        Ok(())
+    }
+
+    pub fn visit_trade_sequences(&self, sequences: &[TradeSequence]) -> Result<(), SnapshotError> {
+        for sequence @ TradeSequence { wallet, is_granted, pad, nonce, end_pad } in sequences {
+            let is_valid = (*wallet as usize) < self.lists.len()
+                && *is_granted <= 1
+                && (TRADE_NONCES.start..=TRADE_NONCES.end).contains(nonce)
+                && (*pad, *end_pad) == ([0; 3], [0; 16]);
+            ensure_consistent!(is_valid, "{sequence:?} is invalid");
+            ensure_invariant!(
+                6,
+                *is_granted == 0 || self.trade_key_owners.binary_search(wallet).is_ok(),
+                "wallet {wallet} has is_granted 1 without a trade key"
+            );
+        }
+        let duplicate = find_duplicate(sequences.iter().map(|sequence| sequence.wallet).collect());
+        ensure_consistent!(duplicate.is_none(), "two trade sequences have wallet {duplicate:?}");
         Ok(())
     }
 

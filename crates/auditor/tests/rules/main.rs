@@ -16,3 +16,4 @@ mod validator_changes;
 mod version_2;
 mod version_3;
 mod version_4;
+mod version_5;

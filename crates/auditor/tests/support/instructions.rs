@@ -153,3 +153,15 @@ pub fn encode_reduce_order(client_order_id: u64, quantity: u64) -> Vec<u8> {
 pub fn encode_expiring_order(quote: Quote, time_in_force: u8, expiry_slot: u64) -> Vec<u8> {
     [encode![28u8, 0u32], encode_quote(&quote), encode![time_in_force, 0u8, expiry_slot]].concat()
 }
+
+pub fn encode_grant_trade_key(key: [u8; 32]) -> Vec<u8> {
+    encode![29u8, key]
+}
+
+pub fn encode_revoke_trade_key(key: [u8; 32]) -> Vec<u8> {
+    encode![30u8, key]
+}
+
+pub fn encode_freeze_wallet(asset: u32, account: u32, is_frozen: bool) -> Vec<u8> {
+    encode![31u8, asset, account, u8::from(is_frozen)]
+}

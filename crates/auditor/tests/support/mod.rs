@@ -66,7 +66,7 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
         )
     };
     let mut market_commit = commit_leaves(markets.into_iter().map(hash_market).collect());
-    if snapshot[8] == 2 {
+    if snapshot[8] >= 2 {
         let extend_root = |root: &mut [u8], prefix: &[u8], suffix: &[u8]| {
             root.copy_from_slice(&hash_bytes(&[prefix, root, suffix].concat()))
         };
@@ -74,7 +74,12 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
         if !policies.is_empty() {
             extend_root(&mut market_commit[4..], b"mesa-policies", &commit_leaves(policies));
         }
-        let governance = &remaining[4..];
+        let (length, remaining) = remaining.split_first_chunk().unwrap();
+        let (governance, trade_sequences) = remaining.split_at(u32::from_le_bytes(*length) as usize);
+        if let Some(records) = trade_sequences.get(4..) {
+            let commit = commit_leaves(records.as_chunks().0.to_vec());
+            extend_root(&mut commits[112..144], b"mesa-trade-sequences", &commit);
+        }
         if let Some(&member_count) = governance.get(20) {
             let (set, approvals) = governance.split_at(governance.len() - 4 - 40 * usize::from(member_count));
             let hashes = encode![hash_bytes(&approvals[4..]), hash_bytes(&[b"mesa-set", set].concat())];

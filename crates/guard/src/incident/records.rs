@@ -29,6 +29,7 @@ pub enum RecordKey {
     Seat { market: u32, index: u32 },
     Order { market: u32, index: u32 },
     Policy(u32),
+    TradeSequence(u32),
 }
 
 impl RecordKey {
@@ -37,6 +38,7 @@ impl RecordKey {
             Table::Wallets => Self::Wallet(index),
             Table::Accounts => Self::Account(index),
             Table::Policies => Self::Policy(index),
+            Table::TradeSequences => Self::TradeSequence(index),
             Table::Assets => Self::Asset(index),
             Table::Holds => Self::Hold(index),
             Table::Markets => Self::Market(index),
@@ -52,7 +54,7 @@ impl RecordKey {
             Self::Account(id) => Resource::Account(AccountId(id)),
             Self::Asset(id) => Resource::Asset(AssetId(id)),
             Self::Hold(_) => Resource::HOLDS,
-            Self::Policy(_) => Resource::REGISTRY,
+            Self::Policy(_) | Self::TradeSequence(_) => Resource::REGISTRY,
             Self::Market(market) | Self::Seat { market, .. } | Self::Order { market, .. } => {
                 Resource::Market(MarketId(market))
             }
@@ -69,6 +71,7 @@ impl RecordKey {
             Self::Wallet(index) => get_bytes(&tables.wallets, index),
             Self::Account(index) => get_bytes(&tables.accounts, index),
             Self::Asset(index) => get_bytes(&tables.assets, index),
+            Self::TradeSequence(_) => None,
             Self::Policy(index) => get_bytes(&tables.policies, index),
             Self::Hold(index) => get_bytes(&tables.holds, index),
             Self::Market(id) => get_market(id).map(|tables| bytemuck::bytes_of(&tables.market)),
