@@ -7,6 +7,7 @@ import pytest
 from conftest import REPOSITORY
 
 from mesa_client import Client, Wallet, encode_address, instructions, is_applied, parse_wallet
+from mesa_client.models import InheritedWallets
 
 VECTORS = json.loads((REPOSITORY / "docs/address-vectors.json").read_bytes())
 
@@ -40,10 +41,10 @@ async def test_address_is_paid_on_its_own_chain_only(client: Client, alice: Wall
 
 def test_a_restored_chain_accepts_only_the_addresses_of_archived_wallets() -> None:
     old_chain, new_chain = "01" * 32, "02" * 32
-    name = "next, with the addresses of 0303030303:9 0101010101:5, after height 9"
-    assert parse_wallet(new_chain, encode_address(old_chain, 4), name) == 4
+    inherited = [InheritedWallets("0303030303", 9), InheritedWallets("0101010101", 5)]
+    assert parse_wallet(new_chain, encode_address(old_chain, 4), inherited) == 4
     with pytest.raises(ValueError, match="another chain"):
-        parse_wallet(new_chain, encode_address(old_chain, 5), name)
-    assert parse_wallet(new_chain, "4", name) == 4
+        parse_wallet(new_chain, encode_address(old_chain, 5), inherited)
+    assert parse_wallet(new_chain, "4", inherited) == 4
     with pytest.raises(ValueError, match="use the wallet's address"):
-        parse_wallet(new_chain, "5", name)
+        parse_wallet(new_chain, "5", inherited)

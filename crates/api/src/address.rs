@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32, Hrp};
+use mesa_types::predecessor::InheritedWallets;
 use mesa_types::{ChainId, WalletId};
 
 const HUMAN_READABLE_PART: Hrp = Hrp::parse_unchecked("mesa");
@@ -126,45 +127,40 @@ impl FromStr for WalletName {
 
 /// Returns the chain from which `genesis` was restored.
 pub fn parse_predecessor(genesis: &mesa_types::Genesis) -> Option<ChainId> {
-    genesis.name.rsplit_once(" of chain ")?.1.split_once(" with result ")?.0.parse().ok()
+    genesis.get_predecessor_tip().map(|tip| tip.chain_id)
 }
 
 /// The wallets that a restored chain took over from its predecessors, whose addresses stay valid.
 ///
-/// The genesis `name` lists each predecessor's chain prefix and its wallet count at the restore. A higher id was opened
+/// The genesis lists each predecessor's chain prefix and its wallet count at the restore. A higher id was opened
 /// in a block that the restore lost, and may now be someone else's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct InheritedAddresses(Vec<([u8; CHAIN_PREFIX_BYTES], u32)>);
+pub struct InheritedAddresses(Vec<InheritedWallets>);
 
 impl InheritedAddresses {
-    const NAME_MARKER: &str = ", with the addresses of ";
-
-    /// Reads the list in the `name` of a genesis.
-    pub fn from_name(name: &str) -> Self {
-        let parse_entry = |entry: &str| {
-            let (prefix, wallet_count) = entry.split_once(':')?;
-            Some((hex::FromHex::from_hex(prefix).ok()?, wallet_count.parse().ok()?))
-        };
-        let list = name.rsplit_once(Self::NAME_MARKER).and_then(|(_, suffix)| suffix.split_once(','));
-        Self(list.and_then(|(list, _)| list.split(' ').map(parse_entry).collect()).unwrap_or_default())
+    /// Reads the list in `genesis`.
+    pub fn from_genesis(genesis: &mesa_types::Genesis) -> Self {
+        Self(genesis.list_inherited_wallets())
     }
 
-    /// Returns the part of a successor's `name` that adds the first `wallet_count` wallets of `chain_id` to the list.
-    pub fn format_with(mut self, chain_id: &ChainId, wallet_count: u32) -> String {
-        self.0.push((WalletAddress::new(chain_id, WalletId(0)).chain_prefix, wallet_count));
-        let entries = self.0.iter().map(|(prefix, count)| format!("{}:{count}", hex::encode(prefix)));
-        format!("{}{},", Self::NAME_MARKER, Vec::from_iter(entries).join(" "))
+    /// Adds the first `wallet_count` wallets of `chain_id` to the list.
+    pub fn with_chain(mut self, chain_id: ChainId, wallet_count: u32) -> Self {
+        self.0.push(InheritedWallets { chain_prefix: chain_id.into(), wallet_count });
+        self
     }
 
     /// Like [`WalletName::resolve_wallet`], and also accepts an inherited address. It refuses a plain id that a restore may have given to another wallet.
     pub fn resolve_wallet(&self, chain_id: &ChainId, name: WalletName) -> Result<WalletId, AddressError> {
         match name {
             WalletName::Address(WalletAddress { chain_prefix, wallet })
-                if self.0.iter().any(|(prefix, count)| *prefix == chain_prefix && wallet.0 < *count) =>
+                if self
+                    .0
+                    .iter()
+                    .any(|chain| chain.chain_prefix.0 == chain_prefix && wallet.0 < chain.wallet_count) =>
             {
                 Ok(wallet)
             }
-            WalletName::Id(wallet) if self.0.iter().any(|(_, count)| wallet.0 >= *count) => {
+            WalletName::Id(wallet) if self.0.iter().any(|chain| wallet.0 >= chain.wallet_count) => {
                 Err(AddressError::ReusedId(wallet))
             }
             _ => name.resolve_wallet(chain_id),
@@ -178,23 +174,14 @@ mod tests {
 
     #[test]
     fn two_restores_keep_only_the_addresses_of_archived_wallets() {
-        let (chains, mut name) = ([1, 2, 3, 4].map(|byte| ChainId([byte; 32])), "first".to_owned());
-        for (chain_id, wallet_count) in chains.iter().zip([5, 8]) {
-            name = format!(
-                "next{} after height 9",
-                InheritedAddresses::from_name(&name).format_with(chain_id, wallet_count)
-            );
-        }
+        let chains = [1, 2, 3, 4].map(|byte| ChainId([byte; 32]));
+        let inherited = InheritedAddresses::default().with_chain(chains[0], 5).with_chain(chains[1], 8);
         let count_accepted = |chain_id| {
             let names = (0..10).map(|id| WalletName::Address(WalletAddress::new(&chain_id, WalletId(id))));
-            names
-                .flat_map(|address| InheritedAddresses::from_name(&name).resolve_wallet(&chains[2], address))
-                .count()
+            names.flat_map(|address| inherited.resolve_wallet(&chains[2], address)).count()
         };
         assert_eq!(chains.map(count_accepted), [5, 8, 10, 0]);
-        let resolve_id = |id| {
-            InheritedAddresses::from_name(&name).resolve_wallet(&chains[2], WalletName::Id(WalletId(id)))
-        };
+        let resolve_id = |id| inherited.resolve_wallet(&chains[2], WalletName::Id(WalletId(id)));
         assert_eq!([4, 5].map(resolve_id), [Ok(WalletId(4)), Err(AddressError::ReusedId(WalletId(5)))]);
     }
 

@@ -8,9 +8,8 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::InheritedAddresses;
 use mesa_storage::{DataDirectory, HistoryReader, LogRecord, Snapshot, SnapshotHeader};
-use mesa_types::genesis::RULES_VERSION_MARKER;
+use mesa_types::predecessor::InheritedWallets;
 use mesa_types::state::StateTables;
 use mesa_types::{ChainId, Genesis, Hash, Slot, ValidatorSet};
 use mesa_validator::node_parts::{NodeSettings, build_store_config, read_genesis};
@@ -74,12 +73,18 @@ pub fn write_successor_genesis(
         (0..).zip(set.members).filter(|(_, member)| member.info.stake > 0).unzip();
     let has_changed_peers = !previous_validator_ids.iter().copied().eq(0..previous.validators.len() as u16)
         || members.iter().any(|member| !member.address.is_empty());
-    let addresses = InheritedAddresses::from_name(&previous.name)
-        .format_with(&previous_chain_id, tables.wallets.len() as u32);
+    let mut chains = previous.list_inherited_wallets();
+    chains.push(InheritedWallets {
+        chain_prefix: previous_chain_id.into(),
+        wallet_count: tables.wallets.len() as u32,
+    });
+    let addresses =
+        Vec::from_iter(chains.iter().map(|chain| format!("{}:{}", chain.chain_prefix, chain.wallet_count)))
+            .join(" ");
     let genesis = Genesis {
         name: format!(
-            "{name}{addresses} after height {height} of chain {previous_chain_id} with result {result_hash}\
-             {RULES_VERSION_MARKER}{rules_version}"
+            "{name}, with the addresses of {addresses}, after height {height} of chain {previous_chain_id} with result {result_hash} \
+             under rules version {rules_version}"
         ),
         validators: members.iter().map(|member| member.info.clone()).collect(),
         state_hash: mesa_ledger::compute_state_hash(&tables),

@@ -121,7 +121,7 @@ impl Client {
 
     /// Returns the id of the wallet, unless `name` is an address of another chain.
     pub fn resolve_wallet(&self, name: WalletName) -> Result<WalletId, AddressError> {
-        InheritedAddresses::from_name(&self.0.genesis.genesis.name)
+        InheritedAddresses::from_genesis(&self.0.genesis.genesis)
             .resolve_wallet(&self.0.genesis.chain_id, name)
     }
 

@@ -239,7 +239,7 @@ impl Pacing {
 #[cfg(test)]
 mod tests {
     use mesa_crypto::ValidatorKeys;
-    use mesa_types::genesis::{GENESIS_VERSION, SignatureScheme};
+    use mesa_types::genesis::SignatureScheme;
     use mesa_types::{Genesis, Hash};
 
     use super::*;
@@ -248,7 +248,9 @@ mod tests {
     fn silent_peer_is_late_and_windows_are_due_while_the_clock_is_stopped() {
         let scheme = SignatureScheme::Ed25519;
         let protocol = Protocol::new(&Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "pacing".into(),
             state_hash: Hash::ZERO,
             scheme,

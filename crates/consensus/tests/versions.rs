@@ -145,8 +145,8 @@ fn another_forks_leader_does_not_displace_the_block_of_a_slot() {
 }
 
 #[test]
-fn a_first_block_is_acked_only_with_the_version_of_the_genesis_or_else_of_the_build() {
-    for (name, expected) in [("new", *RULES_VERSIONS.end()), ("restored under rules version 2", 2)] {
+fn a_first_block_is_acked_only_with_the_version_of_the_genesis() {
+    for (name, expected) in [("new", 4), ("restored under rules version 2", 2)] {
         let genesis = Genesis { name: name.into(), ..build_genesis(SignatureScheme::Ed25519, &[1; 4]) };
         let is_acked = |&rules_version: &u8| {
             let mut harness = Harness::from_genesis(genesis.clone(), |_| ()).finish_start();

@@ -6,7 +6,6 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
-use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::{Genesis, Hash, SignatureScheme, SigningDomain, ValidatorId};
 
 /// Prints the median of `repeat_count` runs, and returns the last result.
@@ -33,7 +32,9 @@ fn main() {
         println!("{scheme:?}, {validator_count} validators");
         let keys: Vec<_> = (0..validator_count).map(|_| ValidatorKeys::new(SigningKey::generate())).collect();
         let genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "benchmark".into(),
             state_hash: Hash::ZERO,
             scheme,

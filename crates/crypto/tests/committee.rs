@@ -2,7 +2,6 @@
 
 use mesa_crypto::{Committee, CommitteeError, QuorumError, SignatureShare, ValidatorKeys};
 use mesa_types::confirmation::SignatureData;
-use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::signing::BlsSignature;
 use mesa_types::{
     BlockId, Confirmation, Genesis, Hash, PublicKey, QuorumSignature, SignatureScheme, SignerSet,
@@ -20,7 +19,9 @@ fn get_keys(index: u16) -> ValidatorKeys {
 /// Validator `i` of 12 has stake `i + 1`: the total is 78 and a quorum is 53.
 fn build_genesis(scheme: SignatureScheme) -> Genesis {
     Genesis {
-        version: GENESIS_VERSION,
+        version: 1,
+        rules_version: None,
+        predecessor: None,
         name: "test".into(),
         state_hash: Hash::ZERO,
         scheme,

@@ -102,6 +102,8 @@ fn main() {
     let scheme = SignatureScheme::Ed25519;
     let genesis = Genesis {
         version: 1,
+        rules_version: None,
+        predecessor: None,
         name: "loopback".into(),
         state_hash: Hash::ZERO,
         scheme,

@@ -257,7 +257,7 @@ impl Router {
 #[cfg(test)]
 mod tests {
     use mesa_crypto::ValidatorKeys;
-    use mesa_types::genesis::{GENESIS_VERSION, SignatureScheme};
+    use mesa_types::genesis::SignatureScheme;
     use mesa_types::{Genesis, Hash};
 
     use super::*;
@@ -274,7 +274,9 @@ mod tests {
     fn deferred_message_leaves_once_with_the_next_batch_or_broadcast() {
         let scheme = SignatureScheme::Ed25519;
         let genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "routing".into(),
             state_hash: Hash::ZERO,
             scheme,

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use mesa_overlay::{MAX_FULL_MESH_VALIDATORS, derive_parameters};
-use mesa_types::block::MAX_BLOCK_BYTES;
+use mesa_types::block::{MAX_BLOCK_BYTES, MAX_SUPPORTED_RULES_VERSION};
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::{Genesis, Hash, SignatureScheme, ValidatorInfo};
 use mesa_validator::Tuning;
@@ -59,6 +59,8 @@ impl ChainParameters {
         let epoch_length_windows = (ROTATIONS_PER_EPOCH * validators.len() as u64).max(MIN_EPOCH_WINDOWS);
         let genesis = Genesis {
             version: GENESIS_VERSION,
+            rules_version: Some(MAX_SUPPORTED_RULES_VERSION),
+            predecessor: None,
             name: self.name.clone().unwrap_or_else(|| "mesa".to_owned()),
             state_hash,
             scheme: self.get_scheme(validators.len()),

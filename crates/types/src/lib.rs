@@ -14,6 +14,7 @@ pub mod instruction;
 pub mod limits;
 pub mod merkle;
 mod policy;
+pub mod predecessor;
 pub mod receipt;
 mod receipt_proof;
 pub mod signing;

@@ -40,6 +40,7 @@ pub enum SigningDomain {
     Reply = 7,
     Change = 8,
     Height = 9,
+    Retirement = 10,
 }
 
 /// Builds the bytes that a key signs. `digest` is keyed with the chain id.

@@ -38,7 +38,7 @@ pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
     let version = genesis.get_initial_rules_version();
     anyhow::ensure!(
         (1..=mesa_types::block::MAX_SUPPORTED_RULES_VERSION).contains(&version),
-        "the genesis name has rules version {version}, which this build does not support"
+        "the genesis has rules version {version}, which this build does not support"
     );
     Ok(genesis)
 }
@@ -214,7 +214,6 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use mesa_crypto::SigningKey;
-    use mesa_types::genesis::GENESIS_VERSION;
 
     use super::*;
 
@@ -224,7 +223,9 @@ mod tests {
             ValidatorKeys::new(SigningKey::from_seed([seed; 32])).to_validator_info(1, SignatureScheme::Bls)
         };
         let mut genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "test".into(),
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Bls,

@@ -2,8 +2,11 @@
 
 import re
 import struct
+from collections.abc import Sequence
 
 import bech32
+
+from .models import InheritedWallets
 
 _HUMAN_READABLE_PART = "mesa"
 _TEXT_PREFIX = "mesa1"
@@ -21,16 +24,14 @@ def encode_address(chain_id: str, wallet: int) -> str:
     return bech32.bech32_encode(_HUMAN_READABLE_PART, bech32.convertbits(payload, 8, 5) or [])
 
 
-def parse_wallet(chain_id: str, text: str, genesis_name: str = "") -> int:
+def parse_wallet(chain_id: str, text: str, inherited: Sequence[InheritedWallets] = ()) -> int:
     """Returns the id in an address of the chain or in a decimal number. Raises `ValueError` otherwise.
 
-    The `genesis_name` of a restored chain lists the addresses that it inherited. Higher ids are refused.
+    A successor chain also accepts the addresses of its `inherited` wallets. Higher ids are refused.
     """
-    _, marker, suffix = genesis_name.rpartition(", with the addresses of ")
-    inherited = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
     address = text.strip().lower()
     if re.fullmatch("[0-9]{1,10}", address) and int(address) < _WALLET_ID_LIMIT:
-        if any(int(address) >= int(count) for _, count in inherited):
+        if any(int(address) >= chain.wallet_count for chain in inherited):
             raise ValueError(
                 f"wallet id {address} may have been someone else's before this chain was restored;"
                 " use the wallet's address"
@@ -49,7 +50,9 @@ def parse_wallet(chain_id: str, text: str, genesis_name: str = "") -> int:
     version, chain_prefix, wallet = _PAYLOAD.unpack(bytes(bech32.convertbits(groups, 5, 8) or []))
     if version != _FORMAT_VERSION:
         raise ValueError(f"address {address!r} has version {version}, expected {_FORMAT_VERSION}")
-    is_inherited = any(prefix == chain_prefix.hex() and wallet < int(count) for prefix, count in inherited)
+    is_inherited = any(
+        chain.chain_prefix == chain_prefix.hex() and wallet < chain.wallet_count for chain in inherited
+    )
     if not is_inherited and not bytes.fromhex(chain_id).startswith(chain_prefix):
         raise ValueError(
             f"address {address} belongs to another chain, whose id starts with {chain_prefix.hex()},"

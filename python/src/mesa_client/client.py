@@ -127,8 +127,9 @@ class Client:
 
     def parse_wallet(self, wallet: int | str) -> int:
         """Returns the id that an address of this chain or an id names. Raises `ValueError` otherwise."""
-        name = self.genesis.genesis.name
-        return parse_wallet(self.genesis.chain_id, wallet, name) if isinstance(wallet, str) else wallet
+        if not isinstance(wallet, str):
+            return wallet
+        return parse_wallet(self.genesis.chain_id, wallet, self.genesis.genesis.list_inherited_wallets())
 
     async def _call_and_check(
         self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[Committee, T], U]

@@ -3,6 +3,7 @@
 Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
 """
 
+import re
 from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct, field
@@ -77,7 +78,42 @@ class Validator(Struct):
     bls: BlsIdentity | None = None
 
 
-class Genesis(Struct):
+class InheritedWallets(Struct):
+    """The wallets that an earlier chain had when it ended. Their addresses stay valid."""
+
+    chain_prefix: str
+    wallet_count: int
+
+
+class StakedKey(Struct):
+    stake: int
+    key: str
+
+
+class RetirementQuorum(Struct):
+    chain_id: str
+    required_stake: int
+    members: list[StakedKey]
+
+
+class PredecessorTip(Struct):
+    """The chain that a successor continues, and its last block."""
+
+    chain_id: str
+    height: int
+    result_hash: str
+
+
+class Predecessor(PredecessorTip):
+    slot: int
+    block_id: str
+    block_time_ms: int
+    inherited_wallets: list[InheritedWallets]
+    retirement_quorums: list[RetirementQuorum]
+    destroyed_keys: list[str]
+
+
+class Genesis(Struct, omit_defaults=True):
     """The content of `genesis.json`."""
 
     version: int
@@ -89,6 +125,24 @@ class Genesis(Struct):
     epoch_length_windows: int
     max_block_bytes: int
     validators: list[Validator]
+    rules_version: int | None = None
+    predecessor: Predecessor | None = None
+
+    def get_predecessor_tip(self) -> PredecessorTip | None:
+        """Returns the chain that this one continues. Version 1 states it in `name`."""
+        if self.version > 1:
+            return self.predecessor
+        pattern = ".* after height ([0-9]+) of chain ([0-9a-f]{64}) with result ([0-9a-f]{64})"
+        match = re.match(pattern, self.name, re.DOTALL)
+        return PredecessorTip(match[2], int(match[1]), match[3]) if match else None
+
+    def list_inherited_wallets(self) -> list[InheritedWallets]:
+        """Lists the wallets of every earlier chain, oldest chain first. Version 1 states them in `name`."""
+        if self.version > 1:
+            return self.predecessor.inherited_wallets if self.predecessor else []
+        _, marker, suffix = self.name.rpartition(", with the addresses of ")
+        entries = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
+        return [InheritedWallets(prefix, int(count)) for prefix, count in entries]
 
 
 class GenesisInfo(_Model):

@@ -13,6 +13,7 @@ from .models import (
     Commitment,
     Context,
     Genesis,
+    Predecessor,
     Receipt,
     ReceiptProof,
     Response,
@@ -40,6 +41,28 @@ _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
 
+def _encode_predecessor(predecessor: Predecessor) -> bytes:
+    parts = [
+        decode_hex("chain_id", predecessor.chain_id, 32),
+        struct.pack("<QQ", predecessor.height, predecessor.slot),
+        decode_hex("block_id", predecessor.block_id, 32),
+        decode_hex("result_hash", predecessor.result_hash, 32),
+        struct.pack("<QI", predecessor.block_time_ms, len(predecessor.inherited_wallets)),
+    ]
+    for chain in predecessor.inherited_wallets:
+        parts += [decode_hex("chain_prefix", chain.chain_prefix, 5), struct.pack("<I", chain.wallet_count)]
+    parts.append(struct.pack("<I", len(predecessor.retirement_quorums)))
+    for quorum in predecessor.retirement_quorums:
+        parts.append(decode_hex("chain_id", quorum.chain_id, 32))
+        parts.append(struct.pack("<QI", quorum.required_stake, len(quorum.members)))
+        parts += [
+            struct.pack("<Q", member.stake) + decode_hex("key", member.key, 32) for member in quorum.members
+        ]
+    parts.append(struct.pack("<I", len(predecessor.destroyed_keys)))
+    parts += [decode_hex("destroyed key", key, 32) for key in predecessor.destroyed_keys]
+    return b"".join(parts)
+
+
 def compute_chain_id(genesis: Genesis) -> str:
     """Computes the chain id (specification, section 6)."""
     try:
@@ -53,6 +76,10 @@ def compute_chain_id(genesis: Genesis) -> str:
             ),
         ]
         parts += map(encode_validator, genesis.validators)
+        if genesis.version > 1 or genesis.rules_version is not None or genesis.predecessor is not None:
+            parts.append(struct.pack("<B?", genesis.rules_version or 0, genesis.predecessor is not None))
+        if genesis.predecessor is not None:
+            parts.append(_encode_predecessor(genesis.predecessor))
     except (ValueError, struct.error) as error:
         raise InvalidResponseError(f"genesis is invalid: {error}") from None
     return hash_bytes(b"".join(parts)).hex()

@@ -514,8 +514,7 @@ mod tests {
         use mesa_api::{InheritedAddresses, WalletAddress};
 
         let [chain_id, previous_chain_id] = [0, 1].map(|byte| mesa_types::ChainId([byte; 32]));
-        let inherited_addresses =
-            InheritedAddresses::from_name(&InheritedAddresses::default().format_with(&previous_chain_id, 10));
+        let inherited_addresses = InheritedAddresses::default().with_chain(previous_chain_id, 10);
         let catalog = Catalog { chain_id, inherited_addresses, assets: Vec::new(), markets: Vec::new() };
         let parse = |text: &str| parse_wallet_list(text, &catalog).map_err(|error| format!("{error:#}"));
         assert_eq!(

@@ -80,7 +80,7 @@ impl Catalog {
     fn new(client: &Client, assets: Vec<AssetInfo>, markets: Vec<MarketInfo>) -> Self {
         Self {
             chain_id: client.get_genesis().chain_id,
-            inherited_addresses: InheritedAddresses::from_name(&client.get_genesis().genesis.name),
+            inherited_addresses: InheritedAddresses::from_genesis(&client.get_genesis().genesis),
             assets,
             markets,
         }

@@ -58,15 +58,14 @@ fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
     Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
 }
 
-/// Lists `direct_predecessor`, and the earlier chains that have journals in `root`. The `genesis_name` of chain
-/// `chain_id` has only the prefixes of their addresses.
+/// Lists `direct_predecessor`, and the earlier chains that have journals in `root`. The `inherited_addresses` of chain
+/// `chain_id` have only the prefixes of their ids.
 fn list_predecessors(
     root: &Path,
     chain_id: ChainId,
     direct_predecessor: Option<ChainId>,
-    genesis_name: &str,
+    inherited_addresses: &InheritedAddresses,
 ) -> anyhow::Result<Vec<ChainId>> {
-    let inherited_addresses = InheritedAddresses::from_name(genesis_name);
     let is_earlier = |id: &ChainId| {
         let address = WalletName::Address(WalletAddress::new(id, WalletId(0)));
         ![Some(chain_id), direct_predecessor].contains(&Some(*id))
@@ -93,7 +92,12 @@ impl NetworkArguments {
         let directory = directory.context("the user has no home directory; set --state-dir")?;
         let (root, chain_id) = (std::path::absolute(directory)?, client.get_genesis().chain_id);
         let genesis = &client.get_genesis().genesis;
-        let predecessors = list_predecessors(&root, chain_id, parse_predecessor(genesis), &genesis.name)?;
+        let predecessors = list_predecessors(
+            &root,
+            chain_id,
+            parse_predecessor(genesis),
+            &InheritedAddresses::from_genesis(genesis),
+        )?;
         StateDirectory::open(&root, chain_id, &predecessors)
     }
 
@@ -136,8 +140,10 @@ mod tests {
         let (root, chain_ids) = (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|byte| ChainId([byte; 32])));
         chain_ids.iter().for_each(|id| std::fs::create_dir(root.path().join(id.to_string())).unwrap());
         let [first, second, current, _unrelated] = chain_ids;
-        let second_name = InheritedAddresses::default().format_with(&first, 4);
-        let name = InheritedAddresses::from_name(&second_name).format_with(&second, 4);
-        assert_eq!(list_predecessors(root.path(), current, Some(second), &name).unwrap(), [second, first]);
+        let inherited = InheritedAddresses::default().with_chain(first, 4).with_chain(second, 4);
+        assert_eq!(
+            list_predecessors(root.path(), current, Some(second), &inherited).unwrap(),
+            [second, first]
+        );
     }
 }

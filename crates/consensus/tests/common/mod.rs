@@ -10,7 +10,6 @@ use mesa_consensus::window::get_window;
 use mesa_consensus::*;
 use mesa_crypto::{Committee, ValidatorKeys};
 use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
-use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::*;
 
 pub const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls];
@@ -23,7 +22,9 @@ fn build_keys(validator: u16) -> ValidatorKeys {
 
 pub fn build_genesis(scheme: SignatureScheme, stakes: &[u64]) -> Genesis {
     Genesis {
-        version: GENESIS_VERSION,
+        version: 1,
+        rules_version: None,
+        predecessor: None,
         name: "test".to_owned(),
         state_hash: Hash::ZERO,
         scheme,

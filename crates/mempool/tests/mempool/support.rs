@@ -10,7 +10,7 @@ use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, LeaderView, Proposal
 use mesa_crypto::{Committee, ValidatorKeys};
 use mesa_mempool::*;
 use mesa_types::block::{Entries, MAX_BLOCK_BYTES};
-use mesa_types::genesis::{GENESIS_VERSION, Genesis, SignatureScheme};
+use mesa_types::genesis::{Genesis, SignatureScheme};
 use mesa_types::state::Wallet;
 use mesa_types::*;
 
@@ -79,7 +79,9 @@ impl Network {
     pub fn new(validator_count: u8, rules_version: u8) -> Self {
         let keys = Vec::from_iter((0..validator_count).map(|index| ValidatorKeys::from_seed([index; 32])));
         let genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "test".into(),
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Ed25519,

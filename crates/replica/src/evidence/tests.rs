@@ -3,7 +3,6 @@ use std::time::Duration;
 
 use mesa_consensus::{Ack, BlockCertificate, Input, Message, PartialSignature, Signed, Statement, Veto};
 use mesa_crypto::{Committee, ValidatorKeys};
-use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::{
     BlockHeader, BlockId, Confirmation, Genesis, Hash, QuorumSignature, SignatureScheme, SigningDomain, Slot,
     ValidatorId, Vote,
@@ -24,7 +23,9 @@ impl Network {
     fn new(name: &str, scheme: SignatureScheme) -> Self {
         let keys: Vec<_> = (1..=4).map(|seed| ValidatorKeys::from_seed([seed; 32])).collect();
         let genesis = Genesis {
-            version: GENESIS_VERSION,
+            version: 1,
+            rules_version: None,
+            predecessor: None,
             name: name.into(),
             state_hash: Hash::ZERO,
             scheme,

@@ -157,6 +157,8 @@ impl TestChain {
         tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
         let genesis = Genesis {
             version: 1,
+            rules_version: None,
+            predecessor: None,
             name: name.into(),
             state_hash: mesa_ledger::compute_state_hash(&tables),
             scheme: SignatureScheme::Ed25519,

@@ -82,6 +82,8 @@ impl TestChain {
         let mut chain = Chain::new(PROFILE.wallet_count, configure);
         let genesis = Genesis {
             version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "test".into(),
             state_hash: chain.result.state_hash,
             scheme: SignatureScheme::Ed25519,

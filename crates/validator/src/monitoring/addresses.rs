@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_api::{InheritedAddresses, WalletAddress, WalletName};
+use mesa_api::{WalletAddress, WalletName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -25,7 +25,7 @@ async fn resolve_wallet(
     State(monitor): State<Arc<Monitor>>,
     Query(query): Query<WalletQuery>,
 ) -> Json<Value> {
-    let (chain_id, inherited) = (&monitor.node.chain_id, InheritedAddresses::from_name(&monitor.chain_name));
+    let (chain_id, inherited) = (&monitor.node.chain_id, &monitor.inherited_addresses);
     // The page shows this chain's wallets and pays none, so every id is accepted.
     let resolve_name = |name| match name {
         WalletName::Id(wallet) => Ok(wallet),

@@ -41,6 +41,7 @@ pub(crate) struct Monitor {
     sources: MetricSources,
     evidence: EvidenceStore,
     chain_name: String,
+    inherited_addresses: mesa_api::InheritedAddresses,
     mempool_capacity: usize,
     window_timeout: Duration,
     finding_tracker: Mutex<FindingTracker>,
@@ -60,6 +61,7 @@ impl Monitor {
             tracker: ConditionTracker::new(node.clone(), server.clone(), genesis, mempool_capacity),
             evidence: EvidenceStore::new(directory.get_path()),
             chain_name: genesis.name.clone(),
+            inherited_addresses: mesa_api::InheritedAddresses::from_genesis(genesis),
             window_timeout: Duration::from_millis(genesis.window_timeout_ms),
             finding_tracker: Mutex::default(),
             sources: MetricSources {

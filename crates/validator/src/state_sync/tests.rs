@@ -49,6 +49,8 @@ impl Chain {
         let keys = ValidatorKeys::new(SigningKey::from_seed([1; 32]));
         let genesis = Genesis {
             version: 1,
+            rules_version: None,
+            predecessor: None,
             name: "sync".into(),
             state_hash: Hash::ZERO,
             scheme: SignatureScheme::Ed25519,
