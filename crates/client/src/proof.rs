@@ -53,7 +53,7 @@ pub(crate) fn verify_result(
     Ok((result, Context { slot: header.slot, height: header.height, commitment }))
 }
 
-pub(crate) fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
+fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
     let (global, tables) = bytes.split_at_checked(size_of::<Global>())?;
     let [wallets, accounts, assets, holds, markets] =
         bytemuck::try_pod_read_unaligned::<[TableCommitment; 5]>(tables).ok()?;
@@ -132,6 +132,20 @@ fn decode_proven_receipts(bytes: &[u8], receipts_hash: Hash) -> Option<ReceiptLi
 }
 
 impl Client {
+    /// Reads and verifies the proof of `account`. The caller verifies its other parts against the returned commitment.
+    pub(crate) async fn read_account_proof(
+        &self,
+        connection: &Connection,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<(Context, AccountProofInfo, StateCommitment), ClientError> {
+        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+        let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
+        let commitment = decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it");
+        Ok((context, proof, commitment))
+    }
+
     /// Reads an account and checks its proof. A validator that sends an invalid proof is skipped.
     pub async fn get_verified_balance(
         &self,
@@ -195,17 +209,9 @@ impl Client {
         account: AccountId,
         options: ReadOptions,
     ) -> Result<Response<Wallet>, ClientError> {
-        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
-        let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
-        let wallets =
-            decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").wallets;
-        let error = || {
-            ClientError::InvalidProof(
-                "owner is missing, as on release 0.3.0; ask an upgraded validator".into(),
-            )
-        };
-        let owner = proof.owner.ok_or_else(error)?;
+        let (context, proof, StateCommitment { wallets, .. }) =
+            self.read_account_proof(connection, account, options).await?;
+        let owner = proof.owner.ok_or_else(|| ClientError::InvalidProof("owner is missing".into()))?;
         let record = bytemuck::try_pod_read_unaligned::<Wallet>(&owner.record.0).ok().filter(|_| {
             let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
             owner.path.compute_root(wallet.0, leaf) == wallets.root
@@ -277,12 +283,8 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<Global>, ClientError> {
         // Every chain has an account, and each account proof holds the global record.
-        let account = AccountId(0);
-        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
-        let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
-        let value = decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it").global;
-        Ok(Response { context, value })
+        let (context, _, commitment) = self.read_account_proof(connection, AccountId(0), options).await?;
+        Ok(Response { context, value: commitment.global })
     }
 
     pub(crate) async fn read_proven_receipt(

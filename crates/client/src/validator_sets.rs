@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mesa_api::methods::GetSetProofs;
-use mesa_api::{ErrorCode, GenesisInfo, ResultProof};
+use mesa_api::{GenesisInfo, ResultProof};
 use mesa_crypto::{Committee, SetHistory};
 use mesa_types::{Hash, SetProof, Slot};
 use parking_lot::Mutex;
@@ -21,12 +21,7 @@ impl Connection {
         let mut has_new_set = false;
         loop {
             let first_number = history.get_latest().get_set().number.saturating_add(1);
-            let proofs = match self.call(&GetSetProofs { first_number }).await {
-                // The node's build predates validator changes.
-                Err(error) if error.get_code() == Some(ErrorCode::MethodNotFound) => Vec::new(),
-                response => response?.value,
-            };
-            for bytes in proofs {
+            for bytes in self.call(&GetSetProofs { first_number }).await?.value {
                 let proof = SetProof::decode(&bytes.0)
                     .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
                 history

@@ -32,7 +32,7 @@ def _split_table(data: bytes, count: int, record_size: int) -> tuple[list[bytes]
 def verify_catalog(proof: AccountProof) -> Catalog:
     """Returns the assets and markets of a `proof` that `verify_account_proof` has accepted."""
     if proof.catalog is None:
-        raise InvalidProofError("proof is invalid: catalog is missing, as on a validator of release 0.3.0")
+        raise InvalidProofError("proof is invalid: catalog is missing")
     asset_count, expected_assets_root, market_count, expected_markets_root = _STATE.unpack(proof.state)
     assets, rest = _split_table(proof.catalog, asset_count, _ASSET.size)
     markets, rest = _split_table(rest, market_count, _MARKET.size)

@@ -52,15 +52,9 @@ class Verifier:
         committee = committee or self.committee
         while True:
             number = len(committee.sets)
-            try:
-                response = await connection.call_method(
-                    "getSetProofs", {"firstNumber": number}, Response[list[bytes]], 0
-                )
-            except RpcError as error:
-                # The node's build predates validator changes.
-                if error.name == "method_not_found":
-                    return
-                raise
+            response = await connection.call_method(
+                "getSetProofs", {"firstNumber": number}, Response[list[bytes]], 0
+            )
             if not response.value:
                 return
             committee.add_set_proofs(number, response.value)

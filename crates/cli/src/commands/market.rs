@@ -1,10 +1,10 @@
 //! `mesa market`: lists and creates markets.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use mesa_types::Instruction;
 
 use crate::output::OutputFormat;
-use crate::user::catalog::{Catalog, UNPROVEN_MARKETS_ERROR, parse_positive_amount};
+use crate::user::catalog::{Catalog, parse_positive_amount};
 use crate::user::execution::SignerArguments;
 use crate::user::format::format_table;
 use crate::user::network::NetworkArguments;
@@ -42,8 +42,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
     run_future(async {
         match command {
             Command::List => {
-                let (catalog, is_proven) = Catalog::read_with_proof(&network.connect_client().await?).await?;
-                ensure!(is_proven, UNPROVEN_MARKETS_ERROR);
+                let catalog = Catalog::read_verified(&network.connect_client().await?).await?;
                 let rows = catalog.markets.iter().map(|market| {
                     let lot = catalog.format_funds(market.base_asset, market.lot_size);
                     let tick = catalog.format_funds(market.quote_asset, market.tick_size);

@@ -11,7 +11,7 @@ use mesa_types::{Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, 
 
 use crate::output::OutputFormat;
 use crate::user::amount::{format_amount, parse_amount};
-use crate::user::catalog::{Catalog, FundsArguments, UNPROVEN_MARKETS_ERROR};
+use crate::user::catalog::{Catalog, FundsArguments};
 use crate::user::execution::{Sender, SignerArguments, parse_duration};
 use crate::user::format::{format_name, format_table};
 use crate::user::keys::OwnerArguments;
@@ -194,13 +194,7 @@ impl Arguments {
         output: OutputFormat,
         build_instruction: impl AsyncFn(&T, &Sender, &MarketInfo) -> anyhow::Result<Instruction>,
     ) -> anyhow::Result<()> {
-        let sender = if matches!(self.command, Command::Cancel(_) | Command::ScheduleCancel(_)) {
-            signed.signer.open_sender_without_amounts(&self.network).await?
-        } else {
-            let sender = signed.signer.open_sender(&self.network).await?;
-            ensure!(sender.has_proven_markets, UNPROVEN_MARKETS_ERROR);
-            sender
-        };
+        let sender = signed.signer.open_sender(&self.network).await?;
         let instruction =
             build_instruction(&signed.arguments, &sender, self.select_market(&sender.catalog)?).await?;
         sender.execute_instruction(instruction, output).await

@@ -166,7 +166,7 @@ pub fn run_command(
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     run_future(async {
-        let sender = signer.open_sender_without_amounts(&network).await?;
+        let sender = signer.open_sender(&network).await?;
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());

@@ -172,7 +172,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
     run_future(async {
         match command {
             Command::Open { new_key, signer } => {
-                open_wallet(&signer.open_sender_without_amounts(&network).await?, &new_key, output).await
+                open_wallet(&signer.open_sender(&network).await?, &new_key, output).await
             }
             Command::Link { file, wallet, trade_key: is_trade_key, guardian: trusted_names } => {
                 let client = network.connect_client().await?;
@@ -213,7 +213,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 require_approval: requires_approval,
                 signer,
             } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 names.iter().try_for_each(|name| sender.id_policy.check_argument(*name))?;
                 let wallets =
                     try_join_all(names.iter().map(|name| name.resolve_wallet(sender.get_client()))).await?;
@@ -233,45 +233,37 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::RemoveGuardians(signer) => {
                 let (guardians, threshold, requires_approval) = Default::default();
                 let instruction = Instruction::SetGuardians { guardians, threshold, requires_approval };
-                signer
-                    .open_sender_without_amounts(&network)
-                    .await?
-                    .execute_instruction(instruction, output)
-                    .await
+                signer.open_sender(&network).await?.execute_instruction(instruction, output).await
             }
             Command::Recover { wallet, new_key, signer } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 sender.id_policy.check_argument(WalletArgument::Name(wallet))?;
                 let wallet = sender.get_client().resolve_wallet(wallet)?;
                 let key = new_key.get_key(|path| link_new_key(path, wallet))?;
                 sender.execute_instruction(Instruction::RecoverWallet { wallet, key }, output).await
             }
             Command::SkipNonce(signer) => {
-                signer
-                    .open_sender_without_amounts(&network)
-                    .await?
-                    .execute_instruction(Instruction::Noop, output)
-                    .await
+                signer.open_sender(&network).await?.execute_instruction(Instruction::Noop, output).await
             }
             Command::OpenAccount { asset, owner, signer } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 let (wallet, asset) =
                     (sender.select_wallet(owner).await?, sender.catalog.find_asset(Some(&asset))?.id);
                 sender.execute_instruction(Instruction::OpenAccount { wallet, asset }, output).await
             }
             Command::RotateKey { new_key, signer } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 let key = link_new_key(&new_key, sender.wallet.get_id())?;
                 sender.execute_instruction(Instruction::RotateKey { key }, output).await
             }
             Command::SetTradeKey { new_key, signer } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 let key = new_key.get_key(|path| link_new_key(path, sender.wallet.get_id()))?;
                 sender.execute_instruction(Instruction::SetTradeKey { key }, output).await
             }
             Command::RevokeTradeKey(signer) => {
                 signer
-                    .open_sender_without_amounts(&network)
+                    .open_sender(&network)
                     .await?
                     .execute_instruction(Instruction::SetTradeKey { key: PublicKey::ZERO }, output)
                     .await

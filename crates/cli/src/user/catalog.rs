@@ -8,7 +8,7 @@ use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetHolds, GetMarkets, GetWallet};
 use mesa_api::{
     AccountInfo, AddressError, AssetInfo, HoldInfo, InheritedAddresses, MarketInfo, PolicyInfo, ReadOptions,
-    Response, WalletAddress, WalletName,
+    WalletAddress, WalletName,
 };
 use mesa_client::Client;
 use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
@@ -16,7 +16,6 @@ use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
 use super::amount::{format_amount, parse_amount};
 
 const CONCURRENT_PROOFS: usize = 256;
-pub const UNPROVEN_MARKETS_ERROR: &str = "no validator proves the markets, which release 0.3.0 cannot; list a validator of a later release in --rpc";
 
 /// The chain's assets and markets.
 pub struct Catalog {
@@ -60,21 +59,9 @@ impl Catalog {
 
     /// Reads a catalog with a proof. Use it to sign or to verify an amount.
     pub async fn read_verified(client: &Client) -> anyhow::Result<Self> {
-        Ok(Self::read_with_proof(client).await?.0)
-    }
-
-    /// Also returns whether the proof covers the markets.
-    pub async fn read_with_proof(client: &Client) -> anyhow::Result<(Self, bool)> {
         let proven = client.get_verified_catalog(ReadOptions::CONFIRMED).await;
-        let Response { context, value } = proven.context("no validator proves the assets and markets")?;
-        let has_proven_markets = value.markets.is_some();
-        let markets = match value.markets {
-            Some(markets) => markets,
-            None => {
-                client.read(&GetMarkets {}, ReadOptions::CONFIRMED.with_min_slot(context.slot)).await?.value
-            }
-        };
-        Ok((Self::new(client, value.assets, markets), has_proven_markets))
+        let proven = proven.context("no validator proves the assets and markets")?.value;
+        Ok(Self::new(client, proven.assets, proven.markets))
     }
 
     fn new(client: &Client, assets: Vec<AssetInfo>, markets: Vec<MarketInfo>) -> Self {

@@ -58,7 +58,6 @@ pub struct KeyArguments {
 pub struct Sender {
     pub wallet: Wallet,
     pub catalog: Catalog,
-    pub has_proven_markets: bool,
     pub commitment: Commitment,
     pub state: StateDirectory,
     pub id_policy: IdPolicy,
@@ -68,39 +67,13 @@ pub struct Sender {
 
 impl SignerArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, true).await
-    }
-
-    /// For an instruction that has no amount. Its catalog may lack a proof, which release 0.3.0 cannot always supply.
-    pub async fn open_sender_without_amounts(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, false).await
-    }
-
-    async fn open_sender_with(
-        &self,
-        network: &NetworkArguments,
-        needs_proof: bool,
-    ) -> anyhow::Result<Sender> {
         let draft = self.draft.clone().map(|path| (path, self.draft_expires_in));
-        Ok(Sender { draft, ..self.keys.open_sender_with(network, needs_proof).await? })
+        Ok(Sender { draft, ..self.keys.open_sender(network).await? })
     }
 }
 
 impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, true).await
-    }
-
-    /// Like [`SignerArguments::open_sender_without_amounts`].
-    pub async fn open_sender_without_amounts(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
-        self.open_sender_with(network, false).await
-    }
-
-    async fn open_sender_with(
-        &self,
-        network: &NetworkArguments,
-        needs_proof: bool,
-    ) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
         let client = network.connect_client().await?;
         let state = network.open_state_directory(&client)?;
@@ -109,10 +82,7 @@ impl KeyArguments {
             let options = ReadOptions::CONFIRMED.with_min_slot(slot);
             tokio::time::timeout(CATCH_UP_TIMEOUT, client.read(&GetSlot {}, options)).await.ok();
         }
-        let (catalog, has_proven_markets) = match Catalog::read_with_proof(&client).await {
-            Err(_) if !needs_proof => (Catalog::read(&client).await?, false),
-            result => result?,
-        };
+        let catalog = Catalog::read_verified(&client).await?;
         let mut wallet = Wallet::open(client.clone(), id, key).await?;
         if let Some(text) = &self.sponsor {
             let (sponsor, key) = read_cosigner(text, &client).await?;
@@ -123,15 +93,7 @@ impl KeyArguments {
             wallet.add_cosigner(cosigner, key)?;
         }
         let id_policy = IdPolicy::new(network.allow_wallet_ids, Some(&self.key));
-        Ok(Sender {
-            state,
-            id_policy,
-            wallet,
-            catalog,
-            has_proven_markets,
-            commitment: self.commitment.into(),
-            draft: None,
-        })
+        Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })
     }
 }
 

@@ -25,7 +25,6 @@ fn alter_catalog(proof: &mut Value, alter: fn(&mut CatalogOpening)) {
     }
 }
 
-/// Answers as release 0.3.0 does.
 fn remove_catalog(response: &mut Value) {
     response["result"]["value"].as_object_mut().unwrap().remove("catalog");
 }
@@ -66,35 +65,13 @@ fn only_listed_validator_sets_neither_decimals_nor_sizes() {
 fn omitted_catalog_permits_no_unproven_amount() {
     let (shell, proxy) = start_with_proxy();
     let rpc = format!("--rpc {}", proxy.address);
-    let faults =
-        Faults { response_alteration: Some(("getAccountProof", remove_catalog)), ..Faults::default() };
     proxy.set_faults(Faults {
-        alteration: Some(("getAssets", |assets| assets[0]["decimals"] = json!(6))),
-        ..faults
+        response_alteration: Some(("getAccountProof", remove_catalog)),
+        ..Faults::default()
     });
-    shell.assert_failure(&format!("{TRANSFER} {rpc}"), "are not those of the block's state");
-    // Release 0.3.0 gives this failure while a change has approvals.
-    for command in [
-        "order cancel --all",
-        "order cancel --all --draft cancel.json",
-        "order schedule-cancel --after 1h",
-        "wallet revoke-trade-key",
-        "resolve",
-    ] {
-        shell.run_text(&format!("{command} --key alice {rpc}"));
-    }
-    for command in ["order withdraw --amount 1 --asset ACME", "order replace --ask 1@100"] {
-        shell.assert_failure(&format!("{command} --key alice {rpc}"), "are not those of the block's state");
-    }
-    proxy.set_faults(faults);
-    for command in [ORDER, "market list"] {
-        shell.assert_failure(&format!("{command} {rpc}"), "list a validator of a later release");
+    for command in [TRANSFER, ORDER, "market list", "order cancel --all --key alice"] {
+        shell.assert_failure(&format!("{command} {rpc}"), "catalog is missing");
         shell.run_text(&format!("{command} {rpc},{}", shell.cluster.get_rpc_address(0)));
-    }
-    for command in
-        [TRANSFER, "order cancel --all --key alice", "order schedule-cancel --after 1h --key alice"]
-    {
-        shell.run_text(&format!("{command} {rpc}"));
     }
     // A policy and a governance record are part of the two tables' roots.
     for command in [
@@ -103,7 +80,7 @@ fn omitted_catalog_permits_no_unproven_amount() {
         "admin approve-change change.json approval.json --validator-key mesa-data/validator-0/key.json",
         "admin submit-approvals approval.json --key carol",
         ORDER,
-        &format!("{TRANSFER} {rpc}"),
+        TRANSFER,
     ] {
         shell.run_text(command);
     }

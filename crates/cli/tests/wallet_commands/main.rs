@@ -4,7 +4,6 @@ mod addresses;
 mod ambiguous_input;
 mod banks;
 mod catalog;
-mod earlier_releases;
 mod exports;
 mod failover;
 mod freezes;

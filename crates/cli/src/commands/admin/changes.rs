@@ -300,7 +300,7 @@ impl Operation {
                 return SetState::read_from(network.connect_client().await?).await?.print_validators(output);
             }
             Self::SubmitApprovals { files, allows_repairing, signer, network } => {
-                let sender = signer.open_sender_without_amounts(&network).await?;
+                let sender = signer.open_sender(&network).await?;
                 submit_approvals(&sender, &files, allows_repairing).await?;
                 return SetState::read_from(sender.get_client().clone()).await?.print_validators(output);
             }
