@@ -31,6 +31,27 @@ async def test_catalog_is_proven(cluster: Cluster, index: int) -> None:
             await client.get_verified_catalog(commitment="confirmed")
 
 
+async def test_guardians_are_proven(cluster: Cluster) -> None:
+    async with open_wallet(cluster, 1) as (wallet, (proxy,)):
+        client = wallet.client
+        assert (await client.get_verified_wallet(1)).policy is None
+        require_applied(await wallet.execute_instruction(instructions.set_guardians([2, 3], 1)))
+        assert (await client.get_verified_wallet(1)).policy == models.Policy([2, 3], 1, False)
+        proxy.alterations["getAccountProof"] = lambda proof: flip_byte(proof["policy"], "record", 4)
+        with pytest.raises(InvalidProofError, match="the policy is not part"):
+            await client.get_verified_wallet(1)
+        proxy.alterations["getAccountProof"] = lambda proof: proof.pop("policy")
+        with pytest.raises(InvalidProofError, match="policy is missing"):
+            await client.get_verified_wallet(1)
+        proxy.alterations.clear()
+        proxy.alterations["getWallet"] = lambda info: info.pop("policy")
+        with pytest.raises(InvalidProofError, match="differ from the proven"):
+            await client.get_verified_wallet(1)
+        proxy.alterations.clear()
+        require_applied(await wallet.execute_instruction(instructions.set_guardians([], 0)))
+        assert (await client.get_verified_wallet(1)).policy is None
+
+
 async def test_customer_of_a_remote_sponsor_resolves_an_expired_draft(cluster: Cluster) -> None:
     async with open_wallet(cluster, 1) as (wallet, (proxy,)):
         transfer = instructions.transfer(ALICE_USD, BOB_USD, INITIAL_BALANCE - 1)

@@ -37,10 +37,13 @@ define_objects! {
         pub state: Base64,
         /// The block whose state holds the record.
         pub block: ResultProof,
-        /// The account's wallet. Release 0.3.0 omits it.
+        /// The account's wallet.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub owner: Option<OwnerProofInfo>,
-        /// Only for account 0. Release 0.3.0 omits it.
+        /// The policy of that wallet, if it ever had guardians. A node of the previous release omits it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub policy: Option<PolicyProofInfo>,
+        /// Only for account 0.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub catalog: Option<EncodedCatalog>,
     }
@@ -52,6 +55,19 @@ define_objects! {
         /// The 48 sibling hashes.
         #[serde(with = "Canonical")]
         pub path: MerklePath,
+    }
+
+    /// A policy record with its path to the fifth commitment of a proof's `state`.
+    pub struct PolicyProofInfo {
+        /// The 32-byte policy record, which is the leaf.
+        pub record: Base64,
+        /// The 48 sibling hashes.
+        #[serde(with = "Canonical")]
+        pub path: MerklePath,
+        /// The length of the policy table.
+        pub policy_count: u32,
+        /// The root of the markets' leaves.
+        pub markets_root: Hash,
     }
 
     /// Every asset and market, as the preimage of their roots in a proof's `state`.

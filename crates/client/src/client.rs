@@ -31,6 +31,9 @@ pub struct ClientOptions {
     /// The hash of a recent validator set. The client then accepts signatures only from that set and its successors,
     /// so the keys of retired validators cannot forge a proof.
     pub trusted_set: Option<Hash>,
+    /// Whether one listed node suffices for an answer that has no proof. Otherwise such an answer needs validators
+    /// with over 1/3 of the stake.
+    pub trusts_node: bool,
     /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
     /// that long, so reads wait longer by the difference. A request to an unresponsive validator is also sent to
     /// the next one much sooner.
@@ -48,6 +51,7 @@ impl Default for ClientOptions {
         Self {
             chain_id: None,
             trusted_set: None,
+            trusts_node: false,
             request_timeout: Duration::from_secs(8),
             retry_timeout: Duration::from_secs(15),
             outcome_timeout: Duration::from_secs(120),

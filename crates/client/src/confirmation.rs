@@ -1,6 +1,6 @@
 //! Confirms a statement that has no proof with so many validators that one of them is honest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -31,31 +31,47 @@ impl Client {
         Ok(count_required_validators(stakes.collect()))
     }
 
-    /// Runs `confirm` on every listed validator, and returns once those for which it is true hold over 1/3 of the stake.
-    /// RPC does not authenticate a validator, so they count with the lowest stakes of the set.
+    /// Runs `confirm` on every listed node, and returns once the validators for which it is true hold over 1/3 of the
+    /// stake. RPC does not authenticate a validator, so they count with the lowest stakes of the set. With
+    /// `trusts_node`, one node suffices unless another contradicts it. `subject` names the statement in the error.
     pub async fn confirm_by_stake(
         &self,
+        subject: &str,
         confirm: impl AsyncFn(Connection) -> Result<bool, ClientError>,
     ) -> Result<(), ClientError> {
-        let (expected, mut validators) = (self.count_required_validators().await?, BTreeSet::new());
+        let (required_count, mut validators) = (self.count_required_validators().await?, BTreeSet::new());
         let confirm = &confirm;
-        let ask_validator = |connection: Connection| async move {
-            let node = connection.call(&GetStatus {}).await?.value.node;
-            Ok((!node.is_archive && confirm(connection).await?).then_some(node.validator))
+        let ask_node = |connection: Connection| async move {
+            Ok((connection.call(&GetStatus {}).await?.value.node, confirm(connection).await?))
         };
-        let indexes = 0..self.get_endpoints().get_count();
+        // A node that is listed twice could report two ids.
+        let indexes = BTreeMap::from_iter(self.list_addresses().into_iter().zip(0..)).into_values();
         let mut answers =
-            FuturesUnordered::from_iter(indexes.map(|index| self.call_endpoint(index, &ask_validator)));
+            FuturesUnordered::from_iter(indexes.map(|index| self.call_endpoint(index, &ask_node)));
+        let mut verdicts = BTreeSet::new();
         while let Some(answer) = answers.next().await {
-            validators.extend(answer.ok().flatten());
-            if validators.len() >= expected {
+            let Ok((node, is_confirmed)) = answer else { continue };
+            verdicts.insert(is_confirmed);
+            validators.extend((is_confirmed && !node.is_archive).then_some(node.validator));
+            if validators.len() >= required_count {
                 return Ok(());
             }
         }
-        Err(ClientError::InvalidInput(format!(
-            "{} of the listed validators confirm it, expected {expected}",
-            validators.len()
-        )))
+        if self.get_options().trusts_node && verdicts == BTreeSet::from([true]) {
+            return Ok(());
+        }
+        Err(ClientError::from_insufficient_stake(subject, validators.len(), required_count))
+    }
+}
+
+impl ClientError {
+    /// Reports that `subject` has no proof, and that too few validators confirm it.
+    pub fn from_insufficient_stake(subject: &str, validator_count: usize, required_count: usize) -> Self {
+        Self::InvalidInput(format!(
+            "no proof shows {subject}, and {validator_count} of the listed validators confirm it, expected \
+             {required_count} (over 1/3 of the stake); list more validators or, if you trust the answering node, pass \
+             --trust-node (a program sets trusts_node)"
+        ))
     }
 }
 

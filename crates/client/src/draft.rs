@@ -114,20 +114,7 @@ impl Draft {
         check_input(fee <= max_fee, || format!("fee is {fee} minor units, expected at most {max_fee}"))?;
         let (actual, expected) = (self.file.chain_id, client.get_genesis().chain_id);
         check_input(actual == expected, || format!("chain_id is {actual}, expected {expected}"))?;
-        let (body, public_key) = (&self.body, key.get_public_key());
-        let check_keys = |connection: Connection| async move {
-            for signer in Vec::from_iter(body.iter_signers().filter(|signer| *signer != wallet)) {
-                let info =
-                    connection.read(&GetWallet { wallet: signer }, ReadOptions::CONFIRMED).await?.value;
-                check_input(info.key != public_key && info.trade_key != Some(public_key), || {
-                    format!(
-                        "wallet {signer} has the key of wallet {wallet}, so the signature would authorize the \
-                         instruction; sponsor from a wallet with a key of its own"
-                    )
-                })?;
-            }
-            Ok(())
-        };
+        let check_keys = |connection| self.check_sponsor_key(connection, wallet, key.get_public_key());
         let (index, ()) = client.retry_race(check_keys).await?;
         // No proof shows that a wallet's keys are current.
         if let Some((_, connection)) = client.find_second_validator(index).await
@@ -136,6 +123,25 @@ impl Draft {
             return Err(error);
         }
         self.add_signature(wallet, key)
+    }
+
+    /// Fails with [`ClientError::InvalidInput`] if the node reports that a signer other than `sponsor` has `key`.
+    pub async fn check_sponsor_key(
+        &self,
+        connection: Connection,
+        sponsor: WalletId,
+        key: mesa_types::PublicKey,
+    ) -> Result<(), ClientError> {
+        for signer in Vec::from_iter(self.body.iter_signers().filter(|signer| *signer != sponsor)) {
+            let info = connection.read(&GetWallet { wallet: signer }, ReadOptions::CONFIRMED).await?.value;
+            check_input(info.key != key && info.trade_key != Some(key), || {
+                format!(
+                    "wallet {signer} has the key of wallet {sponsor}, so the signature would authorize the \
+                     instruction; sponsor from a wallet with a key of its own"
+                )
+            })?;
+        }
+        Ok(())
     }
 
     /// Adds the signatures of a `copy` of this draft.

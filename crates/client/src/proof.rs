@@ -7,7 +7,7 @@ use mesa_api::{
 };
 use mesa_crypto::Committee;
 use mesa_types::merkle::compute_root;
-use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment, Wallet};
+use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
 
 use crate::checks::peek_transaction;
@@ -92,6 +92,7 @@ pub fn verify_account_proof(
         commitment,
         result,
         owner: None,
+        policy: None,
         catalog: None,
     };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;
@@ -196,28 +197,9 @@ impl Client {
         self.retry_call(|connection| async move {
             let Response { context, value } =
                 self.read_proven_wallet(&connection, wallet, account, options).await?;
-            Ok(Response { context, value: value.nonce })
+            Ok(Response { context, value: value.record.nonce })
         })
         .await
-    }
-
-    /// Returns the record of `wallet`, which owns `account`, in a proven state that satisfies `options`.
-    pub(crate) async fn read_proven_wallet(
-        &self,
-        connection: &Connection,
-        wallet: WalletId,
-        account: AccountId,
-        options: ReadOptions,
-    ) -> Result<Response<Wallet>, ClientError> {
-        let (context, proof, StateCommitment { wallets, .. }) =
-            self.read_account_proof(connection, account, options).await?;
-        let owner = proof.owner.ok_or_else(|| ClientError::InvalidProof("owner is missing".into()))?;
-        let record = bytemuck::try_pod_read_unaligned::<Wallet>(&owner.record.0).ok().filter(|_| {
-            let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
-            owner.path.compute_root(wallet.0, leaf) == wallets.root
-        });
-        let error = || ClientError::InvalidProof("the wallet is not part of the block's state".into());
-        Ok(Response { context, value: record.ok_or_else(error)? })
     }
 
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.

@@ -54,7 +54,7 @@ impl Client {
         }
     }
 
-    /// Builds the capture of `amount` from `hold`, with the reference of the transaction that placed it.
+    /// Builds the capture of `amount` from `hold`, with the proven reference of the transaction that placed it.
     pub async fn build_capture(&self, hold: &HoldInfo, amount: u64) -> Result<Instruction, ClientError> {
         let HoldInfo { from, to, hold_id, .. } = *hold;
         let payer = self.read(&GetBalance { account: from }, ReadOptions::CONFIRMED).await?;
@@ -64,6 +64,11 @@ impl Client {
         let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
             ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
         })?;
+        if let Some(record) = &record {
+            // The id covers the transaction's bytes.
+            self.get_verified_receipt(record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot))
+                .await?;
+        }
         match transaction.map(|transaction| transaction.body.instruction) {
             Some(Instruction::PlaceHold { reference, .. }) if reference.is_empty() => {
                 Ok(Instruction::CaptureHold { from, to, hold_id, amount })

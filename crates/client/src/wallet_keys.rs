@@ -1,46 +1,111 @@
-//! Reads who controls a wallet without relying on one node's word.
+//! Proves who controls a wallet: its keys and its guardians.
 
 use mesa_api::methods::GetWallet;
-use mesa_api::{ReadOptions, Response, WalletInfo};
-use mesa_types::{PublicKey, WalletId};
+use mesa_api::{PolicyProofInfo, ReadOptions, Response, WalletInfo};
+use mesa_types::state::{Policy, PolicyProof, StateCommitment, Wallet};
+use mesa_types::{AccountId, Hash, PublicKey, WalletId};
 
 use crate::proof::require_condition;
 use crate::{Client, ClientError, Connection};
 
+/// A wallet's records in one proven state.
+pub(crate) struct ProvenWallet {
+    pub record: Wallet,
+    /// Without guardians, its `threshold` is 0. `None` if the wallet has a policy whose proof the node omits.
+    pub policy: Option<Policy>,
+}
+
+/// Returns the policy of `proof` if `commitment` has it at `index`.
+fn verify_policy_proof(proof: PolicyProofInfo, index: u32, commitment: &StateCommitment) -> Option<Policy> {
+    let PolicyProofInfo { record, path, policy_count, markets_root } = proof;
+    let policy = bytemuck::try_pod_read_unaligned(&record.0).ok()?;
+    PolicyProof { policy, path, policy_count, markets_root }
+        .verify_inclusion(index, commitment)
+        .then_some(policy)
+}
+
 impl Client {
-    /// Reads `wallet`, and proves its key and its trade key. No proof names its guardians or shows that a state is
-    /// recent, so a second validator, if one is listed and answers, must report the same keys and guardians.
+    /// Reads `wallet`, and proves its key, its trade key and its guardians. If the node omits the proof of the
+    /// guardians, they need [`Self::confirm_by_stake`]. No proof shows that a state is recent, so a second validator,
+    /// if one is listed and answers, must report the same keys and guardians.
     pub async fn get_verified_wallet(&self, wallet: WalletId) -> Result<WalletInfo, ClientError> {
-        let (index, Response { context, value: info }) =
+        let (index, (Response { context, value: info }, has_proven_policy)) =
             self.retry_race(|connection| self.read_proven_keys(connection, wallet)).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
+        let confirm_wallet = async |connection| {
+            let other = self.read_checked(connection, &GetWallet { wallet }, options).await?.value;
+            Ok((other.key, other.trade_key, &other.policy) == (info.key, info.trade_key, &info.policy))
+        };
         if let Some((_, connection)) = self.find_second_validator(index).await
-            && let Ok(Response { value: second, .. }) =
-                self.read_checked(connection, &GetWallet { wallet }, options).await
-            && (second.key, second.trade_key, &second.policy) != (info.key, info.trade_key, &info.policy)
+            && let Ok(false) = confirm_wallet(connection).await
         {
             let message = format!("two validators report different guardians or keys of wallet {wallet}");
             return Err(ClientError::InvalidResponse(message));
         }
+        if !has_proven_policy {
+            self.confirm_by_stake(&format!("the guardians of wallet {wallet}"), confirm_wallet).await?;
+        }
         Ok(info)
     }
 
+    /// Returns the key and the trade key of `wallet` in a proven state, which need not be recent.
+    pub async fn get_verified_keys(
+        &self,
+        wallet: WalletId,
+    ) -> Result<(PublicKey, Option<PublicKey>), ClientError> {
+        let (state, _) = self.retry_call(|connection| self.read_proven_keys(connection, wallet)).await?;
+        Ok((state.value.key, state.value.trade_key))
+    }
+
+    /// Also returns whether the proof covers the guardians.
     async fn read_proven_keys(
         &self,
         connection: Connection,
         wallet: WalletId,
-    ) -> Result<Response<WalletInfo>, ClientError> {
+    ) -> Result<(Response<WalletInfo>, bool), ClientError> {
         let state =
             self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
         let (info, options) = (&state.value, ReadOptions::CONFIRMED.with_min_slot(state.context.slot));
         let error = || ClientError::InvalidResponse(format!("wallet {wallet} has no account"));
         let account = info.accounts.first().ok_or_else(error)?.id;
-        let record = self.read_proven_wallet(&connection, wallet, account, options).await?.value;
+        let ProvenWallet { record, policy } =
+            self.read_proven_wallet(&connection, wallet, account, options).await?.value;
         // The proof may show a later state, whose keys must not be combined with the earlier guardians.
         require_condition(
-            (info.key, info.trade_key.unwrap_or(PublicKey::ZERO)) == (record.key, record.trade_key),
-            "the wallet's keys differ from the proven ones, or have just changed",
+            (info.key, info.trade_key.unwrap_or(PublicKey::ZERO)) == (record.key, record.trade_key)
+                && policy.is_none_or(|policy| (policy.threshold > 0).then(|| policy.into()) == info.policy),
+            "the wallet's keys or guardians differ from the proven ones, or have just changed",
         )?;
-        Ok(state)
+        Ok((state, policy.is_some()))
+    }
+
+    /// Returns the records of `wallet`, which owns `account`, in a proven state that satisfies `options`.
+    pub(crate) async fn read_proven_wallet(
+        &self,
+        connection: &Connection,
+        wallet: WalletId,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<ProvenWallet>, ClientError> {
+        let (context, proof, commitment) = self.read_account_proof(connection, account, options).await?;
+        let record = proof.owner.and_then(|owner| {
+            let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
+            let record = bytemuck::try_pod_read_unaligned::<Wallet>(&owner.record.0).ok();
+            record.filter(|_| owner.path.compute_root(wallet.0, leaf) == commitment.wallets.root)
+        });
+        let build_error = |subject| {
+            ClientError::InvalidProof(format!(
+                "the proof of account {account} does not show the {subject} of wallet {wallet}"
+            ))
+        };
+        let record = record.ok_or_else(|| build_error("record"))?;
+        let policy = match (record.get_policy_index(), proof.policy) {
+            (None, _) => Some(Policy::default()),
+            (Some(_), None) => None,
+            (Some(index), Some(proof)) => {
+                Some(verify_policy_proof(proof, index, &commitment).ok_or_else(|| build_error("policy"))?)
+            }
+        };
+        Ok(Response { context, value: ProvenWallet { record, policy } })
     }
 }

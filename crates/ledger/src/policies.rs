@@ -1,6 +1,7 @@
 //! The policy table. A policy is read under its wallet's lock, and written only with exclusive access.
 
-use mesa_types::state::{Policy, TableCommitment, TableDelta};
+use mesa_types::Hash;
+use mesa_types::state::{Policy, PolicyProof, TableCommitment, TableDelta};
 
 use crate::merkle::MerkleTree;
 use crate::table::Table;
@@ -24,6 +25,11 @@ impl Policies {
 
     pub(crate) fn get_commitment(&self) -> TableCommitment {
         self.tree.get_commitment()
+    }
+
+    pub(crate) fn prove_policy(&self, index: u32, markets_root: Hash) -> PolicyProof {
+        let path = self.tree.get_path(index, |index| bytemuck::cast(self.table.read(index)));
+        PolicyProof { policy: self.table.read(index), path, policy_count: self.table.len(), markets_root }
     }
 
     /// Writes `policy` at `index`, or appends it if that is `None`. Returns its index.

@@ -173,10 +173,10 @@ impl State {
         let account = self.accounts.get(account_id.0)?;
         let path =
             self.account_tree.get_path(account_id.0, |index| bytemuck::cast(self.accounts.read(index)));
-        let owner = Some(Box::new((
-            self.wallets.read(account.wallet.0),
-            self.wallet_tree.get_path(account.wallet.0),
-        )));
+        let wallet = self.wallets.read(account.wallet.0);
+        let owner = Some(Box::new((wallet, self.wallet_tree.get_path(account.wallet.0))));
+        let prove_policy = |index| self.policies.prove_policy(index, self.market_tree.get_commitment().root);
+        let policy = wallet.get_policy_index().map(prove_policy).map(Box::new);
         let catalog = (account_id == CATALOG_ACCOUNT).then(|| Box::new(self.open_catalog()));
         Some(AccountProof {
             account_id,
@@ -185,6 +185,7 @@ impl State {
             commitment: self.get_commitment(),
             result,
             owner,
+            policy,
             catalog,
         })
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetSetProofs, GetValidators};
 use mesa_api::{
-    AccountProofInfo, Commitment, Context, EncodedCatalog, ErrorCode, OwnerProofInfo, ReceiptProofInfo,
-    Response, ResultProof, RpcError, SetInfo, Validators,
+    AccountProofInfo, Commitment, Context, EncodedCatalog, ErrorCode, OwnerProofInfo, PolicyProofInfo,
+    ReceiptProofInfo, Response, ResultProof, RpcError, SetInfo, Validators,
 };
 use mesa_storage::StateView;
 use mesa_types::merkle::MerklePath;
@@ -141,6 +141,12 @@ pub(crate) async fn prove_account(
         owner: proof.owner.map(|owner| OwnerProofInfo {
             record: Base64(Bytes::copy_from_slice(bytemuck::bytes_of(&owner.0))),
             path: owner.1,
+        }),
+        policy: proof.policy.map(|proof| PolicyProofInfo {
+            record: Base64(Bytes::copy_from_slice(bytemuck::bytes_of(&proof.policy))),
+            path: proof.path,
+            policy_count: proof.policy_count,
+            markets_root: proof.markets_root,
         }),
         catalog: proof.catalog.map(|catalog| EncodedCatalog(*catalog)),
     };

@@ -2,8 +2,11 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::catalog::wrap_markets_root;
 use crate::instruction::MAX_GUARDIANS;
-use crate::{TransactionBody, WalletId};
+use crate::merkle::MerklePath;
+use crate::state::{StateCommitment, TableCommitment};
+use crate::{Hash, TransactionBody, WalletId};
 
 /// The wallets that can replace a wallet's key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -15,6 +18,28 @@ pub struct Policy {
     requires_approval: u8,
     padding: u8,
     guardians: [WalletId; MAX_GUARDIANS],
+}
+
+/// A policy with the evidence that it is part of a state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PolicyProof {
+    /// The leaf.
+    pub policy: Policy,
+    /// Its path in the policy table.
+    pub path: MerklePath,
+    /// The length of the policy table.
+    pub policy_count: u32,
+    /// The root of the markets' leaves, which shares a commitment with the policies.
+    pub markets_root: Hash,
+}
+
+impl PolicyProof {
+    /// Whether `commitment` has the policy at `index`.
+    pub fn verify_inclusion(&self, index: u32, commitment: &StateCommitment) -> bool {
+        let root = self.path.compute_root(index, bytemuck::cast(self.policy));
+        let policies = TableCommitment { length: self.policy_count, root };
+        index < self.policy_count && wrap_markets_root(self.markets_root, policies) == commitment.markets.root
+    }
 }
 
 impl Policy {

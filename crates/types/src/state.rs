@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
-pub use crate::policy::Policy;
+pub use crate::policy::{Policy, PolicyProof};
 use crate::{AccountId, AssetId, Governance, Hash, MarketId, PublicKey, ScheduledSet, Side, Slot, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
@@ -295,6 +295,8 @@ pub struct AccountProof {
     pub result: crate::BlockResult,
     /// The account's wallet, with its path in the wallet table. [`Self::verify`] does not cover it.
     pub owner: Option<Box<(Wallet, crate::merkle::MerklePath)>>,
+    /// The policy of that wallet, if it has one. [`Self::verify`] does not cover it.
+    pub policy: Option<Box<PolicyProof>>,
     /// Only for [`crate::catalog::CATALOG_ACCOUNT`]. [`Self::verify`] does not cover it.
     pub catalog: Option<Box<crate::catalog::CatalogOpening>>,
 }

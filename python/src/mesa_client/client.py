@@ -14,7 +14,13 @@ from .checks import RunningBalance, check_response
 from .errors import InvalidProofError, MesaError, RpcError
 from .failover import ClientOptions, Endpoints
 from .models import Commitment, Page, Response, TransactionRecord
-from .proofs import Committee, verify_account_proof, verify_owner_proof, verify_receipt_proof
+from .proofs import (
+    Committee,
+    verify_account_proof,
+    verify_owner_proof,
+    verify_receipt_proof,
+    verify_wallet_proof,
+)
 from .record_checks import read_instruction, require_equal
 from .submission import Outcome, Submission
 from .subscription import Subscription
@@ -440,6 +446,22 @@ class Client:
                 f"account {response.value.id} is not that of wallet {wallet} in asset {asset}"
             )
         return response.value
+
+    async def get_verified_wallet(self, wallet: int | str) -> models.WalletInfo:
+        """Reads `wallet`, and proves its key, its trade key and its guardians, but no other field."""
+        state = await self.get_wallet(wallet, commitment="confirmed")
+        if not state.value.accounts:
+            raise InvalidProofError(f"the validator lists no account of wallet {wallet}")
+        account = state.value.accounts[0].id
+        options = ReadOptions(commitment="confirmed", min_context_slot=state.context.slot)
+
+        def verify(committee: Committee, response: Response[models.AccountProof]) -> models.WalletInfo:
+            verify_account_proof(committee, account, response.value, **options)
+            verify_wallet_proof(state.value, response.value)
+            return state.value
+
+        params = _add_options({"account": account}, options)
+        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
 
     async def get_verified_catalog(self, **options: Unpack[ReadOptions]) -> Response[models.Catalog]:
         """Reads the assets and markets, and checks their proof. Take decimals and lot sizes from here."""

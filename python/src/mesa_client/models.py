@@ -501,6 +501,13 @@ class OwnerProof(_Model):
     path: bytes
 
 
+class PolicyProof(_Model):
+    record: bytes
+    path: bytes
+    policy_count: int
+    markets_root: str
+
+
 class AccountProof(_Model):
     account: int
     record: bytes
@@ -509,6 +516,7 @@ class AccountProof(_Model):
     block: ResultProof
     owner: OwnerProof | None = None
     catalog: bytes | None = None
+    policy: PolicyProof | None = None
 
 
 class ReceiptProof(_Model):

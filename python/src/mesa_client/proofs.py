@@ -14,10 +14,12 @@ from .models import (
     Context,
     Genesis,
     Predecessor,
+    Policy,
     Receipt,
     ReceiptProof,
     Response,
     ResultProof,
+    WalletInfo,
 )
 from .receipts import decode_receipt
 from .transactions import hash_keyed
@@ -37,6 +39,9 @@ _SIBLING_BYTES = 3 * 32
 _HEADER = struct.Struct("<BQQ32s32sQ32s")
 _ACCOUNT = struct.Struct("<IIQQII")
 _WALLET = struct.Struct("<64xQ8x")
+_WALLET_CONTROL = struct.Struct("<32s32s12xI")
+"""Selects a wallet's key, its trade key, and the index of its policy plus 1."""
+_POLICY = struct.Struct("<BB?x7I")
 _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
@@ -201,11 +206,39 @@ def verify_account_proof(
 
 def verify_owner_proof(wallet: int, proof: AccountProof) -> int:
     """Returns the next nonce of `wallet` from a `proof` that `verify_account_proof` has accepted."""
+    return int(_WALLET.unpack(_verify_owner_record(wallet, proof))[0])
+
+
+def _verify_owner_record(wallet: int, proof: AccountProof) -> bytes:
     if proof.owner is None or len(proof.owner.record) != _WALLET.size:
         raise InvalidProofError("proof is invalid: owner is missing or has the wrong length")
     root = _compute_root(proof.owner.path, wallet, hash_bytes(proof.owner.record.ljust(128, b"\0")))
     require_proof(root == proof.state[28:60], "the wallet is not part of the block's state")
-    return int(_WALLET.unpack(proof.owner.record)[0])
+    return proof.owner.record
+
+
+def _verify_policy_proof(index: int, proof: AccountProof) -> Policy | None:
+    policy = proof.policy
+    if policy is None:
+        raise InvalidProofError("proof is invalid: policy is missing; list a validator of this release")
+    try:
+        threshold, guardian_count, requires_approval, *guardians = _POLICY.unpack(policy.record)
+        prefix = decode_hex("markets_root", policy.markets_root, 32) + struct.pack("<I", policy.policy_count)
+    except (ValueError, struct.error) as error:
+        raise InvalidProofError(f"proof is invalid: policy is malformed: {error}") from None
+    tail = hash_bytes(b"mesa-policies" + prefix + _compute_root(policy.path, index, policy.record))
+    require_proof(tail == proof.state[-32:], "the policy is not part of the block's state")
+    return Policy(guardians[:guardian_count], threshold, requires_approval) if threshold else None
+
+
+def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof) -> None:
+    """Checks the keys and guardians of `wallet` against a `proof` that `verify_account_proof` accepted."""
+    key, trade_key, policy_number = _WALLET_CONTROL.unpack_from(_verify_owner_record(wallet.id, proof))
+    policy = _verify_policy_proof(policy_number - 1, proof) if policy_number else None
+    require_proof(
+        (wallet.key, wallet.trade_key or _ZERO.hex(), wallet.policy) == (key.hex(), trade_key.hex(), policy),
+        "the wallet's keys or guardians differ from the proven ones, or have just changed",
+    )
 
 
 def get_state_min_fee(state: bytes) -> int:

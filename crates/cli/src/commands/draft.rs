@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetWallet;
-use mesa_client::{Client, Draft};
+use mesa_client::{Client, ClientError, Draft};
 use mesa_crypto::SigningKey;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{Instruction, WalletId};
@@ -115,7 +115,10 @@ pub async fn run_subcommand(
     requires_settlement: bool,
     output: OutputFormat,
 ) -> anyhow::Result<()> {
-    let client = network.connect_client().await?;
+    let client = match &command {
+        Command::Sponsor(signer) => network.connect_for_key(&signer.key).await?,
+        _ => network.connect_client().await?,
+    };
     let read_draft = |path: &Path| {
         let read = || {
             let draft = Draft::decode_json(&client.get_genesis().chain_id, &std::fs::read(path)?)?;
@@ -146,6 +149,14 @@ pub async fn run_subcommand(
             let min_fee = current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry_slot));
             let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);
             draft.add_sponsor_signature(&client, wallet, &key, max_fee).await?;
+            let confirm_keys = async |connection| match draft
+                .check_sponsor_key(connection, wallet, key.get_public_key())
+                .await
+            {
+                Err(ClientError::InvalidInput(_)) => Ok(false),
+                result => result.map(|()| true),
+            };
+            client.confirm_by_stake("that only the sponsor now has its key", confirm_keys).await?;
             signer.update_file(&client, draft)?
         }
         Command::Submit { files, commitment } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use mesa_api::methods::{GetStatus, GetWallet};
 use mesa_api::{AssetInfo, ErrorCode, EventInfo, HoldInfo, ReadOptions};
-use mesa_client::Client;
+use mesa_client::{Client, ClientError};
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::{AssetId, Instruction, Slot, WalletId};
 use serde_json::json;
@@ -137,13 +137,16 @@ impl ResolvedHold<'_> {
     }
 }
 
-/// Omits the hold's reference if the network cannot carry it or has pruned it, because a hold expires.
+/// Omits the hold's reference if the network cannot carry or prove it, because a hold expires.
 async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow::Result<Instruction> {
     let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
     match client.build_capture(hold, amount).await {
         Ok(instruction) if instruction.get_min_rules_version() <= rules_version => return Ok(instruction),
         Ok(_) => {}
-        Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => {
+        Err(error)
+            if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                || matches!(error, ClientError::InvalidProof(_)) =>
+        {
             eprintln!("warning: the capture lacks the hold's reference: {error}");
         }
         Err(error) => return Err(error.into()),

@@ -16,6 +16,7 @@ use crate::output::OutputFormat;
 use crate::payout::DecimalSeparator;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
+use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
@@ -436,6 +437,7 @@ impl<'a> Payout<'a> {
         let search = self.build_search(transfers, contents, first_height, options);
         // Proofs take most of a search's time, and a refusal needs none.
         build_plan(&search.list_unproven_payments().await.context(SEARCH_ERROR)?)?;
+        check_node_count(search.client).await?;
         let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
         let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
         ensure!(
@@ -443,7 +445,10 @@ impl<'a> Payout<'a> {
             "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",
             bounds.end_nonce
         );
-        Ok((build_plan(&search.list_all_payments(bounds).await.context(SEARCH_ERROR)?)?, payer.value.nonce))
+        match search.list_all_payments(bounds).await {
+            Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
+            payments => Ok((build_plan(&payments.context(SEARCH_ERROR)?)?, payer.value.nonce)),
+        }
     }
 
     /// Returns a nonce below which a search from `first_height`, for rows with `cutoffs`, needs none.

@@ -175,7 +175,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 open_wallet(&signer.open_sender(&network).await?, &new_key, output).await
             }
             Command::Link { file, wallet, trade_key: is_trade_key, guardian: trusted_names } => {
-                let client = network.connect_client().await?;
+                let client = network.connect_for_key(&file).await?;
                 let wallet = client.resolve_wallet(wallet)?;
                 let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
                 let info = client.get_verified_wallet(wallet).await?;

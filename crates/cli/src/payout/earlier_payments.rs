@@ -96,11 +96,10 @@ impl EarlierPayment {
         }
     }
 
-    /// Returns the payment with the one reference by which `--skip-paid` counts it, so that it pays one row of all
-    /// files: the payer's or, if that is empty or unknown, the recipient's.
+    /// Returns the row that `--skip-paid` counts as paid by it. The recipient's reference never selects that row,
+    /// because one capture would then pay a row of each of two files.
     pub fn get_paid_row(&self) -> Option<&Payment> {
-        let capture = self.capture.as_ref().filter(|_| self.payment.reference.is_empty());
-        capture.or((!self.has_unknown_reference).then_some(&self.payment))
+        (!self.has_unknown_reference).then_some(&self.payment)
     }
 
     pub fn is_before(&self, cutoff: Cutoff) -> bool {

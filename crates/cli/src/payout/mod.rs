@@ -5,7 +5,7 @@ mod cell;
 pub mod duplicates;
 pub mod earlier_payments;
 mod misreads;
-mod node_searches;
+pub mod node_searches;
 pub mod own_transactions;
 mod references;
 pub mod results;

@@ -4,11 +4,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::StreamExt;
 use mesa_api::methods::{FindHeight, GetRawBlocks, GetSlot, GetStatus};
 use mesa_api::{ErrorCode, ReadOptions};
-use mesa_client::{Client, ClientOptions};
+use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{TransactionId, ValidatorId};
 
 use super::earlier_payments::{EarlierPayment, Search};
@@ -32,13 +32,6 @@ fn build_key(earlier: &EarlierPayment) -> PaymentKey {
     }
 }
 
-/// A node by its own report, which only a lying one falsifies.
-#[derive(PartialEq, Eq, Hash)]
-enum Node<'a> {
-    Validator(ValidatorId),
-    Archive(&'a str),
-}
-
 /// What the separate searches add to the first one.
 #[derive(Default)]
 pub struct NodeSearches {
@@ -46,35 +39,63 @@ pub struct NodeSearches {
     payment_lists: Vec<Vec<EarlierPayment>>,
 }
 
+/// Too few nodes have served a search.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot rule out that a row is paid: {0}. Validators that have pruned their history need --since")]
+pub struct UnconfirmedSearch(ClientError);
+
+impl UnconfirmedSearch {
+    fn new(validator_count: usize, required_count: usize) -> Self {
+        let subject = "that the history lists every hold, and every payment that another wallet sent";
+        Self(ClientError::from_insufficient_stake(subject, validator_count, required_count))
+    }
+}
+
+/// Fails if `client` lists too few nodes for any search, which saves the time of its proofs.
+pub async fn check_node_count(client: &Client) -> anyhow::Result<()> {
+    if !client.get_options().trusts_node {
+        let (node_count, required_count) =
+            (client.list_addresses().len(), client.count_required_validators().await?);
+        ensure!(node_count >= required_count, UnconfirmedSearch::new(node_count, required_count));
+    }
+    Ok(())
+}
+
 impl NodeSearches {
-    /// Asks the listed nodes until validators with over 1/3 of the stake, and at least two, have answered. `payments`
-    /// are the result of `search`.
+    /// Asks the listed nodes until validators with over 1/3 of the stake, and at least two, have answered. Fails with
+    /// less stake, unless the user trusts the node that served `search`, whose result is `payments`.
     pub async fn run_searches(search: &Search<'_>, payments: &[EarlierPayment]) -> anyhow::Result<Self> {
         let (addresses, mut searches) = (search.client.list_addresses(), Self::default());
-        if addresses.len() == 1 {
+        let trusts_node = search.client.get_options().trusts_node;
+        if addresses.len() == 1 && trusts_node {
             return Ok(searches);
         }
-        let required_count =
-            search.client.count_required_validators().await.unwrap_or(addresses.len()).max(2);
-        let known_keys = HashSet::from_iter(payments.iter().map(build_key));
+        let required_count = search.client.count_required_validators().await?;
+        // The only node has served `search`. An archive has no stake.
+        if (addresses.len(), required_count) == (1, 1)
+            && !search.client.call(&GetStatus {}).await?.value.node.is_archive
+        {
+            return Ok(searches);
+        }
+        let (known_keys, mut asked_addresses) =
+            (HashSet::from_iter(payments.iter().map(build_key)), HashSet::new());
+        // A node that is listed twice could report two ids.
+        let addresses = addresses.into_iter().filter(|address| asked_addresses.insert(*address));
         let mut answers = futures_util::stream::iter(addresses)
             .map(|address| search_node(search, address, &known_keys))
-            .buffer_unordered(required_count);
-        let mut nodes = HashSet::new();
-        while let Some(answer) = answers.next().await {
-            let Some((node, payments)) = answer? else { continue };
+            .buffer_unordered(required_count.max(2));
+        let mut validators = HashSet::<ValidatorId>::new();
+        while validators.len() < required_count.max(2)
+            && let Some(answer) = answers.next().await
+        {
+            let Some((validator, payments)) = answer? else { continue };
             searches.payment_lists.push(payments);
-            nodes.insert(node);
-            if nodes.iter().filter(|node| matches!(node, Node::Validator(_))).count() == required_count {
-                break;
-            }
+            validators.extend(validator);
         }
-        if nodes.len() < 2 {
-            eprintln!(
-                "warning: no second node of --rpc serves the searched history, so nothing confirms that it lists \
-                 every settlement and capture that another wallet sent, and every hold that precedes the search"
-            );
-        }
+        ensure!(
+            trusts_node || validators.len() >= required_count,
+            UnconfirmedSearch::new(validators.len(), required_count)
+        );
         Ok(searches)
     }
 
@@ -87,18 +108,18 @@ impl NodeSearches {
     }
 }
 
-/// Returns the node at `address` with its proven payments, which are empty if `known_keys` has them all. Returns `None`
-/// if the node cannot serve `search`.
-async fn search_node<'a>(
+/// Returns the id that the node at `address` reports, unless it is an archive, and its proven payments, which are empty
+/// if `known_keys` has them all. Returns `None` if the node cannot serve `search`.
+async fn search_node(
     search: &Search<'_>,
-    address: &'a str,
+    address: &str,
     known_keys: &HashSet<PaymentKey>,
-) -> anyhow::Result<Option<(Node<'a>, Vec<EarlierPayment>)>> {
+) -> anyhow::Result<Option<(Option<ValidatorId>, Vec<EarlierPayment>)>> {
     let unavailable_addresses = &search.node_cache.unavailable_addresses;
     if unavailable_addresses.borrow().contains(address) {
         return Ok(None);
     }
-    let Ok((client, node, options)) = connect_node(search, address).await else {
+    let Ok((client, validator, options)) = connect_node(search, address).await else {
         unavailable_addresses.borrow_mut().insert(address.to_owned());
         return Ok(None);
     };
@@ -118,29 +139,29 @@ async fn search_node<'a>(
     let search = Search { client: &client, first_height, options, ..*search };
     let Ok(payments) = search.search_history(false, |_| Ok(())).await else { return Ok(None) };
     if payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
-        return Ok(Some((node, Vec::new())));
+        return Ok(Some((validator, Vec::new())));
     }
     let payments = search.search_history(true, |_| Ok(())).await.with_context(|| {
         format!(
             "{address} lists another payment, but does not prove it; if that repeats, remove it from --rpc"
         )
     })?;
-    Ok(Some((node, payments)))
+    Ok(Some((validator, payments)))
 }
 
 /// Returns a client of the node at `address` alone, and the options for a current state.
-async fn connect_node<'a>(
+async fn connect_node(
     search: &Search<'_>,
-    address: &'a str,
-) -> anyhow::Result<(Client, Node<'a>, ReadOptions)> {
+    address: &str,
+) -> anyhow::Result<(Client, Option<ValidatorId>, ReadOptions)> {
     let chain_id = Some(search.client.get_genesis().chain_id);
     let options =
         ClientOptions { chain_id, retry_timeout: NODE_RETRY_TIMEOUT, ..*search.client.get_options() };
     let client = Client::connect(&[address], options).await?;
     let status = client.call(&GetStatus {}).await?.value.node;
-    let node = if status.is_archive { Node::Archive(address) } else { Node::Validator(status.validator) };
+    let validator = (!status.is_archive).then_some(status.validator);
     // The quorum round excludes the state of a halted or lagging node.
     let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
     let options = search.options.with_min_slot(search.options.min_context_slot.unwrap_or_default().max(slot));
-    Ok((client, node, options))
+    Ok((client, validator, options))
 }

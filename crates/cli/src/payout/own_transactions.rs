@@ -172,11 +172,8 @@ async fn verify_boundary(
             Err(error) => Err(error),
         }
     };
-    client.confirm_by_stake(confirm_boundary).await.with_context(|| {
-        format!(
-            "no proof shows that nonce {nonce} of wallet {wallet} precedes the search; list more validators or an archive in \
-             --rpc, or pass --first-nonce {} if your own records show that",
-            nonce + 1
-        )
+    let subject = format!("that nonce {nonce} of wallet {wallet} precedes the search");
+    client.confirm_by_stake(&subject, confirm_boundary).await.with_context(|| {
+        format!("list an archive in --rpc, or pass --first-nonce {} if your own records show that the lower nonces precede the search", nonce + 1)
     })
 }

@@ -75,7 +75,7 @@ impl SignerArguments {
 impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let (id, key) = read_wallet_key(&self.key)?;
-        let client = network.connect_client().await?;
+        let client = network.connect_for_key(&self.key).await?;
         let state = network.open_state_directory(&client)?;
         if let Some(slot) = state.read_last_slot(id) {
             // After a timeout the nonce may be stale, and the transaction is then superseded without an effect.

@@ -92,7 +92,7 @@ impl WalletArgument {
         self.resolve_wallet_with(client, ReadOptions::CONFIRMED).await
     }
 
-    /// Like [`Self::resolve_wallet`], and reads the wallet's key with `options`.
+    /// Like [`Self::resolve_wallet`], and reads the keys of a [`Self::ReaderKeyFile`] with `options`.
     pub async fn resolve_wallet_with(
         self,
         client: &Client,
@@ -101,16 +101,22 @@ impl WalletArgument {
         match self {
             Self::Name(name) => Ok(client.resolve_wallet(name)?),
             Self::KeyFile(wallet, key) | Self::ReaderKeyFile(wallet, key) => {
-                let info = client.read(&GetWallet { wallet }, options).await?.value;
+                let is_reader = matches!(self, Self::ReaderKeyFile(..));
+                let (main_key, trade_key) = if is_reader {
+                    let info = client.read(&GetWallet { wallet }, options).await?.value;
+                    (info.key, info.trade_key)
+                } else {
+                    let keys = client.get_verified_keys(wallet).await;
+                    keys.with_context(|| format!("no validator proves the key of wallet {wallet}"))?
+                };
                 // Anyone can make any key the trade key of their own wallet.
                 ensure!(
-                    info.key == key || info.trade_key != Some(key) || matches!(self, Self::ReaderKeyFile(..)),
+                    main_key == key || trade_key != Some(key) || is_reader,
                     "the key file has only the trade key of wallet {wallet}, which does not own its funds; name the wallet by its address"
                 );
                 ensure!(
-                    info.key == key || info.trade_key == Some(key),
-                    "wallet {wallet} has key {}, expected the key file's {key}; the file is of another chain, or its key was replaced",
-                    info.key
+                    main_key == key || trade_key == Some(key),
+                    "wallet {wallet} has key {main_key}, expected the key file's {key}; the file is of another chain, or its key was replaced"
                 );
                 Ok(wallet)
             }

@@ -7,6 +7,7 @@ pub mod execution;
 pub mod format;
 pub mod journal;
 pub mod keys;
+mod local_cluster;
 pub mod network;
 mod pending_file;
 pub mod postings;

@@ -9,6 +9,7 @@ use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis, Hash, WalletId};
 
 use super::journal::StateDirectory;
+use super::local_cluster::find_local_chain;
 
 /// The data directory of `mesa cluster`.
 pub const LOCAL_DIRECTORY: &str = "mesa-data";
@@ -28,6 +29,9 @@ pub struct NetworkArguments {
     /// Accept proofs only from the validator set with this hash and from its successors.
     #[arg(long, global = true, env = "MESA_TRUSTED_SET", value_name = "HEX")]
     trusted_set: Option<Hash>,
+    /// Accept one node's answer where no proof exists. Otherwise validators with over 1/3 of the stake must give it.
+    #[arg(long, global = true, env = "MESA_TRUST_NODE", value_parser = clap::builder::BoolishValueParser::new())]
+    trust_node: bool,
     /// Where transactions and payouts are journaled [default: ~/.local/state/mesa].
     #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
     state_directory: Option<PathBuf>,
@@ -102,7 +106,20 @@ impl NetworkArguments {
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {
-        self.connect_to_chain(self.get_chain_id()?).await
+        self.connect_to_chain(self.get_chain_id()?, self.trust_node).await
+    }
+
+    /// Connects for a command that uses the key file at `key_path`. It trusts the validators of a local cluster, whose
+    /// directory is `mesa-data` or holds that file in `wallets`.
+    pub async fn connect_for_key(&self, key_path: &Path) -> anyhow::Result<Client> {
+        let directories = key_path.ancestors().nth(2).into_iter().chain([Path::new(LOCAL_DIRECTORY)]);
+        for chain_id in directories.filter_map(|path| find_local_chain(path, &self.rpc)) {
+            let client = self.connect_to_chain(self.get_chain_id()?, true).await?;
+            if client.get_genesis().chain_id == chain_id {
+                return Ok(client);
+            }
+        }
+        self.connect_client().await
     }
 
     /// Connects with a chain id that does not come from the validator, as checking a proof requires.
@@ -112,13 +129,22 @@ impl NetworkArguments {
                 "--verify needs --chain-id or --genesis, because a proof is checked against that chain's validators",
             )
         };
-        self.connect_to_chain(Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?)).await
+        self.connect_to_chain(
+            Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?),
+            self.trust_node,
+        )
+        .await
     }
 
-    async fn connect_to_chain(&self, chain_id: Option<ChainId>) -> anyhow::Result<Client> {
+    async fn connect_to_chain(&self, chain_id: Option<ChainId>, trusts_node: bool) -> anyhow::Result<Client> {
         match Client::connect(
             &self.rpc,
-            ClientOptions { chain_id, trusted_set: self.trusted_set, ..ClientOptions::default() },
+            ClientOptions {
+                chain_id,
+                trusted_set: self.trusted_set,
+                trusts_node,
+                ..ClientOptions::default()
+            },
         )
         .await
         {

@@ -1,5 +1,8 @@
 //! Neither a typing error nor one validator's answer selects the payee.
 
+use mesa_api::encoding::Base64;
+use mesa_crypto::KeyFile;
+use mesa_types::WalletId;
 use serde_json::json;
 
 use crate::proxy::Proxy;
@@ -61,14 +64,16 @@ fn forged_account_redirects_no_payment() {
         }
     });
     for command in [
-        "transfer --key alice --to bob --amount 1",
-        "hold place --key alice --to bob --amount 1 --expires-in 1h",
-        "asset mint --key operator --to bob --amount 1",
-        "settle create deal.json --leg alice,bob,1,USD",
+        "transfer --key alice --to 2 --amount 1",
+        "hold place --key alice --to 2 --amount 1 --expires-in 1h",
+        "asset mint --key operator --to 2 --amount 1",
+        "settle create deal.json --leg alice,2,1,USD",
         "payout pay.csv --key alice",
     ] {
         assert_refused(command);
     }
+    let command = format!("transfer --key alice --to bob --amount 1 --rpc {}", proxy.address);
+    shell.assert_failure(&command, "the proof of account 9 does not show the record of wallet 2");
     proxy.alter_values("getBalances", |accounts| {
         let accounts = accounts.as_array_mut().unwrap().iter_mut();
         accounts.filter(|account| account["id"] == CAROL_USD).for_each(|account| account["wallet"] = json!(2))
@@ -90,14 +95,33 @@ fn remove_policy(wallet: &mut serde_json::Value) {
 }
 
 #[test]
-#[should_panic(expected = "a wallet with a hidden guardian is linked")]
-fn known_issue_the_only_listed_validator_hides_a_guardian() {
+fn the_only_listed_validator_cannot_hide_a_guardian() {
     let shell = Shell::start(1);
     open_guarded_wallet(&shell);
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.alter_values("getWallet", remove_policy);
-    let mut command = shell.build_command(&format!("wallet link dave.json 4 --rpc {}", proxy.address));
-    assert!(!command.output().unwrap().status.success(), "a wallet with a hidden guardian is linked");
+    let command = format!("wallet link dave.json 4 --rpc {}", proxy.address);
+    shell.assert_failure(&command, "differ from the proven");
+    proxy.alter_values("getAccountProof", |proof| {
+        proof["policy"]["record"] = json!(Base64(vec![0; 32].into()))
+    });
+    shell.assert_failure(&command, "does not show the policy of wallet 4");
+}
+
+/// A validator of the previous release omits that proof.
+#[test]
+fn guardians_without_a_proof_need_a_third_of_the_stake_or_a_trusted_node() {
+    let shell = Shell::start(4);
+    open_guarded_wallet(&shell);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let command = format!("wallet link dave.json 4 --guardian 2 --rpc {}", proxy.address);
+    shell.run_text(&command);
+    proxy.alter_values("getAccountProof", remove_policy);
+    shell.assert_failure(&command, "no proof shows the guardians of wallet 4");
+    shell.run_text(&format!("{command} --trust-node"));
+    shell.run_text(&format!("{command},{}", shell.cluster.get_rpc_address(1)));
+    // The wallet record proves that Carol never had guardians.
+    shell.run_text(&format!("wallet link mesa-data/wallets/carol.json 3 --rpc {}", proxy.address));
 }
 
 #[test]
@@ -126,6 +150,10 @@ fn forged_keys_and_guardians_link_no_wallet() {
         &format!("wallet link erin.json 3 --rpc {}", proxy.address),
         "differ from the proven",
     );
+    // As on another chain, where Erin has wallet 3.
+    KeyFile::record_wallet(&shell.directory.path().join("erin.json"), WalletId(3)).unwrap();
+    let command = format!("transfer --key alice --to erin.json --amount 1 --rpc {}", proxy.address);
+    shell.assert_failure(&command, "differ from the proven");
 
     shell.run_text("wallet remove-guardians --key dave.json --sponsor carol");
     shell.run_text(&format!("wallet link dave.json 4 --rpc {},{address}", proxy.address));

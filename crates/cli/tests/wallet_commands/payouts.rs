@@ -58,7 +58,7 @@ fn interrupt_payout(shell: &Shell, arguments: &str, applies_first_row: bool) {
     };
     let ((batch_count, nonce), deadline) = (read_progress(), Instant::now() + Duration::from_secs(120));
     let mut child = shell
-        .build_command(&format!("payout {arguments} --key alice --rpc {}", proxy.address))
+        .build_command(&format!("payout {arguments} --key alice --trust-node --rpc {}", proxy.address))
         .spawn()
         .unwrap();
     while read_progress() != (batch_count + 1, nonce + u64::from(applies_first_row)) {

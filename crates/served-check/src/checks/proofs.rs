@@ -127,6 +127,18 @@ fn compute_catalog_commitments(catalog: &[u8]) -> Option<[Vec<u8>; 2]> {
     Some([[&asset_count[..], &assets_root].concat(), [&market_count[..], &markets_root].concat()])
 }
 
+/// Checks that `policy` is the one that the wallet record `wallet` names in `state`.
+fn check_policy_proof(policy: &Value, wallet: &[u8], state: &[u8]) -> CheckResult {
+    let number = u32::from_le_bytes([wallet[76], wallet[77], wallet[78], wallet[79]]);
+    let leaf = Hash::try_from(read_base64(policy, "record")?)
+        .map_err(|record| Failure::Wrong(format!("the policy has {} bytes, expected 32", record.len())))?;
+    let root = compute_root(policy, number.wrapping_sub(1), leaf)?;
+    let count = policy["policyCount"].as_u64().unwrap_or_default() as u32;
+    let markets_root = hex::decode(policy["marketsRoot"].as_str().unwrap_or_default()).unwrap_or_default();
+    let tail = blake3::hash(&[b"mesa-policies", &markets_root[..], &count.to_le_bytes(), &root].concat());
+    compare_hashes("the policies' root in state", &get_commitment(state, 4)[4..], tail.as_bytes())
+}
+
 pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) -> CheckResult {
     let answer = require_known(session.read_optional::<GetAccountProof>(view, json!({"account": id}))?)?;
     let proof = &answer.value;
@@ -139,13 +151,15 @@ pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) ->
         .map_err(|record| Failure::Wrong(format!("record has {} bytes, expected 32", record.len())))?;
     let root = state.get(ACCOUNTS_ROOT_OFFSET..ACCOUNTS_ROOT_OFFSET + 32).unwrap_or_default();
     compare_hashes("the accounts' root in state", root, &compute_root(proof, id, leaf)?)?;
-    // Release 0.3.0 sends neither field.
     if let Some(owner) = proof.get("owner") {
         let (wallet, mut record) =
             (u32::from_le_bytes([leaf[0], leaf[1], leaf[2], leaf[3]]), read_base64(owner, "record")?);
         record.extend([0; 128 - WALLET_BYTES]);
         let root = compute_root(owner, wallet, blake3::hash(&record).into())?;
         compare_hashes("the wallets' root in state", &get_commitment(&state, 0)[4..], &root)?;
+        if let Some(policy) = proof.get("policy") {
+            check_policy_proof(policy, &record, &state)?;
+        }
     }
     if proof.get("catalog").is_some() {
         let commitments = compute_catalog_commitments(&read_base64(proof, "catalog")?);

@@ -108,7 +108,8 @@ fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
     let record = shell.run_json(PAYMENT)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
     let (proxy, command) = prepare_payout(&shell);
-    let command = format!("{command} --dry-run");
+    let [second_proxy, alias] = [1, 0].map(|index| Proxy::start(&shell.cluster.get_rpc_address(index), None));
+    let command = format!("{command} --dry-run --rpc {}", second_proxy.address);
     let new_machine_command = format!("{command} --state-dir other {since}");
     shell.run_text(&new_machine_command);
     let faults = Faults {
@@ -116,16 +117,20 @@ fn pruned_nonce_needs_an_earlier_proof_a_third_of_the_stake_or_the_user() {
         response_alteration: Some(("getTransactionByNonce", report_pruned_history)),
         ..Faults::default()
     };
-    let others = [0, 1].map(|index| Proxy::start(&shell.cluster.get_rpc_address(index), None));
-    others.iter().chain([&proxy]).for_each(|proxy| proxy.set_faults(faults));
+    [&proxy, &alias].iter().for_each(|proxy| proxy.set_faults(faults));
+    // This validator serves the search, and does not confirm the nonce.
+    second_proxy
+        .set_faults(Faults { alteration: Some(("getRawBlocks", |blocks| *blocks = json!(0))), ..faults });
     let expected = "pass --first-nonce 1";
     // The search includes this payment.
     shell.assert_failure(&format!("{command} {}", format_since(&record)), expected);
     shell.assert_failure(&new_machine_command, expected);
-    shell.assert_failure(&format!("{new_machine_command} --rpc {}", others[0].address), expected);
-    shell.run_text(&format!("{new_machine_command} --rpc {}", others[1].address));
+    shell.assert_failure(&format!("{new_machine_command} --rpc {}", alias.address), expected);
     shell.run_text(&format!("{new_machine_command} --first-nonce 1"));
+    shell.run_text(&format!("{new_machine_command} --trust-node"));
     shell.run_text(&format!("{command} {since}"));
+    second_proxy.set_faults(faults);
+    shell.run_text(&new_machine_command);
 }
 
 #[test]
@@ -222,25 +227,24 @@ fn capture_matches_the_reference_of_its_hold_and_its_own() {
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
     shell.assert_failure(&format!("{command} --skip-paid"), "line 2: a hold that was captured");
     write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
-    assert_eq!(count_skipped(), 1);
+    shell.assert_failure(&format!("{command} --skip-paid"), "line 2: a hold that was captured");
 }
 
 #[test]
-fn capture_of_a_hold_without_a_reference_pays_only_the_row_with_its_own() {
+fn capture_of_a_hold_without_a_reference_pays_only_a_row_without_one() {
     let shell = Shell::start(1);
     shell.run_text(&HOLD.replace(" --reference hidden", ""));
     capture_with_reference(&shell, "order");
     let command = "payout pay.csv --key alice --dry-run --skip-paid";
-    write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
-    assert_eq!(shell.run_json(command)["already_paid"], 1);
     write_list(&shell, "pay.csv", &["3,5,EUR,"]);
+    assert_eq!(shell.run_json(command)["already_paid"], 1);
+    write_list(&shell, "pay.csv", &["3,5,EUR,order"]);
     shell.assert_failure(command, "line 2: paid at");
 }
 
 /// Nothing distinguishes this capture from one that repeats the reference of its pruned hold.
 #[test]
-#[should_panic(expected = "one capture paid two rows")]
-fn known_issue_capture_pays_a_second_row_after_its_hold_is_pruned() {
+fn capture_pays_no_second_row_after_its_hold_is_pruned() {
     let shell = Shell::start(1);
     let record = shell.run_json(HOLD)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
@@ -251,9 +255,7 @@ fn known_issue_capture_pays_a_second_row_after_its_hold_is_pruned() {
     let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
     write_list(&shell, "second.csv", &["3,5,EUR,order"]);
-    let output = shell.build_command(&command.replace("pay.csv", "second.csv")).output().unwrap();
-    let is_skipped = output.status.success() && shell.read_balance("carol", "EUR") == "1000005.00";
-    assert!(!is_skipped, "one capture paid two rows");
+    shell.assert_failure(&command.replace("pay.csv", "second.csv"), "line 2: a hold that was captured");
 }
 
 fn report_no_quorum(response: &mut Value) {
@@ -295,7 +297,9 @@ fn lookups_of_pruned_holds_exclude_a_partitioned_node() {
         response_alteration: Some(("getSlot", report_no_quorum)),
         ..Faults::default()
     });
-    assert_eq!(shell.run_json(&command)["already_paid"], 1);
+    // The second row is unconfirmed, so the run searches.
+    write_list(&shell, "pay.csv", &["3,5,EUR,hidden", "3,6,EUR,other"]);
+    assert_eq!(shell.run_json(&format!("{command} --pay-again=2"))["paid"], 2);
     // The unproven and the proven search both look the hold up.
     assert_eq!(partitioned_node.list_parameters("getTransactionByNonce").len(), 1);
 }
@@ -388,7 +392,7 @@ fn resumed_payout_asks_another_listed_node_before_it_resends() {
 }
 
 #[test]
-fn second_node_must_prove_its_payment_and_its_outage_stops_no_payout() {
+fn second_node_must_prove_its_payment_and_its_outage_needs_trust_in_the_first() {
     let shell = Shell::start(4);
     send_settlement(&shell);
     let (proxy, command) = prepare_payout(&shell);
@@ -399,9 +403,8 @@ fn second_node_must_prove_its_payment_and_its_outage_stops_no_payout() {
     shell.assert_failure(&command, &format!("{} lists another payment", second_proxy.address));
     write_list(&shell, "pay.csv", &["3,6,EUR,other"]);
     drop(second_proxy);
-    let output = shell.build_command(&command).output().unwrap();
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && stderr.contains("no second node of --rpc"), "{stderr}");
+    shell.assert_failure(&command, "pass --trust-node");
+    shell.run_text(&format!("{command} --trust-node"));
     assert_eq!(shell.read_balance("carol", "EUR"), "1000011.00");
 }
 
@@ -419,7 +422,9 @@ fn unrelated_live_hold_needs_no_nonce_before_the_search() {
     };
     let response_alteration = Some(("getTransactionByNonce", prune_first_nonce as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
-    shell.run_text(&format!("{command} {since} --state-dir other"));
+    shell.run_text(&format!("{command} {since} --state-dir other --trust-node"));
+    // The confirmation of a pruned nonce begins with a request for one block.
+    assert!(proxy.list_parameters("getRawBlocks").iter().all(|request| request["limit"] != 1));
     assert_eq!(shell.read_balance("carol", "EUR"), "1000005.00");
 }
 
@@ -438,29 +443,61 @@ fn another_listed_node_reveals_a_hold_that_precedes_the_search() {
     shell.assert_failure(&command, "line 2: held for capture");
 }
 
+/// Checks that `command`, whose only node hides a payment that `description` names, never repeats it by default.
+fn assert_hidden_payment_is_not_repeated(shell: &Shell, proxy: &Proxy, command: &str, description: &str) {
+    let (balance, alias) = (shell.read_balance("carol", "EUR"), Proxy::start(&proxy.address, None));
+    let partitioned_node = start_partitioned_node(shell);
+    for options in [String::new(), format!("--rpc {},{}", alias.address, partitioned_node.address)] {
+        shell.assert_failure(
+            &format!("{command} {options}"),
+            "1 of the listed validators confirm it, expected 2",
+        );
+    }
+    for option in ["", "--trust-node"] {
+        shell.assert_failure(
+            &format!("{command} {option} --rpc {}", shell.cluster.get_rpc_address(1)),
+            description,
+        );
+    }
+    assert_eq!(shell.read_balance("carol", "EUR"), balance);
+}
+
 /// The list of holds has no proof, and the search proves only the nonces from `--since` on.
 #[test]
-#[should_panic(expected = "the hidden hold was paid again")]
-fn known_issue_only_answering_node_hides_a_hold_that_precedes_the_search() {
-    let shell = Shell::start(1);
+fn only_answering_node_cannot_hide_a_hold_that_precedes_the_search() {
+    let shell = Shell::start(4);
     let record = shell.run_json(HOLD)["record"].take();
     let (proxy, command) = prepare_payout(&shell);
     let command = format!("{command} {}", format_since(&send_later_transfer(&shell, &record)));
     shell.assert_failure(&command, "line 2: held for capture");
     proxy.alter_values("getHolds", |page| page["items"] = json!([]));
-    shell.build_command(&command).output().unwrap();
-    assert!(shell.read_balance("carol", "EUR") != "1000005.00", "the hidden hold was paid again");
+    assert_hidden_payment_is_not_repeated(&shell, &proxy, &command, "line 2: held for capture");
 }
 
-/// Such a transaction consumes no nonce of the payer, so the state is the same without it, and no other node is listed.
+/// Such a transaction consumes no nonce of the payer, so the state is the same without it.
 #[test]
-#[should_panic(expected = "the hidden leg was paid again")]
-fn known_issue_only_answering_node_hides_another_senders_settlement() {
-    let shell = Shell::start(1);
+fn only_answering_node_cannot_hide_another_senders_settlement() {
+    let shell = Shell::start(4);
     send_settlement(&shell);
     let (proxy, command) = prepare_payout(&shell);
     shell.assert_failure(&command, "line 2: paid at");
     proxy.alter_values("getHistory", remove_hidden_records);
-    shell.build_command(&command).output().unwrap();
-    assert!(shell.read_balance("carol", "EUR") != "1000010.00", "the hidden leg was paid again");
+    assert_hidden_payment_is_not_repeated(&shell, &proxy, &command, "line 2: paid at");
+}
+
+#[test]
+fn one_node_suffices_if_the_user_trusts_or_runs_it() {
+    let shell = Shell::start(4);
+    let ((proxy, command), own_address) = (prepare_payout(&shell), shell.cluster.get_rpc_address(2));
+    shell.run_text("transfer --key bob --to carol --amount 1 --sponsor 0 --draft draft.json");
+    let sponsor_command = format!("draft sponsor draft.json --key operator --rpc {}", proxy.address);
+    for command in [&command, &sponsor_command] {
+        shell.assert_failure(command, "pass --trust-node");
+        shell.run_text(&format!("{command} --trust-node"));
+    }
+    write_list(&shell, "second.csv", &["3,20,EUR,second"]);
+    shell.run_text(&format!("payout second.csv --key alice --dry-run --rpc {own_address}"));
+    std::fs::rename(shell.directory.path().join("mesa-data"), shell.directory.path().join("other")).unwrap();
+    shell.run_text(&format!("payout second.csv --key other/wallets/alice.json --rpc {own_address}"));
+    assert_eq!(shell.read_balance("3", "EUR"), "1000025.00");
 }
