@@ -4,11 +4,7 @@ use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
-
-/// The words that head a column of hosts.
-const HEADER_WORDS: &[&str] =
-    &["host", "hosts", "hostname", "hostnames", "name", "address", "ip", "validators"];
+use anyhow::{Context, ensure};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum HostKind {
@@ -72,18 +68,22 @@ pub fn parse_hosts(text: &str) -> anyhow::Result<Vec<String>> {
     Ok(hosts)
 }
 
-/// Any word is a valid host name, so a title, a header or a second column shows only as a mix of kinds.
+/// Any word is a valid host name, so a file must have hosts of one kind, and none that is only a word.
 fn parse_hosts_file(text: &str) -> anyhow::Result<Vec<String>> {
     let hosts = parse_hosts(text)?;
     let first_kind = classify_host(&hosts[0])?;
     for host in &hosts {
-        if HEADER_WORDS.contains(&host.to_ascii_lowercase().as_str()) {
-            bail!("{host:?} may be a title; start its line with #, or pass the list to --hosts");
-        }
         ensure!(
             classify_host(host)? == first_kind,
             "{:?} and {host:?} are different kinds of host, so one may be a title or a label; put # before it, or pass the list to --hosts",
             hosts[0]
+        );
+    }
+    for host in hosts.iter().filter(|_| first_kind == HostKind::PlainName) {
+        ensure!(
+            host.contains(char::is_numeric) || host.eq_ignore_ascii_case("localhost"),
+            "{host:?} may be a title, expected an address, a name with a domain or a numbered name such as node1; \
+             start its line with #, or pass the list to --hosts"
         );
     }
     Ok(hosts)
@@ -121,6 +121,8 @@ mod tests {
             ("Test cluster\n10.0.0.1", "different kinds"),
             ("10.0.0.1 host0\n10.0.0.2 host1", "different kinds"),
             ("Host\na\nb", "may be a title"),
+            ("Rechner\nnode1\nnode2", "\"Rechner\" may be a title"),
+            ("node1 retired\nnode2", "\"retired\" may be a title"),
             ("1,a\n2,b", "host is \"1\""),
             ("010.0.0.1", "expected a name"),
             ("a:8900", "without a port"),

@@ -12,7 +12,7 @@ use mesa_types::{AccountId, AssetId, WalletId};
 use serde_json::json;
 
 use crate::output::OutputFormat;
-use crate::payout::sheet::parse_wallet_list;
+use crate::payout::wallet_list::parse_wallet_list;
 use crate::user::account_history::parse_time;
 use crate::user::amount::format_amount;
 use crate::user::catalog::Catalog;

@@ -13,15 +13,15 @@ use mesa_client::Outcome;
 use mesa_types::{AssetId, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
-use crate::payout::DecimalSeparator;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
+use crate::payout::file_arguments::FileArguments;
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
 };
-use crate::payout::sheet::{Payment, Row, SheetOptions, parse_sheet, report_line_errors};
+use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::{describe_missing_account, verify_owners};
 use crate::user::execution::{KeyArguments, Sender, parse_reference};
@@ -49,9 +49,6 @@ pub struct Arguments {
     /// Confirm that the rows on these lines, or all rows, are new payments although they match an earlier payment or row.
     #[arg(long, value_name = "LINE", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     pay_again: Option<Vec<u64>>,
-    /// Confirm that the rows on these lines are payments although they resemble a total.
-    #[arg(long, value_name = "LINE", value_delimiter = ',')]
-    not_total: Vec<u64>,
     /// Count the rows that equal earlier payments in the ledger as paid, and pay only the others.
     #[arg(long)]
     skip_paid: bool,
@@ -61,12 +58,8 @@ pub struct Arguments {
     /// The wallet's first nonce that the search needs, if no proof shows that the earlier ones precede it.
     #[arg(long, value_name = "NONCE")]
     first_nonce: Option<u64>,
-    /// The asset of every row, if the file has no asset column.
-    #[arg(long)]
-    asset: Option<String>,
-    /// Settles how amounts such as 1,500 are read.
-    #[arg(long, value_enum)]
-    decimal_separator: Option<DecimalSeparator>,
+    #[command(flatten)]
+    file_arguments: FileArguments,
     #[command(flatten)]
     encoding: EncodingArguments,
     #[command(flatten)]
@@ -155,17 +148,7 @@ fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
 
 impl<'a> Payout<'a> {
     fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
-        let catalog = &sender.catalog;
-        let asset = arguments.asset.as_deref().map(|name| catalog.find_asset(Some(name))).transpose()?;
-        let rows = parse_sheet(
-            text,
-            &SheetOptions {
-                catalog,
-                asset,
-                decimal_separator: arguments.decimal_separator,
-                not_total_lines: &arguments.not_total,
-            },
-        )?;
+        let rows = arguments.file_arguments.parse_rows(text, &sender.catalog, sender.wallet.get_id())?;
         let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();
         let identify_row = |Row { line, payment, .. }| {

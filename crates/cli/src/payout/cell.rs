@@ -5,8 +5,10 @@ use mesa_api::AssetInfo;
 
 use crate::user::amount::{is_separator_ambiguous, parse_decimal};
 
-pub const CURRENCY_SIGNS: [(&str, &str); 5] =
+const CURRENCY_SIGNS: [(&str, &str); 5] =
     [("USD", "$"), ("EUR", "€"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];
+/// The other currencies that a title may name by `$`.
+const DOLLAR_CODES: [&str; 7] = ["AUD", "CAD", "HKD", "MXN", "NZD", "SGD", "TWD"];
 /// The characters besides `.` and `,` that locales use to group thousands.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 
@@ -16,6 +18,14 @@ pub enum DecimalSeparator {
     Point,
     /// 1.234,50
     Comma,
+}
+
+/// Whether `text` is the symbol or the sign of `asset`.
+pub fn is_unit_of(text: &str, asset: &AssetInfo) -> bool {
+    let symbol = asset.symbol.as_str();
+    text.eq_ignore_ascii_case(symbol)
+        || CURRENCY_SIGNS.contains(&(symbol, text))
+        || text == "$" && DOLLAR_CODES.contains(&symbol)
 }
 
 /// Removes the asset's own symbol or sign. Another currency's stays and is refused as a stray character.

@@ -4,31 +4,13 @@ use anyhow::{bail, ensure};
 use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
 
-use super::cell::{CURRENCY_SIGNS, DecimalSeparator, parse_cell_amount};
-use super::sheet::{Columns, SheetOptions, parse_wallet_cell};
-
-/// The most traded ISO 4217 codes, which a file may name although the chain has no such asset.
-const CURRENCY_CODES: &str =
-    "USD EUR GBP JPY INR CHF CAD AUD NZD CNY HKD SGD KRW SEK NOK DKK PLN CZK HUF MXN BRL ZAR TWD THB ILS AED";
+use super::cell::{DecimalSeparator, parse_cell_amount};
+use super::columns::{Columns, Role};
+use super::sheet::{SheetOptions, parse_wallet_cell};
 
 fn is_symbol(cell: &str, options: &SheetOptions<'_>) -> bool {
     cell.contains(char::is_alphabetic)
         && options.catalog.assets.iter().any(|asset| asset.symbol.eq_ignore_ascii_case(cell))
-}
-
-/// Whether `word` is the code or the sign of a currency other than `asset`.
-fn names_other_currency(word: &str, asset: &AssetInfo) -> bool {
-    let code = CURRENCY_SIGNS.iter().find(|entry| entry.1 == word).map_or(word, |entry| entry.0);
-    // Many currencies use the dollar sign.
-    let is_own = code.eq_ignore_ascii_case(&asset.symbol) || word == "$" && asset.symbol.ends_with('D');
-    !is_own && CURRENCY_CODES.split(' ').any(|known| known.eq_ignore_ascii_case(code))
-}
-
-/// Returns the first currency other than `asset` that `text` mentions.
-pub fn find_other_currency<'a>(text: &'a str, asset: &AssetInfo) -> Option<&'a str> {
-    let signs = CURRENCY_SIGNS.iter().map(|entry| entry.1).filter(|sign| text.contains(sign));
-    let mut words = text.split(|character: char| !character.is_alphabetic()).chain(signs);
-    words.find(|word| names_other_currency(word, asset))
 }
 
 /// Whether `cells` have the form of a payment, even an invalid one.
@@ -136,15 +118,13 @@ pub fn check_implied_asset(
     asset: &AssetInfo,
     options: &SheetOptions<'_>,
 ) -> anyhow::Result<()> {
-    for cell in record {
+    for (_, _, cell) in
+        columns.iter_cells(record).filter(|(role, ..)| !matches!(role, Role::Ignored | Role::Currency))
+    {
         let is_other_symbol = is_symbol(cell, options) && !cell.eq_ignore_ascii_case(&asset.symbol);
         let remedy =
             if columns.asset.is_some() { "fill in the asset" } else { "name that column asset, or add one" };
-        ensure!(
-            !is_other_symbol && !names_other_currency(cell, asset),
-            "a cell says {cell}, expected {} from --asset; {remedy}",
-            asset.symbol
-        );
+        ensure!(!is_other_symbol, "a cell says {cell}, expected {} from --asset; {remedy}", asset.symbol);
     }
     Ok(())
 }

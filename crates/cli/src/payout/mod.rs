@@ -2,8 +2,13 @@
 //! the results.
 
 mod cell;
+mod columns;
+mod conditions;
+mod dates;
 pub mod duplicates;
 pub mod earlier_payments;
+pub mod file_arguments;
+mod ignored;
 mod misreads;
 pub mod node_searches;
 pub mod own_transactions;
@@ -11,5 +16,4 @@ mod references;
 pub mod results;
 pub mod sheet;
 mod totals;
-
-pub use cell::DecimalSeparator;
+pub mod wallet_list;

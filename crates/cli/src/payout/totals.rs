@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use csv::StringRecord;
 use mesa_types::{AssetId, WalletId};
 
+use super::columns::is_listed;
 use super::sheet::Payment;
 
 const TOTAL_LABELS: &str = "total totals subtotal summe gesamt gesamtsumme gesamtbetrag zwischensumme totale totaal totalt \
@@ -16,10 +17,6 @@ const AMBIGUOUS_LABELS: &str = "sum count trailer somme suma soma";
 fn split_words(cell: &str) -> Vec<String> {
     let words = cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
     words.map(str::to_lowercase).collect()
-}
-
-fn is_listed(list: &str, word: &str) -> bool {
-    list.split_whitespace().any(|label| label == word)
 }
 
 fn is_label_word(word: &str) -> bool {

@@ -66,3 +66,42 @@ fn forged_history_neither_pays_nor_skips_a_row() {
     }
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 }
+
+#[test]
+fn options_in_the_error_pay_a_file_with_unknown_parts() {
+    let shell = Shell::start(1);
+    let header = "from,to,amount,asset,status,date,\"Payee's\n$(note)\"";
+    shell.write_file("pay.csv", format!("Acme's `list`,,\n{header}\n1,2,5,EUR,approved,2020-01-31,x\n"));
+    let stderr =
+        String::from_utf8(shell.build_command("payout pay.csv --key alice").output().unwrap().stderr)
+            .unwrap();
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000000.00");
+    let (command, mut script) = (shell.build_command(""), std::process::Command::new("sh"));
+    let options = stderr.lines().last().unwrap();
+    script.arg("-c").arg(format!("\"$0\" payout pay.csv --key alice {options}")).arg(command.get_program());
+    script.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    assert!(script.current_dir(&shell.directory).output().unwrap().status.success(), "{stderr}");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
+fn control_totals_cover_the_whole_file() {
+    let (shell, command) = (Shell::start(1), "payout pay.csv --key alice");
+    write_list(&shell, "pay.csv", &["2,1000.50,EUR,a", "3,200,EUR,b"]);
+    shell
+        .assert_failure(&format!("{command} --expect-total 1200.51"), "is 1200.50 EUR, expected 1200.51 EUR");
+    assert_eq!(shell.run_json(&format!("{command} --expect-total 1,200.50 --expect-rows 2"))["paid"], 2);
+    write_list(&shell, "pay.csv", &["2,1000.50,EUR,a", "3,200,EUR,b", "3,7,USD,c"]);
+    for (options, expected) in [
+        ("--expect-rows 2", "has 3 rows, expected 2"),
+        ("--expect-total 1207.50", "the file has 2 assets"),
+        ("--expect-total 1200.50:EUR", "is 7.00 USD and 1200.50 EUR, expected 1200.50 EUR"),
+        ("--expect-total 7:USD --expect-total 7:id:0", "USD has another total"),
+    ] {
+        shell.assert_failure(&format!("{command} {options}"), expected);
+    }
+    assert_eq!(
+        shell.run_json(&format!("{command} --expect-total 1200.50:EUR --expect-total 7:USD"))["paid"],
+        1
+    );
+}
