@@ -4,8 +4,8 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
 use mesa_api::methods::{
-    FindHeight, FindTransactions, GetBlock, GetGenesisBalance, GetHistory, GetRawBlocks, GetTransaction,
-    GetTransactionByNonce,
+    FindHeight, FindTransactions, GetBalance, GetBlock, GetGenesisBalance, GetHistory, GetRawBlocks,
+    GetTransaction, GetTransactionByNonce,
 };
 use mesa_api::{
     Amount, BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod,
@@ -13,11 +13,11 @@ use mesa_api::{
 };
 use mesa_storage::{PageRequest, ReceiptLocation};
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
-use mesa_types::{AccountId, Event};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
+use crate::page_completeness::check_page;
 use crate::records::EventBudget;
-use crate::state::{format_cursor, parse_cursor, resolve_page_size};
+use crate::state::{format_cursor, parse_cursor, read_state, resolve_page_size};
 
 /// A page ends once the old blocks that are hashed for it have this many receipts.
 pub(crate) const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
@@ -154,27 +154,13 @@ impl HistoryRead for GetHistory {
             is_descending: !self.oldest_first,
             ..build_page_request(context, self.cursor.as_deref(), self.limit)?
         };
-        let view = backend.store.read_state(request.level);
-        let (view_height, account) = (view.get_position().height, view.get_account(self.account));
-        drop(view);
-        let account = account.ok_or_else(|| build_not_found_error("account", self.account))?;
+        let latest = read_state(backend, GetBalance { account: self.account }, context.commitment)?;
         let page = backend
             .store
             .list_by_account(self.account, &request)
             .map_err(|error| backend.convert_storage_error(error))?;
-        let includes_newest =
-            if self.oldest_first { page.next_cursor.is_none() } else { self.cursor.is_none() };
-        let closing_balance =
-            (includes_newest && *request.heights.end() == view_height).then_some(account.balance);
-        let mut records: Vec<_> = page.records.iter().collect();
-        if request.is_descending {
-            records.reverse();
-        }
-        let events = records.iter().flat_map(|record| record.get_receipt().iter_events());
-        check_postings(self.account, events, closing_balance)
-            .map_err(|cause| backend.report_contradiction(cause))?;
+        check_page(backend, &request, &page, &latest)?;
         let mut page = convert_page(backend, Ok(page))?;
-        // An error after the last page would break the programs of release 0.3.0 that read to the end.
         if let Some(chain_id) =
             mesa_api::parse_predecessor(&backend.genesis).filter(|_| self.min_height.is_none())
         {
@@ -182,46 +168,6 @@ impl HistoryRead for GetHistory {
             page.previous_chain_id = genesis_balance.map(|_| chain_id);
         }
         Ok(page)
-    }
-}
-
-/// Yields the balances before and after each posting of `account`. The first is `None` if it is out of range.
-pub(crate) fn iter_postings(
-    account: AccountId,
-    events: impl IntoIterator<Item = Event>,
-) -> impl Iterator<Item = (Option<u64>, u64)> {
-    events.into_iter().filter_map(move |event| {
-        let (change, previous_balance) = match event {
-            Event::Fee(change) | Event::Debit(change) => (change, change.balance.checked_add(change.amount)),
-            Event::Credit(change) => (change, change.balance.checked_sub(change.amount)),
-            _ => return None,
-        };
-        (change.account == account).then_some((previous_balance, change.balance))
-    })
-}
-
-/// Checks that each posting of `account` in `events`, oldest first, starts at the balance that the preceding one left,
-/// and that the last one leaves `closing_balance`. A record that the index lacks breaks this.
-fn check_postings(
-    account: AccountId,
-    events: impl IntoIterator<Item = Event>,
-    closing_balance: Option<u64>,
-) -> Result<(), String> {
-    let mut balance = None;
-    for (previous_balance, next_balance) in iter_postings(account, events) {
-        if let Some(expected) =
-            balance.replace(next_balance).filter(|balance| Some(*balance) != previous_balance)
-        {
-            return Err(format!(
-                "a posting of account {account} starts at {previous_balance:?}, expected {expected}"
-            ));
-        }
-    }
-    match balance.zip(closing_balance) {
-        Some((actual, expected)) if actual != expected => {
-            Err(format!("the history of account {account} ends at balance {actual}, expected {expected}"))
-        }
-        _ => Ok(()),
     }
 }
 
@@ -327,25 +273,5 @@ impl HistoryRead for GetRawBlocks {
             }
         }
         Ok(blocks)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use mesa_types::receipt::BalanceChange;
-
-    use super::*;
-
-    #[test]
-    fn missing_posting_is_a_contradiction() {
-        let account = AccountId(7);
-        let [first, second, third] = [
-            Event::Credit(BalanceChange { account, amount: 10, balance: 110 }),
-            Event::Debit(BalanceChange { account, amount: 30, balance: 80 }),
-            Event::Fee(BalanceChange { account, amount: 1, balance: 79 }),
-        ];
-        assert_eq!(check_postings(account, [first, second, third], Some(79)), Ok(()));
-        assert!(check_postings(account, [first, third], None).unwrap_err().contains("expected 110"));
-        assert!(check_postings(account, [first, second], Some(79)).unwrap_err().contains("expected 79"));
     }
 }

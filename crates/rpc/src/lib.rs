@@ -21,6 +21,7 @@ mod lookups;
 mod node;
 mod origin;
 mod outcomes;
+mod page_completeness;
 mod past_balances;
 mod proofs;
 mod read_pool;

@@ -10,7 +10,8 @@ use mesa_storage::{PageRequest, ReadLevel, StorageError, TransactionRecord};
 use mesa_types::AccountId;
 
 use crate::backend::{Backend, RpcResult, check_limit};
-use crate::history::{HistoryRead, PAGE_HASHED_RECEIPT_TARGET, iter_postings};
+use crate::history::{HistoryRead, PAGE_HASHED_RECEIPT_TARGET};
+use crate::page_completeness::iter_postings;
 use crate::state::read_state;
 
 /// A call takes no further wallet once it has read this many bytes of receipts, which is at least 50,000 events.
@@ -76,16 +77,14 @@ impl BalanceReader<'_> {
     fn read_balance(&mut self, account: &AccountInfo, latest_height: u64) -> RpcResult<AccountBalance> {
         let (AccountInfo { id, wallet, asset, .. }, backend) = (*account, self.backend);
         let convert_error = |error| backend.convert_storage_error(error);
-        let balance = match self
-            .find_record(id, self.height + 1..=latest_height, false)
-            .map_err(convert_error)?
-        {
-            Some(record) => {
-                self.hashed_counts.insert(record.block.height, backend.build_checked_record(&record)?.1);
-                iter_postings(id, record.get_receipt().iter_events()).next().and_then(|(before, _)| before)
-            }
-            None => Some(account.balance),
-        };
+        let balance =
+            match self.find_record(id, self.height + 1..=latest_height, false).map_err(convert_error)? {
+                Some(record) => {
+                    self.hashed_counts.insert(record.block.height, backend.build_checked_record(&record)?.1);
+                    iter_postings(id, &record).next().and_then(|(before, _)| before)
+                }
+                None => Some(account.balance),
+            };
         // A later posting that the index lacks makes the two sides differ.
         let expected = self.read_preceding_balance(id).map_err(convert_error)?.or(balance);
         let balance = balance.filter(|_| balance == expected).ok_or_else(|| {
@@ -100,9 +99,7 @@ impl BalanceReader<'_> {
     /// Returns the balance that the last posting up to `height` or the genesis left, or `None` if that is pruned.
     fn read_preceding_balance(&mut self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
         match self.find_record(account, 1..=self.height, true) {
-            Ok(Some(record)) => {
-                Ok(iter_postings(account, record.get_receipt().iter_events()).last().map(|(_, after)| after))
-            }
+            Ok(Some(record)) => Ok(iter_postings(account, &record).last().map(|(_, after)| after)),
             Ok(None) => Ok(Some(self.backend.node.read_genesis_balance(account)?.unwrap_or(0))),
             Err(StorageError::HistoryUnavailable { first_height, last_height })
                 if self.backend.store.is_pruned(&(first_height..=last_height)) =>

@@ -171,7 +171,7 @@ fn repeat_first_receipt(block: &mut ExecutedBlock) {
     block.receipts = receipts;
 }
 
-fn fail_second_receipt(block: &mut ExecutedBlock) {
+pub fn fail_second_receipt(block: &mut ExecutedBlock) {
     replace_second_code(block, Code::InsufficientFunds);
 }
 
@@ -191,17 +191,6 @@ async fn past_balance_is_refused_if_the_history_lacks_a_later_posting() {
     let params = json!({ "wallets": [2], "height": 0, "commitment": "confirmed" });
     let response = fixture.call_json("getBalancesAtHeight", params).await;
     assert!(response["error"]["message"].to_string().contains("from its earlier history"), "{response}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the page omits a payment")]
-async fn known_issue_a_page_that_omits_a_record_is_sent() {
-    let fixture = Fixture::start().await;
-    fixture.chain.controls.lock().store_fault = Some(fail_second_receipt);
-    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5)]);
-    let response = fixture.call_json("getHistory", json!({ "account": 5, "commitment": "confirmed" })).await;
-    fixture.chain.mismatches.lock().clear();
-    assert!(response["result"]["value"]["items"] != json!([]), "the page omits a payment: {response}");
 }
 
 #[tokio::test]

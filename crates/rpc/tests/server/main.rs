@@ -3,6 +3,7 @@
 mod absences;
 mod chain;
 mod clients;
+mod completeness;
 mod contradictions;
 mod fairness;
 mod isolation;
