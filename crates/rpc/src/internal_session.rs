@@ -27,6 +27,9 @@ impl InternalSession {
             request_queue.poll_recv(context).map(|request| Some(Ok(Frame::Binary(request?))))
         });
         let join_fragments = |(sender, mut message): (mpsc::Sender<Bytes>, Vec<u8>), frame: Frame| async move {
+            if frame.is_close() {
+                return Ok((sender, message));
+            }
             let is_final = !matches!(&frame, Frame::Frame(fragment) if !fragment.header().is_final);
             message.extend_from_slice(&frame.into_data());
             if is_final {

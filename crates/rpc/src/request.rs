@@ -43,8 +43,16 @@ pub(crate) enum Message<'a> {
 }
 
 fn convert_json_error(name: ErrorCode, error: &serde_json::Error) -> RpcError {
-    let name = if error.is_data() { name } else { ErrorCode::ParseError };
     RpcError::new(name, error.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect::<String>())
+}
+
+/// The first error does not show whether `text` is JSON: a wrong type can precede a syntax error, and the parser reports
+/// a number that is out of range as one.
+fn parse_request<'a, T: Deserialize<'a>>(text: &'a [u8]) -> RpcResult<T> {
+    serde_json::from_slice(text).map_err(|error| match serde_json::from_slice::<&RawValue>(text) {
+        Ok(_) => convert_json_error(ErrorCode::InvalidRequest, &error),
+        Err(error) => convert_json_error(ErrorCode::ParseError, &error),
+    })
 }
 
 impl<'a> Message<'a> {
@@ -52,8 +60,7 @@ impl<'a> Message<'a> {
         if !text.trim_ascii_start().starts_with(b"[") {
             return Call::parse(text).map(Self::Single);
         }
-        let calls: Vec<_> = serde_json::from_slice(text)
-            .map_err(|error| convert_json_error(ErrorCode::InvalidRequest, &error))?;
+        let calls: Vec<_> = parse_request(text)?;
         if calls.is_empty() {
             return Err(RpcError::from_values(ErrorCode::InvalidRequest, "the call count", 0, "at least", 1));
         }
@@ -69,8 +76,7 @@ impl<'a> Message<'a> {
 
 impl<'a> Call<'a> {
     pub fn parse(text: &'a [u8]) -> RpcResult<Self> {
-        let call: Self = serde_json::from_slice(text)
-            .map_err(|error| convert_json_error(ErrorCode::InvalidRequest, &error))?;
+        let call: Self = parse_request(text)?;
         if call.jsonrpc != "2.0" || !text.trim_ascii_start().starts_with(b"{") {
             return Err(RpcError::new(
                 ErrorCode::InvalidRequest,

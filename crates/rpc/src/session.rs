@@ -11,6 +11,7 @@ use mesa_api::{Commitment, ErrorCode, Method, Response, RpcError, ServerMessage,
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::{Error as SocketError, Message as Frame};
 
 use crate::backend::{Backend, RpcResult};
@@ -84,25 +85,25 @@ async fn serve_session(
         large_request: None,
     };
     let idle_timeout = Duration::from_millis(backend.config.idle_timeout_ms);
-    let error = tokio::select! {
+    let termination = tokio::select! {
         // `answer_reads` must be polled after `read_requests`, which queues reads without a wake-up.
         biased;
-        error = client.eviction.wait() => Some(error.clone()),
-        error = session.read_requests(reader) => error,
+        error = client.eviction.wait() => Some((error.clone(), CloseCode::Again)),
+        error = session.read_requests(reader) => error.map(convert_socket_error),
         never = finalized_reads.answer_reads(&backend, &send_queue) => never,
         () = SubscriptionTable::new(backend.clone(), send_queue.clone()).answer_calls(subscription_queue) => None,
-        error = write_send_queue(&backend, &send_queue, &mut writer) => error,
-        () = send_queue.wait_for_overflow() => Some(build_slow_consumer_error("its backlog exceeded the limit")),
-        error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some(error),
+        error = write_send_queue(&backend, &send_queue, &mut writer) => error.zip(Some(CloseCode::Policy)),
+        () = send_queue.wait_for_overflow() => {
+            Some((build_slow_consumer_error("its backlog exceeded the limit"), CloseCode::Policy))
+        }
+        error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some((error, CloseCode::Away)),
     };
     drop(finalized_reads);
     send_queue.close();
     let close = async {
-        if let Some(error) = error {
-            let termination = ServerMessage::Termination(Termination { subscription: None, error });
-            writer.feed_message(encode_notification(&client, &termination)).await?;
-        }
-        writer.close_socket().await
+        let Some((error, code)) = termination else { return writer.close_socket().await };
+        let message = ServerMessage::Termination(Termination { subscription: None, error });
+        writer.terminate_socket(encode_notification(&client, &message), code).await
     };
     // The client may be gone or may never read again.
     tokio::select! {
@@ -148,9 +149,20 @@ fn build_slow_consumer_error(cause: &str) -> RpcError {
     RpcError::new(ErrorCode::SlowConsumer, format!("the client reads too slowly: {cause}"))
 }
 
+fn convert_socket_error(error: SocketError) -> (RpcError, CloseCode) {
+    let (code, expected) = match error {
+        SocketError::Capacity(_) => {
+            (CloseCode::Size, format!("messages of at most {MAX_REQUEST_BYTES} bytes"))
+        }
+        SocketError::Utf8(_) => (CloseCode::Invalid, "text in UTF-8".into()),
+        _ => (CloseCode::Protocol, "frames of RFC 6455".into()),
+    };
+    (RpcError::new(ErrorCode::InvalidRequest, format!("{error}; expected WebSocket {expected}")), code)
+}
+
 impl Session {
     /// Returns when the client closes the socket, or with the error for an unreadable frame.
-    async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<RpcError> {
+    async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<SocketError> {
         loop {
             self.send_queue.wait_for_capacity().await;
             let frame = reader.next().await?;
@@ -162,11 +174,7 @@ impl Session {
                 // The library buffers a Pong. The empty message subjects it to the backlog and the write timeout.
                 Ok(Frame::Ping(_)) => self.send_queue.push_message(Bytes::new()),
                 Ok(Frame::Pong(_) | Frame::Frame(_)) => {}
-                Err(error) => {
-                    let message =
-                        format!("{error}; expected WebSocket messages of at most {MAX_REQUEST_BYTES} bytes");
-                    return Some(RpcError::new(ErrorCode::InvalidRequest, message));
-                }
+                Err(error) => return Some(error),
             }
             while self.tasks.try_join_next().is_some() {}
             if self.cost_since_yield >= YIELD_INTERVAL_BYTES {

@@ -20,8 +20,8 @@ use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
-use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 
 /// The library zeroes this many bytes before each read.
 const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -104,6 +104,14 @@ impl<S: Sink<Message> + Unpin> MessageWriter<S> {
 
     pub async fn flush_messages(&mut self) -> Result<(), WriteError> {
         wait_for_write(self.write_timeout, self.sink.flush()).await
+    }
+
+    /// Sends the last message, `json`, and a Close frame with `code`.
+    pub async fn terminate_socket(&mut self, json: Bytes, code: CloseCode) -> Result<(), WriteError> {
+        self.feed_message(json).await?;
+        let frame = Message::Close(Some(CloseFrame { code, reason: "".into() }));
+        wait_for_write(self.write_timeout, self.sink.feed(frame)).await?;
+        self.close_socket().await
     }
 
     pub async fn close_socket(&mut self) -> Result<(), WriteError> {

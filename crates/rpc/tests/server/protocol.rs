@@ -178,6 +178,9 @@ async fn bad_requests_get_stable_codes() {
     for (text, expected) in [
         ("{", -32700),
         ("", -32700),
+        (r#"{"jsonrpc":"2.0","method":1,"params":"#, -32700),
+        (r#"{"jsonrpc":"2.0","method":1e999}"#, -32600),
+        (r#"{"jsonrpc":"2.0","id":null,"method":"getBalance","params":{"account":1e999}}"#, -32602),
         ("7", -32600),
         ("[]", -32600),
         (r#"{"jsonrpc":"1.0","id":1,"method":"getSlot"}"#, -32600),
@@ -323,6 +326,33 @@ async fn exhausted_response_share_admits_only_small_results() {
     // Each result has over 50,000 bytes, so four fill the connection's half. Two threads may add one at the same time.
     assert!((15..20).contains(&refused_count), "{refused_count}");
     assert_eq!(responses[20]["result"]["value"], 3);
+}
+
+#[tokio::test]
+async fn an_unreadable_message_closes_the_socket_with_its_code() {
+    use tokio_tungstenite::tungstenite::Message;
+    use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+    use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
+
+    let fixture = Fixture::start().await;
+    let build_frame =
+        |data_type, bytes: &[u8], is_final| Frame::message(bytes.to_vec(), OpCode::Data(data_type), is_final);
+    let longest_frame = build_frame(Data::Text, &vec![b' '; MAX_REQUEST_BYTES], false);
+    for (frames, expected) in [
+        (vec![longest_frame, build_frame(Data::Continue, b" ", true)], 1009),
+        (vec![build_frame(Data::Text, b"\xff", true)], 1007),
+        (vec![build_frame(Data::Continue, b" ", true)], 1002),
+    ] {
+        let mut socket = open_socket(&fixture).await;
+        for frame in frames {
+            socket.send(Message::Frame(frame)).await.unwrap();
+        }
+        assert_eq!(receive_json(&mut socket).await["params"]["error"]["code"], -32600);
+        let Message::Close(frame) = socket.next().await.unwrap().unwrap() else {
+            panic!("expected a Close frame")
+        };
+        assert_eq!(frame.map(|frame| u16::from(frame.code)), Some(expected));
+    }
 }
 
 #[tokio::test]
