@@ -155,6 +155,18 @@ tests:
           - exp_labels: { severity: warning, validator: "7", condition: down }
             exp_annotations: { summary: "Validator 7 is down. Validators that report it: 2." }
 
+  - name: a hung fsync alerts, and a slow one does not
+    interval: 30s
+    input_series:
+      - { series: 'mesa_disk_pending_io_seconds{instance="a"}', values: 0+30x4 }
+      - { series: 'mesa_disk_pending_io_seconds{instance="b"}', values: 4x4 }
+    alert_rule_test:
+      - alertname: MesaHungDisk
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "A write or an fsync on a has not returned for 60 s." }
+
   - name: a disk that is a fifth free alerts 6.5 days before it is full, and not 8 days before
     interval: 30s
     input_series:

@@ -103,6 +103,12 @@ groups:
         annotations:
           summary: "The 99th percentile of fsync on {{ $labels.instance }} is above 50 ms."
 
+      - alert: MesaHungDisk
+        expr: mesa_disk_pending_io_seconds > 30
+        labels: { severity: critical }
+        annotations:
+          summary: 'A write or an fsync on {{ $labels.instance }} has not returned for {{ $value | printf "%.0f" }} s.'
+
       - alert: MesaMempoolNearlyFull
         expr: mesa_mempool_transactions > 0.9 * mesa_mempool_capacity
         for: 2m

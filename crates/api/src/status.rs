@@ -15,7 +15,10 @@ define_objects! {
         pub is_archive: bool,
         /// The software version.
         pub version: String,
-        /// Whether the validator accepts transactions, or why not.
+        /// The node's health. It is null in the answer of an earlier release.
+        #[serde(default)]
+        pub condition: Option<Condition>,
+        /// A summary of `condition`: whether the node serves clients, or why not.
         pub readiness: Readiness,
         /// Why the validator stopped voting, if it has.
         pub halt_reason: Option<String>,
@@ -103,7 +106,45 @@ define_objects! {
         pub growth_bytes_per_second: Option<u64>,
     }
 
-    /// Whether a validator accepts transactions.
+    /// A node's health, as its health checks, metrics, log and status page report it too.
+    pub struct Condition {
+        /// What the node can do.
+        pub state: NodeState,
+        /// Why, for an operator.
+        pub reason: String,
+    }
+
+    /// What a node can do. Only `ready` is healthy.
+    #[derive(Copy)]
+    pub enum NodeState {
+        /// It replays its log, or waits for a quorum to answer.
+        Starting,
+        /// It has lost its signer state, and waits for a quorum of the other validators.
+        Recovering,
+        /// It is behind the network.
+        #[serde(rename = "catching_up")]
+        CatchingUp,
+        /// It follows the network, and serves clients.
+        Ready,
+        /// It confirms no blocks, or reaches no quorum.
+        Stalled,
+        /// It has stopped until an operator acts.
+        Halted,
+        /// Its mempool is full, and admits nothing.
+        Overloaded,
+        /// It serves clients, but history is missing or damaged.
+        Repairing,
+        /// It was removed from the validator set.
+        Leaving,
+        /// It serves clients, but an answer or stored data has differed from the auditor's since it started.
+        Inconsistent,
+        /// A value of a later release. No node sends this name.
+        #[serde(other)]
+        #[schemars(skip)]
+        Unknown,
+    }
+
+    /// Whether a node serves clients.
     #[derive(Copy, Default)]
     pub enum Readiness {
         /// It follows the network and accepts transactions.
@@ -114,6 +155,8 @@ define_objects! {
         CatchingUp,
         /// It stopped voting; `haltReason` gives the cause.
         Halted,
+        /// It is stalled, overloaded or leaving.
+        Unavailable,
         /// A value of a later release. No validator sends this name.
         #[serde(other)]
         #[schemars(skip)]
@@ -130,6 +173,9 @@ define_objects! {
         Serial,
         /// A mismatch is unsettled.
         Mismatch,
+        /// The executors agree, but an answer or stored data has differed from the auditor's since the start.
+        #[serde(rename = "wrong_answer")]
+        WrongAnswer,
         /// A value of a later release. No validator sends this name.
         #[serde(other)]
         #[schemars(skip)]
@@ -198,6 +244,39 @@ define_objects! {
         /// The lowest fee, in minor units of asset 0.
         #[serde(with = "Decimal")]
         pub min_fee: u64,
+    }
+}
+
+impl NodeState {
+    /// Every state.
+    pub const ALL: [Self; 10] = [
+        Self::Starting,
+        Self::Recovering,
+        Self::CatchingUp,
+        Self::Ready,
+        Self::Stalled,
+        Self::Halted,
+        Self::Overloaded,
+        Self::Repairing,
+        Self::Leaving,
+        Self::Inconsistent,
+    ];
+
+    /// Returns the name in JSON, metrics and logs.
+    pub fn get_name(self) -> String {
+        serde_json::json!(self).as_str().expect("a unit variant is a string").into()
+    }
+
+    /// Returns the summary for clients and load balancers.
+    pub fn to_readiness(self) -> Readiness {
+        match self {
+            // Every node may lack the same history or have the same bug, and each refuses only the affected answers.
+            Self::Ready | Self::Repairing | Self::Inconsistent => Readiness::Ready,
+            Self::Starting | Self::Recovering | Self::CatchingUp => Readiness::CatchingUp,
+            Self::Stalled | Self::Overloaded | Self::Leaving => Readiness::Unavailable,
+            Self::Halted => Readiness::Halted,
+            Self::Unknown => Readiness::Unknown,
+        }
     }
 }
 

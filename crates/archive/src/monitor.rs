@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use mesa_api::DiskStatus;
+use mesa_api::{Condition, DiskStatus, NodeState};
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
-use mesa_validator::node_parts::{Condition, MetricSources, MonitoredNode, State};
+use mesa_validator::node_parts::{MetricSources, MonitoredNode, build_condition};
 
 use crate::node::ArchiveNode;
 
@@ -23,22 +23,22 @@ impl ArchiveMonitor {
     }
 }
 
+pub(crate) fn get_archive_condition(node: &ArchiveNode) -> Condition {
+    let (state, reason) = match node.freshness.get_halt_reason() {
+        Some(reason) => (NodeState::Halted, reason.as_str()),
+        None if node.freshness.is_current() => (NodeState::Ready, "following the chain and serving reads"),
+        None => (NodeState::CatchingUp, "behind the validators, or at most 1/3 of their stake answers"),
+    };
+    build_condition(&node.store, state, reason.into())
+}
+
 impl MonitoredNode for ArchiveMonitor {
     fn get_sources(&self) -> &MetricSources {
         &self.sources
     }
 
     fn get_condition(&self) -> Condition {
-        let (freshness, storage) = (&self.node.freshness, self.node.store.get_health());
-        let (state, reason) = match freshness.get_halt_reason() {
-            Some(reason) => (State::Halted, reason.clone()),
-            _ if !freshness.is_current() => {
-                (State::CatchingUp, "behind the validators, or at most 1/3 of their stake answers".into())
-            }
-            _ if !storage.is_complete() => (State::Repairing, "some history is missing or damaged".into()),
-            _ => (State::Ready, "following the chain and serving reads".into()),
-        };
-        Condition { state, reason }
+        get_archive_condition(&self.node)
     }
 
     /// While the ledger is halted or unreachable, an archive serves its blocks as a stale node.

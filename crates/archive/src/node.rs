@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::{DiskStatus, NodeStatus, Readiness};
+use mesa_api::{DiskStatus, NodeStatus};
 use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
@@ -70,14 +70,9 @@ impl Node for ArchiveNode {
         NodeStatus {
             is_archive: true,
             disk: *self.disk.lock(),
-            readiness: match halt_reason {
-                Some(_) => Readiness::Halted,
-                None if self.freshness.is_current() => Readiness::Ready,
-                None => Readiness::CatchingUp,
-            },
             halt_reason,
             current_slot: self.store.get_position(ReadLevel::Confirmed).slot,
-            ..collect_process_status(&guard)
+            ..collect_process_status(&guard, crate::monitor::get_archive_condition(self))
         }
     }
 }

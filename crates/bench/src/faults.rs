@@ -185,7 +185,8 @@ impl FaultPlan {
                 }
             }
             let is_settled = readiness.iter().enumerate().all(|(index, readiness)| {
-                matches!(readiness, Some(Readiness::Ready | Readiness::Halted)) || cluster.is_retired(index)
+                matches!(readiness, Some(Readiness::Ready | Readiness::Halted | Readiness::Unavailable))
+                    || cluster.is_retired(index)
             });
             if deadline.is_some_and(|deadline| is_settled || Instant::now() > deadline) {
                 break;

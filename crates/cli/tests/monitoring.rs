@@ -42,6 +42,21 @@ fn wait_for_state(cluster: &mut LocalCluster, state: &str) {
     cluster.wait_until_status(0, has_state).unwrap();
 }
 
+/// Checks that every report of validator 0 has `state`, which lasts, and `readiness`. Returns the text of `mesa status`.
+fn assert_unhealthy_everywhere(cluster: &LocalCluster, state: &str, readiness: &str) -> String {
+    let fetch = build_fetcher(cluster);
+    let node = serde_json::json!(cluster.fetch_status(0).unwrap().node);
+    assert_eq!([&node["condition"]["state"], &node["readiness"]], [state, readiness]);
+    assert_eq!(fetch("/health/serving").0, if readiness == "ready" { 200 } else { 503 });
+    assert_eq!(serde_json::from_str::<Value>(&fetch("/status.json").1).unwrap()["condition"]["state"], state);
+    assert!(fetch("/metrics").1.contains(&format!("mesa_state{{state=\"{state}\"}} 1\n")));
+    let output =
+        Command::new(PROGRAM).args(["status", "--rpc", &cluster.get_rpc_address(0)]).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && message.contains(&format!("the state is {state}")), "{message}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 fn list_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     words.filter(|word| word.starts_with("mesa_")).collect()
@@ -103,13 +118,14 @@ fn readiness_follows_the_quorum_while_liveness_holds() {
     let fetch = build_fetcher(&cluster);
     cluster.restart_validator(0).unwrap();
     wait_for_state(&mut cluster, "starting");
+    assert_unhealthy_everywhere(&cluster, "starting", "catching_up");
     assert_eq!(fetch("/health/live").0, 200);
     cluster.restart_validator(1).unwrap();
     wait_for_state(&mut cluster, "ready");
     cluster.kill_validator(1).unwrap();
     wait_for_state(&mut cluster, "stalled");
     assert_eq!(fetch("/health/live").0, 200);
-    assert!(fetch("/metrics").1.contains("mesa_state{state=\"stalled\"} 1\n"));
+    assert_unhealthy_everywhere(&cluster, "stalled", "unavailable");
     cluster.restart_validator(1).unwrap();
     wait_for_state(&mut cluster, "ready");
     assert_eq!(count_log_lines(&cluster, "state=\"starting\""), 1);
@@ -118,6 +134,40 @@ fn readiness_follows_the_quorum_while_liveness_holds() {
     cluster.wipe_validator(0).unwrap();
     cluster.restart_validator(0).unwrap();
     wait_for_state(&mut cluster, "recovering");
+}
+
+#[test]
+fn a_hung_fsync_is_named_and_its_age_is_exported() {
+    const LIBRARY_SOURCE: &str = r#"
+        #include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fdatasync(int descriptor) {
+            while (access(getenv("HANG_FILE"), F_OK) == 0) usleep(10000);
+            return syscall(SYS_fdatasync, descriptor);
+        }"#;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [program, library, hang_file] = ["mesa", "hang.so", "hang"].map(|name| directory.path().join(name));
+    let script = format!("#!/bin/sh\nLD_PRELOAD={library:?} HANG_FILE={hang_file:?} exec {PROGRAM:?} \"$@\"");
+    // A child writes the script, because a descriptor that another test's child inherits would make it busy.
+    let setup =
+        r#"printf %s "$1" | cc -shared -fPIC -o hang.so -x c - && printf %s "$2" >mesa && chmod +x mesa"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", setup, "sh", LIBRARY_SOURCE, &script]).current_dir(&directory);
+    assert!(command.status().unwrap().success());
+    let mut cluster = LocalCluster::start(program, build_network(1)).unwrap();
+
+    std::fs::write(&hang_file, "").unwrap();
+    wait_for_state(&mut cluster, "stalled");
+    let reason = "the disk has not completed the fdatasync of";
+    assert!(assert_unhealthy_everywhere(&cluster, "stalled", "unavailable").contains(reason));
+    let metrics = build_fetcher(&cluster)("/metrics").1;
+    let age_s = metrics.lines().find_map(|line| line.strip_prefix("mesa_disk_pending_io_seconds "));
+    assert!(age_s.unwrap().parse::<f64>().unwrap() >= 2.0, "{age_s:?}");
+    let log_path = cluster.get_log_path(0);
+    cluster.wait_until_status(0, |_| std::fs::read_to_string(&log_path).unwrap().contains(reason)).unwrap();
+    std::fs::remove_file(hang_file).unwrap();
+    wait_for_state(&mut cluster, "ready");
 }
 
 #[test]
@@ -195,6 +245,9 @@ fn a_halt_is_reported_with_its_reason_and_logged_once() {
     transfer.kill().and_then(|()| transfer.wait()).unwrap();
     result.unwrap();
     wait_for_state(&mut cluster, "halted");
+    assert!(
+        assert_unhealthy_everywhere(&cluster, "halted", "halted").contains("the tie-break did not settle")
+    );
     assert!(fetch("/metrics").1.contains("mesa_vetoes_total 1\n"));
     assert_eq!(fetch("/health/live").0, 200);
     for text in [": vetoed", ": halted reason=the tie-break did not settle"] {

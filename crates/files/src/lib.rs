@@ -3,12 +3,16 @@
 //! After a crash or a power loss, a path has its whole previous content or its whole new content. Once a function has
 //! returned, it has the new content.
 
+mod pending_io;
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+
+pub use self::pending_io::{PendingIo, find_oldest_io, track_io};
 
 /// The suffix of a file that is not published yet.
 pub const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -23,7 +27,7 @@ fn get_parent(path: &Path) -> &Path {
 
 /// Makes the entries of `directory` durable.
 pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
+    track_io("fsync", directory, || File::open(directory)?.sync_all())
 }
 
 /// Makes the directory entry of `path` durable, or its removal.
@@ -82,7 +86,7 @@ impl PendingFile {
 
     /// Replaces the file atomically and durably.
     pub fn commit_file(mut self) -> io::Result<()> {
-        self.file.as_file().sync_all()?;
+        track_io("fsync", &self.path, || self.file.as_file().sync_all())?;
         rename_durably(self.file.path(), &self.path)?;
         self.file.disable_cleanup(true);
         Ok(())
@@ -100,7 +104,7 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
 pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     let mut file = create_temporary_file(path, mode)?;
     file.write_all(bytes)?;
-    file.as_file().sync_all()?;
+    track_io("fsync", path, || file.as_file().sync_all())?;
     file.persist_noclobber(path)?;
     sync_parent(path)
 }

@@ -201,7 +201,7 @@ impl Backend {
         staleness: Option<Staleness>,
         max_height: Option<u64>,
     ) -> RpcResult<Response<M::Output>> {
-        let Some(Staleness { cause, age_ms }) = staleness else { return result };
+        let Some(Staleness { cause, .. }) = staleness else { return result };
         match &result {
             Ok(response) if max_height.is_some_and(|height| height <= response.context.height) => {
                 return result;
@@ -223,8 +223,8 @@ impl Backend {
         };
         let slot = self.get_context(Commitment::Confirmed).slot;
         let message = format!(
-            "the validator is {state}, so it cannot tell whether this exists after slot {slot}, which it confirmed \
-             {age_ms} ms ago; retry, or ask another validator"
+            "the validator is {state}, so it cannot tell whether this exists after slot {slot}; retry, or ask \
+             another validator"
         );
         Err(RpcError::new(name, message))
     }

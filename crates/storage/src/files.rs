@@ -66,7 +66,8 @@ impl NamedFile {
             .add_context("write", &self.path)?;
         #[cfg(test)]
         crate::direct_io::failed_syncs::record_write(self, offset, bytes.len());
-        self.file.write_all_at(bytes, offset).add_context("write", &self.path)
+        mesa_files::track_io("write", &self.path, || self.file.write_all_at(bytes, offset))
+            .add_context("write", &self.path)
     }
 
     /// Fails unless `path` still names this file. Writes to a deleted file succeed, and a restart loses them.
@@ -82,7 +83,8 @@ impl NamedFile {
     pub fn sync_data(&self) -> Result<()> {
         #[cfg(test)]
         crate::direct_io::failed_syncs::check_sync(self).add_context("fdatasync", &self.path)?;
-        self.file.sync_data().add_context("fdatasync", &self.path)
+        mesa_files::track_io("fdatasync", &self.path, || self.file.sync_data())
+            .add_context("fdatasync", &self.path)
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use mesa_client::Connection;
 use mesa_client::api::methods::GetStatus;
-use mesa_client::api::{Readiness, Status};
+use mesa_client::api::{NodeState, Readiness, Status};
 use mesa_validator::Config;
 use mesa_validator::admin::{AdminRequest, send_admin_request};
 use rustix::process::{Pid, Signal, kill_process};
@@ -294,7 +294,9 @@ impl LocalCluster {
         for index in 0..self.validators.len() {
             if self.validators[index].child.is_some() && !self.validators[index].is_paused {
                 let result = self.wait_until_status(index, |status| {
-                    status.node.readiness == Readiness::Ready && status.finalized_height > 0
+                    let state = status.node.condition.as_ref().map(|condition| condition.state);
+                    (status.node.readiness == Readiness::Ready || state == Some(NodeState::Leaving))
+                        && status.finalized_height > 0
                 });
                 if !self.is_retired(index) {
                     result?;

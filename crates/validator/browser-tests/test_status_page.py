@@ -12,7 +12,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -24,8 +24,17 @@ PROGRAM = os.environ.get("MESA_PROGRAM", str(Path(__file__).parents[3] / "target
 VALIDATOR_COUNT = 4
 PORT_COUNT = 3 * VALIDATOR_COUNT
 MARKUP = "<img src=x onerror=alert(1)>"
+# Its width makes the addresses beside it wrap.
+REFERENCE_UUID = "3f2b8c1e-9d47-4a6b-8e15-7c0a5d92f4b3"
 OVERFLOW_SCRIPT = """
     [document.documentElement, document.getElementById("lookup-result")].map((box) => box.scrollWidth - box.clientWidth)
+"""
+TEXT_POSITION_SCRIPT = """
+    (cells) => cells.filter((cell) => cell.innerText).map((cell) => {
+      const range = new Range();
+      range.selectNodeContents(cell);
+      return [Math.round(range.getBoundingClientRect().top), cell.innerText];
+    })
 """
 
 expect.set_options(timeout=90_000)
@@ -49,6 +58,15 @@ class Cluster:
         options += ["--rpc", self.validators[0]["rpc"], "--commitment", "confirmed", "--output", "json"]
         process = subprocess.run([PROGRAM, *arguments.split(), *options], stdout=subprocess.PIPE, check=False)
         return json.loads(process.stdout)
+
+    @contextmanager
+    def run_validator(self, index: int) -> Iterator[None]:
+        config_path = self.directory / f"validator-{index}/config.toml"
+        with subprocess.Popen([PROGRAM, "validator", "--config", config_path]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
 
     def inject_fault(self, index: int, kind: str) -> None:
         config_path = self.directory / f"validator-{index}/config.toml"
@@ -241,8 +259,13 @@ def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, p
         assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0], width
 
 
-def read_cell_lines(row: Locator, heading: str) -> list[str]:
-    return row.locator(f"td[data-heading={heading}] > div > div").all_inner_texts()
+def read_aligned_cells(result: Locator, *headings: str) -> list[tuple[str, ...]]:
+    """Returns the texts of the columns `headings` that are drawn at the same height, from the top."""
+    rows: dict[int, list[str]] = {}
+    for heading in headings:
+        for top, text in result.locator(f"td[data-heading={heading}]").evaluate_all(TEXT_POSITION_SCRIPT):
+            rows.setdefault(top, []).append(text)
+    return [tuple(rows[top]) for top in sorted(rows)]
 
 
 def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> None:
@@ -254,27 +277,30 @@ def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> No
 
     legs = ["1,2,100,USD", "1,3,200,USD", "2,1,50,USD", "3,1,30,EUR"]
     key_options = [f"--key={cluster.directory}/wallets/{name}.json" for name in ["alice", "bob", "carol"]]
-    run_program(
-        "settle", "create", draft_path, "--reference=DEAL", "--allow-wallet-ids", *[f"--leg={leg}" for leg in legs]
-    )
+    leg_options = [f"--leg={leg}" for leg in legs]
+    run_program("settle", "create", draft_path, "--reference", REFERENCE_UUID, "--allow-wallet-ids", *leg_options)
     for option in key_options:
         run_program("settle", "sign", draft_path, option, "--yes")
     run_program("settle", "submit", draft_path)
     run_program("transfer", key_options[0], "--to=1", "--amount=7", "--reference=SELF", "--commitment=finalized")
 
     names = [f"{wallet} ({address})" for wallet, address in enumerate(cluster.addresses)]
-    row = submit_lookup(page, "reference", "DEAL").locator("tbody tr")
-    expect(row).to_have_count(1)
-    assert read_cell_lines(row, "Payer") == [names[wallet] for wallet in [1, 1, 2, 3]]
-    assert read_cell_lines(row, "Payee") == [names[wallet] for wallet in [2, 3, 1, 1]]
+    result = submit_lookup(page, "reference", REFERENCE_UUID)
+    expect(result.locator("bdi")).to_have_count(1)
+    expected = [
+        (names[int(payer)], names[int(payee)], f"{amount}.00 {asset}")
+        for payer, payee, amount, asset in (leg.split(",") for leg in legs)
+    ]
+    for width in [1161, 1280]:
+        page.set_viewport_size({"width": width, "height": 740})
+        assert read_aligned_cells(result, "Payer", "Payee", "Amount") == expected
     for account, asset in [("3", "USD"), ("4", "EUR")]:
         history = json.loads(run_program("history", 1, "--asset", asset, "--output=json"))
         result = submit_lookup(page, "account", account)
         expect(result.locator("td[data-heading=Balance]").first).to_contain_text(asset)
         actual = [
             (owner, amount.replace("\N{MINUS SIGN}", "-").removeprefix("+"))
-            for row in result.locator("tbody tr:has(bdi)").all()
-            for owner, amount in zip(read_cell_lines(row, "Counterparty"), read_cell_lines(row, "Amount"), strict=True)
+            for owner, amount in read_aligned_cells(result, "Counterparty", "Amount")
         ]
         postings = [posting for posting in history["rows"] if posting["type"] != "fee"]
         assert len(postings) == {"USD": 5, "EUR": 1}[asset]
@@ -285,10 +311,36 @@ def test_page_reports_wrong_answers(cluster: Cluster, page: Page) -> None:
     cluster.inject_fault(0, "store:delta-wrong-record")
     with subprocess.Popen(cluster.build_transfer_command("wrong")) as transfer:
         try:
-            expect(page.get_by_role("alert")).to_contain_text("The auditor has caught wrong answers")
+            expect(page.locator("#incident-notice")).to_contain_text("The auditor has caught wrong answers")
         finally:
             transfer.kill()
     expect(page.locator("#state")).to_have_class("badge bad")
+    expect(page.locator("#state")).to_have_text("inconsistent")
+    expect(page).to_have_title("Mesa validator 0: inconsistent")
+    expect(page.locator("#auditor")).to_have_text("wrong answer")
+    command = [PROGRAM, "status", "--rpc", cluster.validators[0]["rpc"]]
+    assert b"the state is inconsistent" in subprocess.run(command, capture_output=True, check=False).stderr
+
+    os.kill(cluster.validators[0]["pid"], signal.SIGKILL)
+    expect(page.locator("#state")).to_have_text("unreachable")
+    with cluster.run_validator(0):
+        expect(page.locator("#state")).to_have_text("ready")
+        expect(page.locator("#auditor")).to_have_text("agreeing")
+        expect(page.get_by_role("alert")).to_contain_text("It has restarted since")
+
+
+def test_replayed_data_is_dated_by_its_block(cluster: Cluster, page: Page) -> None:
+    subprocess.run(cluster.build_transfer_command("before the restart"), check=True)
+    for validator in cluster.validators[:3]:
+        os.kill(validator["pid"], signal.SIGKILL)
+    expect(page.locator("#state")).to_have_text("unreachable")
+    with cluster.run_validator(0):
+        expect(page.locator("#state")).to_have_text("starting")
+        expect(page.locator("#confirmed-slot")).not_to_have_text("0")
+        submit_lookup(page, "account", "6")
+        warning = page.locator("#lookup-warning")
+        expect(warning).to_contain_text(re.compile(r"It shows slot [\d,]+, from 20\d\d-\d\d-\d\d [\d:]+ UTC, and later"))
+        expect(warning).not_to_contain_text("ago")
 
 
 def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page: Page) -> None:
@@ -298,22 +350,19 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(page.locator("#peers .connected")).to_have_text(["1", "2"])
 
     page.goto(cluster.validators[3]["monitoring"])
-    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"confirmed slot is \d.*mesa incident .*\.incident"))
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"data ends at slot \d.*mesa incident .*\.incident"))
     expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")
     expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")
 
     os.kill(cluster.validators[3]["pid"], signal.SIGKILL)
     expect(page.locator("#state")).to_have_text("unreachable")
-    with subprocess.Popen([PROGRAM, "validator", "--config", cluster.directory / "validator-3/config.toml"]) as process:
-        try:
-            expect(page.locator("#lookup-result")).to_contain_text("1,000,012.34 USD")
-            expect(page.locator("#lookup-warning")).to_be_hidden()
-            page.goto(cluster.validators[0]["monitoring"])
-            # It is no longer halted, but the proof of its wrong veto remains.
-            expect(page.locator("#peers li").last).to_have_text("3dissenting")
-        finally:
-            process.kill()
+    with cluster.run_validator(3):
+        expect(page.locator("#lookup-result")).to_contain_text("1,000,012.34 USD")
+        expect(page.locator("#lookup-warning")).to_be_hidden()
+        page.goto(cluster.validators[0]["monitoring"])
+        # It is no longer halted, but the proof of its wrong veto remains.
+        expect(page.locator("#peers li").last).to_have_text("3dissenting")
 
 
 def test_page_names_a_dissenting_validator(cluster: Cluster, page: Page) -> None:

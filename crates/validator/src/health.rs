@@ -1,9 +1,9 @@
-//! The consensus thread's latest status, and the readiness that follows from it.
+//! The consensus thread's latest status, and whether it permits transactions and current reads.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use mesa_api::{DiskStatus, Readiness, ValidatorFinding, VetoInfo};
+use mesa_api::{DiskStatus, ValidatorFinding, VetoInfo};
 use mesa_consensus::window::Window;
 use mesa_consensus::{Message, RecoveryPhase, Status};
 use mesa_rpc::Unavailable;
@@ -15,6 +15,17 @@ const MAX_LISTED_VETOES: usize = 512;
 
 /// Twice the distance from a confirmed block to its root.
 const MAX_HALTED_LAG_SLOTS: u64 = 64;
+
+/// What monitoring has observed of the service to clients over time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ServiceObservations {
+    /// The confirmed slot, if it has not changed within the stall timeout.
+    pub stalled_slot: Option<Slot>,
+    /// Whether the server has marked its answers as stale for as long.
+    pub is_stale: bool,
+    /// Whether the validator refuses everyone's transactions.
+    pub is_overloaded: bool,
+}
 
 struct HealthState {
     status: Status,
@@ -29,6 +40,7 @@ struct HealthState {
     slow_leaders: (Vec<ValidatorId>, Vec<ValidatorId>),
     findings: Vec<ValidatorFinding>,
     disk: Option<DiskStatus>,
+    service: ServiceObservations,
 }
 
 pub(crate) struct Health(RwLock<HealthState>);
@@ -45,6 +57,7 @@ impl Health {
             slow_leaders: Default::default(),
             findings: Vec::new(),
             disk: None,
+            service: ServiceObservations::default(),
         }))
     }
 
@@ -82,6 +95,14 @@ impl Health {
     pub fn update_observations(&self, findings: Vec<ValidatorFinding>, disk: Option<DiskStatus>) {
         let mut state = self.0.write();
         (state.findings, state.disk) = (findings, disk);
+    }
+
+    pub fn update_service_observations(&self, service: ServiceObservations) {
+        self.0.write().service = service;
+    }
+
+    pub fn get_service_observations(&self) -> ServiceObservations {
+        self.0.read().service
     }
 
     pub fn list_findings(&self) -> Vec<ValidatorFinding> {
@@ -125,18 +146,6 @@ impl Health {
         self.0.read().status.clone()
     }
 
-    /// `confirmed_slot` is that of the chain store, which answers clients.
-    pub fn get_readiness(&self, confirmed_slot: Slot) -> Readiness {
-        let HealthState { status, start_slot, .. } = &*self.0.read();
-        if status.halt.is_some() {
-            Readiness::Halted
-        } else if status.is_catching_up || start_slot.is_none_or(|slot| confirmed_slot < slot) {
-            Readiness::CatchingUp
-        } else {
-            Readiness::Ready
-        }
-    }
-
     /// Fails if the validator is halted while the network has finalized later blocks, so no read barrier can pass.
     pub fn check_barrier_reachable(&self) -> Result<(), Unavailable> {
         let status = &self.0.read().status;
@@ -150,15 +159,15 @@ impl Health {
         }
     }
 
-    /// Fails unless the validator accepts transactions.
+    /// Fails unless the validator accepts transactions. `confirmed_slot` is that of the chain store, which answers clients.
     pub fn check_writable(&self, confirmed_slot: Slot) -> Result<(), Unavailable> {
-        match self.get_readiness(confirmed_slot) {
-            Readiness::Ready => Ok(()),
-            Readiness::CatchingUp | Readiness::Unknown => Err(Unavailable::CatchingUp),
-            Readiness::Halted => {
-                let reason = self.0.read().status.describe_halt().unwrap_or_default();
-                Err(Unavailable::Halted { reason })
-            }
+        let HealthState { status, start_slot, .. } = &*self.0.read();
+        if let Some(reason) = status.describe_halt() {
+            Err(Unavailable::Halted { reason })
+        } else if status.is_catching_up || start_slot.is_none_or(|slot| confirmed_slot < slot) {
+            Err(Unavailable::CatchingUp)
+        } else {
+            Ok(())
         }
     }
 }

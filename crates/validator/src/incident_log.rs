@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use mesa_served_check::Mismatch;
@@ -15,6 +16,13 @@ use crate::node_parts::NodeSettings;
 const PENDING_REBUILD_FILE: &str = "rebuild.pending";
 const INCIDENT_PREFIX: &str = "served-answer-";
 const INCIDENT_VERSION: u32 = 1;
+
+static HAS_MISMATCH: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has recorded a mismatch, so that its derived data awaits a rebuild.
+pub(crate) fn has_mismatch() -> bool {
+    HAS_MISMATCH.load(Ordering::Relaxed)
+}
 
 /// Discards the derived data if a mismatch asked for that. Call it before the store is opened.
 pub fn run_pending_rebuild(settings: &NodeSettings<'_>, directory: &DataDirectory) -> anyhow::Result<()> {
@@ -44,6 +52,7 @@ impl IncidentLog {
         if !self.subjects.lock().insert(mismatch.subject.clone()) {
             return;
         }
+        HAS_MISMATCH.store(true, Ordering::Relaxed);
         tracing::error!(%mismatch, "the served-answer check failed; a restart rebuilds the derived data");
         if let Err(error) = self.write_files(mismatch) {
             tracing::error!(%error, "cannot write the incident to {}", self.directory.display());

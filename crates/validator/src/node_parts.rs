@@ -8,7 +8,7 @@ use crate::Tuning;
 pub use crate::identity::read_genesis;
 pub use crate::incident_log::run_pending_rebuild;
 pub use crate::membership::{discard_abandoned_sets, fetch_latest_set_hash, wait_for_trusted_set};
-pub use crate::monitoring::{Condition, MetricSources, MonitoredNode, State, run_monitoring};
+pub use crate::monitoring::{MetricSources, MonitoredNode, build_condition, run_monitoring};
 pub use crate::node::{MAX_QUEUED_PROOFS, build_rpc_config, request_proof};
 pub use crate::restore::{
     build_store_config, build_store_hooks, load_newest_snapshot, open_genesis_snapshot,

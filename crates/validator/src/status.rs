@@ -1,19 +1,22 @@
 //! Assembles the status that RPC and monitoring report.
 
-use mesa_api::{AuditorState, Lockout, NetworkCounters, NodeStatus, RulesUpgrade};
+use mesa_api::{AuditorState, Condition, Lockout, NetworkCounters, NodeStatus, RulesUpgrade};
 use mesa_guard::GuardStatus;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::node::ValidatorNode;
 
-/// Returns a status with only the fields that describe the process and its guard.
-pub fn collect_process_status(guard: &GuardStatus) -> NodeStatus {
+/// Returns a status with only the fields that describe the process, its `condition` and its guard.
+pub fn collect_process_status(guard: &GuardStatus, condition: Condition) -> NodeStatus {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").into(),
+        readiness: condition.state.to_readiness(),
+        condition: Some(condition),
         auditor: match guard.halt_reason {
             Some(_) => AuditorState::Mismatch,
+            None if crate::incident_log::has_mismatch() => AuditorState::WrongAnswer,
             None if guard.is_serial => AuditorState::Serial,
             None => AuditorState::Agreeing,
         },
@@ -29,7 +32,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
     let consensus = node.health.get_status();
     let guard = node.execution.guard.get_status();
     let network = node.peer_sender.network.get_statistics();
-    let readiness = node.health.get_readiness(node.get_confirmed_slot());
     let counts = (1..=consensus.tower_slots.len() as u32).rev();
     let tower = consensus
         .tower_slots
@@ -38,7 +40,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
         .map(|(slot, confirmation_count)| Lockout { slot: *slot, confirmation_count });
     NodeStatus {
         validator: node.validator,
-        readiness,
         halt_reason: consensus.describe_halt(),
         current_slot: consensus.certified_slot.max(mesa_consensus::window::get_first_slot(consensus.window)),
         leader: consensus.leader,
@@ -59,6 +60,6 @@ pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
             received_messages: network.frames_received.iter().sum(),
             received_bytes: network.bytes_received.iter().sum(),
         },
-        ..collect_process_status(&guard)
+        ..collect_process_status(&guard, crate::monitoring::get_validator_condition(node))
     }
 }

@@ -153,6 +153,11 @@ class GenesisInfo(_Model):
     min_fee: int
 
 
+class Condition(_Model):
+    state: str
+    reason: str
+
+
 class NodeStatus(_Model):
     validator: int
     version: str
@@ -164,6 +169,7 @@ class NodeStatus(_Model):
     pending_transaction_count: int
     executed_transaction_count: int
     is_archive: bool = False
+    condition: Condition | None = None
 
 
 class Status(_Model):

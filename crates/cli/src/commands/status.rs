@@ -1,7 +1,7 @@
 //! `mesa status`: shows one validator's slots, readiness, auditor state and disk, and the validators that it finds faulty.
 
 use mesa_api::methods::GetStatus;
-use mesa_api::{Readiness, Status, ValidatorCondition};
+use mesa_api::{NodeState, NodeStatus, Status, ValidatorCondition};
 
 use crate::output::OutputFormat;
 use crate::user::format::{escape_for_terminal, format_name};
@@ -18,13 +18,16 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     let status =
         run_future(async { Ok(arguments.network.connect_client().await?.call(&GetStatus {}).await?.value) })?;
     output.print_result(&status, || format_status(&status))?;
-    let readiness = status.node.readiness;
-    anyhow::ensure!(
-        readiness == Readiness::Ready,
-        "readiness is {}, expected ready",
-        format_name(&readiness)
-    );
+    let state = get_state_name(&status.node);
+    anyhow::ensure!(state == NodeState::Ready.get_name(), "the state is {state}, expected ready");
     Ok(())
+}
+
+/// A node that awaits its upgrade reports only its readiness.
+fn get_state_name(node: &NodeStatus) -> String {
+    node.condition
+        .as_ref()
+        .map_or_else(|| format_name(&node.readiness), |condition| condition.state.get_name())
 }
 
 fn format_rules(status: &Status) -> String {
@@ -44,10 +47,7 @@ fn format_status(status: &Status) -> String {
     let node = &status.node;
     let mut rows = vec![
         ("Chain", status.chain_id.to_string()),
-        (
-            "Validator",
-            format!("{}, version {}, {}", node.validator, node.version, format_name(&node.readiness)),
-        ),
+        ("Validator", format!("{}, version {}, {}", node.validator, node.version, get_state_name(node))),
         ("Current slot", format!("{}, led by validator {}", node.current_slot, node.leader)),
         ("Confirmed", format!("slot {}, height {}", status.confirmed_slot, status.confirmed_height)),
         ("Finalized", format!("slot {}, height {}", status.finalized_slot, status.finalized_height)),
@@ -73,7 +73,7 @@ fn format_status(status: &Status) -> String {
     ];
     if node.is_archive {
         rows.retain(|(name, _)| !["Validator", "Current slot", "Tower", "Peers"].contains(name));
-        rows.insert(1, ("Archive", format!("version {}, {}", node.version, format_name(&node.readiness))));
+        rows.insert(1, ("Archive", format!("version {}, {}", node.version, get_state_name(node))));
     }
     rows.extend(
         node.disk.map(|disk| ("Disk", format!("{}{disk}", if disk.is_low() { "LOW: " } else { "" }))),
@@ -85,7 +85,11 @@ fn format_status(status: &Status) -> String {
             rows.push(("Warning", format!("{}: {}", condition.get_name(), validators.join(", "))));
         }
     }
-    rows.extend(node.halt_reason.clone().map(|reason| ("Halted", reason)));
+    if let Some(reason) =
+        node.condition.as_ref().map(|condition| &condition.reason).or(node.halt_reason.as_ref())
+    {
+        rows.insert(2, ("Reason", reason.clone()));
+    }
     rows.iter()
         .map(|(name, value)| format!("{name:14}{}", escape_for_terminal(value)))
         .collect::<Vec<_>>()

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use mesa_api::{ValidatorCondition, ValidatorFinding};
+use mesa_api::{NodeState, ValidatorCondition, ValidatorFinding};
 use mesa_consensus::HaltReason;
 use mesa_network::Channel;
 use mesa_storage::ReadLevel;
@@ -14,7 +14,6 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Metric, Registry};
 
-use super::condition::State;
 use super::{MetricSources, Monitor, MonitoredNode};
 use crate::incident_log::count_incidents;
 
@@ -84,7 +83,7 @@ fn build_time_counter(microseconds: u64) -> ConstCounter<f64> {
 
 pub(super) fn encode_metrics(node: &dyn MonitoredNode) -> String {
     let (mut scrape, state) = (Scrape(Registry::with_prefix("mesa")), node.get_condition().state);
-    let states = State::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
+    let states = NodeState::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
     scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
     // A family's samples must be adjacent, and a validator continues the last one, `slot`.
     for collect in [collect_process, collect_storage, collect_rpc, collect_positions] {
@@ -342,6 +341,9 @@ fn collect_findings(monitor: &Monitor, scrape: &mut Scrape) {
 fn collect_storage(sources: &MetricSources, scrape: &mut Scrape) {
     let incident_count = count_incidents(&sources.directory.get_path().join("incidents"));
     scrape.add_gauge("served_answer_incidents", "Incident files of wrong answers", incident_count);
+    let io_age = mesa_files::find_oldest_io().map(|io| io.start_time.elapsed()).unwrap_or_default();
+    let help = "The age of the oldest write or sync that has not returned";
+    scrape.0.register("disk_pending_io_seconds", help, ConstGauge::new(io_age.as_secs_f64()));
     let gaps = sources.store.list_history_gaps();
     let missing_count = gaps.iter().map(|gap| gap.end - gap.start).sum();
     scrape.add_gauge(

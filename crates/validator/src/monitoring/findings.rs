@@ -1,13 +1,23 @@
 //! Names the validators that misbehave or fail, as this validator sees them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mesa_api::{ValidatorCondition, ValidatorFinding};
+use mesa_types::ValidatorId;
 
 use super::Monitor;
+use crate::node::ValidatorNode;
 
 /// A lost connection or a delay is reported after this many consecutive observations, so a start names nobody.
 const MIN_TRANSIENT_OBSERVATION_COUNT: u32 = 3;
+/// A peer counts as vetoing for this many window timeouts after its last veto.
+const VETO_LIFETIME_WINDOW_TIMEOUTS: u32 = 15;
+
+pub(super) fn list_vetoing_validators(node: &ValidatorNode) -> Vec<ValidatorId> {
+    let window_timeout = Duration::from_millis(node.membership.identity.genesis.window_timeout_ms);
+    node.health.list_vetoing_validators(window_timeout * VETO_LIFETIME_WINDOW_TIMEOUTS)
+}
 
 /// Lists the conditions that hold now.
 pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
@@ -27,7 +37,7 @@ pub(super) fn observe_findings(monitor: &Monitor) -> Vec<ValidatorFinding> {
         ValidatorFinding { validator, condition }
     });
     let observed = [
-        (ValidatorCondition::Vetoing, monitor.list_vetoing_validators()),
+        (ValidatorCondition::Vetoing, list_vetoing_validators(node)),
         (ValidatorCondition::Lagging, late),
         (ValidatorCondition::Demoted, demoted),
         (ValidatorCondition::Down, down),

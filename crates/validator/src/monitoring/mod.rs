@@ -10,29 +10,28 @@ mod findings;
 mod node;
 mod overload;
 mod routes;
+mod service_observer;
 mod status_page;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use mesa_api::DiskStatus;
+use mesa_api::{Condition, DiskStatus};
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
-use mesa_types::{Genesis, ValidatorId};
+use mesa_types::Genesis;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use self::condition::ConditionTracker;
-pub use self::condition::{Condition, State};
+pub use self::condition::build_condition;
+pub(crate) use self::condition::get_validator_condition;
 use self::exporter::Scrape;
 use self::findings::{FindingTracker, observe_findings};
 pub use self::node::{MetricSources, MonitoredNode, run_monitoring};
+use self::service_observer::ServiceObserver;
 use crate::evidence::EvidenceStore;
 use crate::metrics::Metrics;
 use crate::node::ValidatorNode;
-
-/// A peer counts as vetoing for this many window timeouts after its last veto.
-const VETO_LIFETIME_WINDOW_TIMEOUTS: u32 = 15;
 
 /// The sources of everything that monitoring reports.
 pub(crate) struct Monitor {
@@ -43,9 +42,8 @@ pub(crate) struct Monitor {
     chain_name: String,
     inherited_addresses: mesa_api::InheritedAddresses,
     mempool_capacity: usize,
-    window_timeout: Duration,
     finding_tracker: Mutex<FindingTracker>,
-    tracker: ConditionTracker,
+    service_observer: Mutex<ServiceObserver>,
 }
 
 impl Monitor {
@@ -58,11 +56,10 @@ impl Monitor {
         mempool_capacity: usize,
     ) -> Self {
         Self {
-            tracker: ConditionTracker::new(node.clone(), server.clone(), genesis, mempool_capacity),
+            service_observer: Mutex::default(),
             evidence: EvidenceStore::new(directory.get_path()),
             chain_name: genesis.name.clone(),
             inherited_addresses: mesa_api::InheritedAddresses::from_genesis(genesis),
-            window_timeout: Duration::from_millis(genesis.window_timeout_ms),
             finding_tracker: Mutex::default(),
             sources: MetricSources {
                 server,
@@ -80,10 +77,6 @@ impl Monitor {
     pub async fn monitor_validator(self, listener: Option<TcpListener>) {
         run_monitoring(Arc::new(self), listener).await;
     }
-
-    fn list_vetoing_validators(&self) -> Vec<ValidatorId> {
-        self.node.health.list_vetoing_validators(self.window_timeout * VETO_LIFETIME_WINDOW_TIMEOUTS)
-    }
 }
 
 impl MonitoredNode for Monitor {
@@ -92,7 +85,11 @@ impl MonitoredNode for Monitor {
     }
 
     fn get_condition(&self) -> Condition {
-        self.tracker.get_condition()
+        get_validator_condition(&self.node)
+    }
+
+    fn observe_service(&self) {
+        self.node.health.update_service_observations(self.service_observer.lock().observe_service(self));
     }
 
     fn publish_observations(&self, disk: Option<DiskStatus>) {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::Router;
-use mesa_api::DiskStatus;
+use mesa_api::{Condition, DiskStatus, NodeState, Readiness};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory};
+use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 
-use super::condition::{Condition, notify_service_manager, report_condition};
+use super::condition::find_slow_io;
 use super::disk::DiskTracker;
 use super::exporter::Scrape;
 use super::routes;
@@ -36,8 +37,11 @@ pub trait MonitoredNode: Send + Sync {
     /// Returns the sources of the common metrics.
     fn get_sources(&self) -> &MetricSources;
 
-    /// Returns what the health checks, the log and the service manager report.
+    /// Returns the condition that `getStatus` reports.
     fn get_condition(&self) -> Condition;
+
+    /// Samples the inputs of the condition, several times a second. It must not block.
+    fn observe_service(&self) {}
 
     /// Whether the start has ended for the service manager, whatever the condition.
     fn serves_before_ready(&self) -> bool {
@@ -64,15 +68,39 @@ pub async fn run_monitoring(node: Arc<dyn MonitoredNode>, listener: Option<TcpLi
     tokio::spawn(publish_observations(node.clone()));
     let (mut reported_state, mut has_served) = (None, false);
     loop {
-        let condition = node.get_condition();
-        if reported_state.replace(condition.state) != Some(condition.state) {
-            report_condition(&condition);
+        node.observe_service();
+        let (has_slow_io, condition) = (find_slow_io().is_some(), node.get_condition());
+        if reported_state.replace((condition.state, has_slow_io)) != Some((condition.state, has_slow_io)) {
+            report_condition(&condition, has_slow_io);
         }
         if !has_served && node.serves_before_ready() {
             has_served = true;
-            notify_service_manager(&[sd_notify::NotifyState::Ready]);
+            notify_service_manager(&[NotifyState::Ready]);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn report_condition(Condition { state, reason }: &Condition, has_slow_io: bool) {
+    let name = state.get_name();
+    if has_slow_io || matches!(state, NodeState::Stalled | NodeState::Overloaded | NodeState::Inconsistent) {
+        tracing::warn!(state = name, reason, "state changed");
+    } else if *state != NodeState::Halted {
+        // The consensus thread logs halts, because one may be shorter than `POLL_INTERVAL`.
+        tracing::info!(state = name, reason, "state changed");
+    }
+    let text = format!("{name}: {reason}").replace('\n', " ");
+    let mut notifications = vec![NotifyState::Status(&text)];
+    // `systemctl start` returns now. A halt lasts until an operator acts, and a leaving validator never becomes ready.
+    if state.to_readiness() == Readiness::Ready || matches!(state, NodeState::Halted | NodeState::Leaving) {
+        notifications.push(NotifyState::Ready);
+    }
+    notify_service_manager(&notifications);
+}
+
+fn notify_service_manager(notifications: &[NotifyState<'_>]) {
+    if let Err(error) = sd_notify::notify(notifications) {
+        tracing::warn!(%error, "cannot notify the service manager");
     }
 }
 

@@ -8,8 +8,8 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use mesa_api::{NodeState, Readiness};
 
-use super::condition::State;
 use super::{Monitor, MonitoredNode, exporter, status_page};
 
 /// The consensus thread publishes its status 10 times a second, unless a full queue blocks it.
@@ -73,11 +73,10 @@ async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoRespo
 
 async fn check_readiness(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
     let condition = node.get_condition();
-    (select_status_code(condition.state == State::Ready), Json(condition))
+    (select_status_code(condition.state == NodeState::Ready), Json(condition))
 }
 
-/// History that no validator has any more must not take them all out of a load balancer.
 async fn check_serving(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
     let condition = node.get_condition();
-    (select_status_code(matches!(condition.state, State::Ready | State::Repairing)), Json(condition))
+    (select_status_code(condition.state.to_readiness() == Readiness::Ready), Json(condition))
 }

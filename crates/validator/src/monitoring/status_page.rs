@@ -9,8 +9,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use mesa_api::Method;
 use mesa_api::methods::{
-    FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetFills, GetHistory, GetHold,
-    GetHolds, GetMarkets, GetOrders, GetTransaction, GetWallet,
+    FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetBlock, GetFills, GetHistory,
+    GetHold, GetHolds, GetMarkets, GetOrders, GetTransaction, GetWallet,
 };
 use mesa_rpc::Node;
 use mesa_storage::ReadLevel;
@@ -19,14 +19,15 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::Monitor;
-use super::condition::State::Halted;
+use super::findings::list_vetoing_validators;
 use crate::incident_log::count_incidents;
 
 /// The RPC methods that the page calls. None of them writes.
-const LOOKUP_METHODS: [&str; 13] = [
+const LOOKUP_METHODS: [&str; 14] = [
     GetAssets::NAME,
     GetBalance::NAME,
     GetBalances::NAME,
+    GetBlock::NAME,
     GetFills::NAME,
     GetHistory::NAME,
     GetHold::NAME,
@@ -76,16 +77,16 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
             (name.into(), json!({"microseconds": microseconds, "count": count}))
         })
         .collect();
-    let condition = monitor.tracker.get_condition();
+    let status = node.get_status();
     let committee = node.get_committee();
     // An id without stake has no entry on the page.
     let is_connected = |id| (committee.get_stake(id) > 0).then(|| node.peer_sender.network.is_connected(id));
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,
-        "incidentFile": (condition.state == Halted).then(|| find_latest_incident(&monitor)),
-        "condition": condition,
-        "vetoingPeers": monitor.list_vetoing_validators(),
+        "incidentFile": status.halt_reason.is_some().then(|| find_latest_incident(&monitor)),
+        "condition": status.condition,
+        "vetoingPeers": list_vetoing_validators(node),
         "wrongAnswerCount": count_incidents(&monitor.sources.directory.get_path().join("incidents")),
         "diskWarning": node.health.get_disk_status().filter(|disk| disk.is_low()).map(|disk| disk.to_string()),
         "certifiedSlot": consensus.certified_slot,
@@ -95,7 +96,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "connections": (0..committee.get_validator_count() as u16).map(ValidatorId).map(is_connected).collect::<Vec<_>>(),
         "stages": stages,
         "guard": guard,
-        "node": node.get_status(),
+        "node": status,
     }))
 }
 

@@ -1,6 +1,6 @@
 // Calls this validator's API for one query, and remembers the assets, markets, accounts and addresses that it names.
 
-import { createElement, fetchJson, formatInteger } from "./dom.js";
+import { createElement, fetchJson, formatInteger, formatTime } from "./dom.js";
 
 const LOOKUP_TIMEOUT_MS = 10_000;
 const MAX_IDS_PER_CALL = 1000;
@@ -28,18 +28,26 @@ export class Catalog {
   }
 
   // With minContextSlot, a stale validator answers at once and says that it is stale.
+  fetchResponse(method, params) {
+    return this.fetchResult(`lookup/${method}`, { params: JSON.stringify({ ...params, commitment: "confirmed", minContextSlot: 0 }) });
+  }
+
   async callMethod(method, params) {
-    const query = { params: JSON.stringify({ ...params, commitment: "confirmed", minContextSlot: 0 }) };
-    const { result, error } = await this.fetchResult(`lookup/${method}`, query);
+    const { result, error } = await this.fetchResponse(method, params);
     this.isProvisional ||= Boolean(result?.stale) || STALE_ERRORS.includes(error?.data.name);
     if (error) throw new Error(error.message);
     const { context, stale, value } = result;
     this.slot = formatInteger(context.slot);
-    if (stale) {
-      const age = `${formatInteger(stale.ageMs / 1000)} s`;
-      this.warning = `This validator ${STALE_CAUSES[stale.cause]}. It shows slot ${this.slot}, from ${age} ago, and later payments are missing.`;
-    }
+    // The first stale answer is the oldest.
+    if (stale) this.warning = await (this.firstWarning ??= this.describeStaleness(stale.cause, context));
     return value;
+  }
+
+  // The block's time dates the data. `ageMs` does not, because a replay confirms old blocks.
+  async describeStaleness(cause, { slot, height }) {
+    const block = (await this.fetchResponse("getBlock", { height })).result?.value;
+    const time = block ? `, from ${formatTime(block)}` : "";
+    return `This validator ${STALE_CAUSES[cause]}. It shows slot ${formatInteger(slot)}${time}, and later payments are missing.`;
   }
 
   // Returns the id of the wallet that `text` names.

@@ -22,15 +22,29 @@ export function formatInteger(value) {
   return value.toLocaleString("en-US", { maximumFractionDigits: 0 });
 }
 
-// Each cell names its column, so that a narrow screen can show a row as a list.
+export function formatTime({ timestampMs }) {
+  const time = new Date(timestampMs);
+  return Number.isNaN(time.getTime()) ? `${timestampMs} ms` : `${time.toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+// Each cell names its column, so that a narrow screen can show a row as a list. A cell that is an array continues in
+// further rows, so the values at one index stay side by side however they wrap.
 export function createTable(headings, rows) {
-  const createCell = (content, index) => {
-    const cell = createElement("td", {}, content);
-    cell.dataset.heading = headings[index];
-    return cell;
+  const createRows = (cells) => {
+    const rowCount = Math.max(1, ...cells.filter(Array.isArray).map((values) => values.length));
+    const createRow = (_, rowIndex) => {
+      const row = createElement("tr", { className: rowIndex ? "continuation" : "" });
+      cells.forEach((content, column) => {
+        const [rowSpan, value] = Array.isArray(content) ? [1, content[rowIndex] ?? ""] : [rowCount, content];
+        if (rowIndex % rowSpan) return;
+        row.appendChild(createElement("td", { rowSpan }, value)).dataset.heading = headings[column];
+      });
+      return row;
+    };
+    return Array.from({ length: rowCount }, createRow);
   };
   const head = createElement("thead", {}, createElement("tr", {}, ...headings.map((text) => createElement("th", {}, text))));
-  const body = createElement("tbody", {}, ...rows.map((row) => createElement("tr", {}, ...row.map(createCell))));
+  const body = createElement("tbody", {}, ...rows.flatMap(createRows));
   return createElement("table", {}, head, body);
 }
 

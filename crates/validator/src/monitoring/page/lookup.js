@@ -35,10 +35,10 @@ async function showLocation() {
 }
 
 // Called with each new status.
-export function updateLookup({ condition, finalizedSlot }) {
+export function updateLookup({ node, finalizedSlot }) {
   showFinality(finalizedSlot);
   showWarning();
-  if (["ready", "repairing"].includes(condition.state) && latestLookup.isComplete && latestLookup.catalog.isProvisional) runQuery();
+  if (node.readiness === "ready" && latestLookup.isComplete && latestLookup.catalog.isProvisional) runQuery();
 }
 
 getElement("lookup").addEventListener("submit", (event) => {

@@ -1,7 +1,7 @@
 // Shows records as payments, holds and trades.
 
 import { createLink } from "./catalog.js";
-import { createElement, createLines, createTable, formatInteger } from "./dom.js";
+import { createElement, createLines, createTable, formatInteger, formatTime } from "./dom.js";
 import { decodeInstruction } from "./instructions.js";
 
 const MAX_LISTED_EVENTS = 100;
@@ -25,11 +25,6 @@ export async function loadRecords(catalog, records) {
   ]);
   await catalog.loadNames(accounts, loaded.flatMap(({ wallet }) => wallet ?? []));
   return loaded;
-}
-
-function formatTime({ timestampMs }) {
-  const time = new Date(timestampMs);
-  return Number.isNaN(time.getTime()) ? `${timestampMs} ms` : `${time.toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }
 
 function formatFields(object) {
@@ -123,13 +118,12 @@ function createLegAmounts(record, catalog, legs, account) {
   const holdNote = record.holdState?.hold ? " (held)" : record.holdState?.error ? " (hold)" : " (hold ended)";
   const otherNote = account === undefined ? "" : " (other account)";
   const note = record.receipt.code === "applied" ? ({ hold: holdNote, "hold void": " (released)" }[record.kind] ?? otherNote) : " (not moved)";
-  const amounts = legs.map(({ from, to, amount }) => catalog.formatFunds(amount, from ?? to) + note);
-  return Object.assign(createLines(amounts), { className: note && "muted" });
+  return legs.map(({ from, to, amount }) => createElement("span", { className: note && "muted" }, catalog.formatFunds(amount, from ?? to) + note));
 }
 
-// Returns one line per account, so that the lines of a row's cells belong together.
+// A mint has no payer, and a burn no payee.
 function createOwners(catalog, accounts) {
-  return createLines(accounts.flatMap((account) => (account === undefined ? [] : catalog.createOwnerLink(account, ""))));
+  return accounts.map((account) => (account === undefined ? "" : catalog.createOwnerLink(account, "")));
 }
 
 // Returns the other accounts and the amounts of `account`, with one line for each change of its balance except the fee.
@@ -141,7 +135,7 @@ function listAccountLines(record, catalog, account) {
     const [sign, other] = type === "debit" ? ["−", changes[index + 1]] : ["+", changes[index - 1]];
     return id === account ? { other: other?.account, text: sign + catalog.formatFunds(amount, account) } : [];
   });
-  if (lines.length) return [lines.map(({ other }) => other), createLines(lines.map(({ text }) => text))];
+  if (lines.length) return [lines.map(({ other }) => other), lines.map(({ text }) => text)];
   const isOwn = (id) => catalog.accounts.get(id)?.wallet === catalog.accounts.get(account).wallet;
   const legs = listLegs(record).filter(({ from, to }) => isOwn(from) || isOwn(to));
   return [legs.map(({ from, to }) => (isOwn(from) ? to : from)), createLegAmounts(record, catalog, legs, account)];

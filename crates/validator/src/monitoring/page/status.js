@@ -13,8 +13,8 @@ const SLOTS_PER_WINDOW = 4;
 const MAX_LISTED_LEADERS = 6;
 const MAX_MESH_VALIDATORS = 64;
 const MAX_LISTED_VETOES = 5;
-const STATE_CLASSES = { ready: "good", halted: "bad", unreachable: "bad" };
-const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad" };
+const STATE_CLASSES = { ready: "good", halted: "bad", inconsistent: "bad", unreachable: "bad" };
+const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad", wrong_answer: "bad" };
 const PROVEN_CONDITIONS = ["equivocating", "dissenting"];
 const STAGE_LABELS = {
   until_ack: "Acked",
@@ -29,7 +29,7 @@ let samples = [];
 // Returns what an operator does next, as text and commands.
 function listNextSteps({ condition, confirmedSlot, incidentFile }) {
   const createCode = (text) => createElement("code", {}, text);
-  const lastSlot = `The last confirmed slot is ${formatInteger(confirmedSlot ?? 0)}. `;
+  const lastSlot = `Its data ends at slot ${formatInteger(confirmedSlot ?? 0)}, and the network may have confirmed later ones. `;
   if (condition.state !== "halted") return [];
   const command = incidentFile ? ["Run ", createCode(`mesa incident ${incidentFile}`), ". "] : [];
   return [lastSlot, ...command, "Do not delete the data directory. Follow “A halt” in docs/operations.md."];
@@ -39,10 +39,12 @@ function showCondition(status) {
   const { state, reason } = status.condition;
   const incidentText =
     `The auditor has caught wrong answers of this validator, and ${status.wrongAnswerCount} of its incident files remain. ` +
-    "Restart it, and then move incidents/served-answer-*.json out of its data directory.";
+    (state === "ready" ? "It has restarted since, so" : "Restart it, and then") +
+    " move incidents/served-answer-*.json out of its data directory.";
   const incidentNotice = Object.assign(getElement("incident-notice"), { hidden: !status.wrongAnswerCount });
+  incidentNotice.className = state === "ready" ? "warning" : "bad";
   if (status.wrongAnswerCount && incidentNotice.textContent !== incidentText) incidentNotice.textContent = incidentText;
-  const [label, className] = [state.replace("_", " "), status.wrongAnswerCount ? "bad" : (STATE_CLASSES[state] ?? "warning")];
+  const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
   document.title = `Mesa ${getElement("validator").textContent || "validator"}: ${label}`;
   Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
@@ -68,8 +70,8 @@ function showProgress(earlier, latest) {
   const seconds = (latest.timeMs - earlier.timeMs) / 1000;
   setText("throughput", seconds > 0 ? formatInteger(transactionCount / seconds) : "–");
   setText("mempool", `${formatInteger(node.pendingTransactionCount)} pending here`);
-  Object.assign(getElement("auditor"), { textContent: node.auditor, className: AUDITOR_CLASSES[node.auditor] });
-  setText("auditor-detail", `${formatInteger(guard.block_count)} agreed, ${formatInteger(guard.veto_count)} vetoed`);
+  Object.assign(getElement("auditor"), { textContent: node.auditor.replace("_", " "), className: AUDITOR_CLASSES[node.auditor] });
+  setText("auditor-detail", `${formatInteger(guard.block_count)} blocks agreed, ${formatInteger(guard.veto_count)} vetoed`);
   setText("process", `Version ${node.version} · ${formatInteger(node.residentMemoryBytes / 2 ** 20)} MiB resident`);
 }
 
