@@ -122,7 +122,7 @@ async fn consecutive_lost_postings_pass_only_if_they_sum_to_zero() {
         let mut refund = build_transfer(3, 5);
         let Instruction::Transfer { leg, .. } = &mut refund else { panic!("expected a transfer") };
         leg.to = PAYER;
-        let credit = fixture.sign_transfer(2, 0, 5 + build_envelope(3, 0).fee + remainder);
+        let credit = fixture.sign_transfer(2, 0, 5 + remainder);
         for (nonce, entry) in [(0, credit), (1, fixture.sign_instruction(3, 0, refund))] {
             confirm_entries(&fixture, [fixture.sign_instruction(1, nonce, Instruction::Noop), entry], true);
         }
