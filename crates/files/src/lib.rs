@@ -21,7 +21,8 @@ pub const DEFAULT_MODE: u32 = 0o666;
 /// The mode of a file that only its owner can access.
 pub const PRIVATE_MODE: u32 = 0o600;
 
-fn get_parent(path: &Path) -> &Path {
+/// Returns the directory that has `path`.
+pub fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

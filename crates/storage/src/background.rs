@@ -8,15 +8,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::direct_io::AppendBuffer;
-use crate::error::{Result, StorageError};
+use crate::direct_io::{ALIGNMENT, AppendBuffer};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
 
 /// The most background data that one thread has in flight, and so the most that an fdatasync of the log queues behind.
 pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
 /// A large file is freed by this many bytes per `REMOVAL_STEP_INTERVAL`.
-const REMOVAL_STEP_BYTES: u64 = 8 << 20;
-const REMOVAL_STEP_INTERVAL: Duration = Duration::from_millis(8);
+pub(crate) const REMOVAL_STEP_BYTES: u64 = 8 << 20;
+pub(crate) const REMOVAL_STEP_INTERVAL: Duration = Duration::from_millis(8);
 /// That of the signature workers. At a lower priority, no snapshot ends while they use every core.
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
@@ -98,10 +98,14 @@ impl<'a> PacedWriter<'a> {
 /// Removes `path`, and frees its blocks in steps unless something else refers to them. Freeing a snapshot at once
 /// delays the log's fdatasync by over 40 ms (`journal/storage-cost.md`).
 pub(crate) fn remove_file_gradually(path: &Path) -> Result<()> {
-    let file = File::options().write(true).open(path);
+    if !files::is_present(path)? {
+        return Ok(());
+    }
+    let file = NamedFile::open_writable(path);
     files::remove_file(path)?;
-    if let Ok(file) = file
-        && let Some(mut length) = get_unreferenced_length(&file)
+    if let Ok(file) = &file
+        && let Some(file) = file.file.get_descriptor()
+        && let Some(mut length) = get_unreferenced_length(file)
     {
         // After a failure, closing the file frees the rest.
         while length > REMOVAL_STEP_BYTES && file.set_len(length - REMOVAL_STEP_BYTES).is_ok() {
@@ -118,37 +122,13 @@ pub(crate) fn free_prefix_gradually(path: &Path, length: u64) -> Result<()> {
 }
 
 /// Frees the disk blocks of `path` that lie wholly within one of `ranges`.
-#[cfg(target_os = "linux")]
 pub(crate) fn free_ranges_gradually(path: &Path, ranges: &[Range<u64>]) -> Result<()> {
-    use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
-
-    use crate::direct_io::ALIGNMENT;
-    use crate::error::IoContext;
-
-    let file = NamedFile::open_writable(path)?;
-    let first_offset = seek(&file.file, SeekFrom::Data(0)).unwrap_or(0);
-    for range in ranges {
-        // Zeroing a part of a block would write it.
-        let start = range.start.next_multiple_of(ALIGNMENT as u64).max(first_offset);
-        let end = range.end - range.end % ALIGNMENT as u64;
-        for offset in (start..end).step_by(REMOVAL_STEP_BYTES as usize) {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let length = REMOVAL_STEP_BYTES.min(end - offset);
-            match fallocate(&file.file, flags, offset, length) {
-                // The space is freed with the whole file.
-                Err(rustix::io::Errno::OPNOTSUPP) => break,
-                result => result.map_err(std::io::Error::from).add_context("punch a hole in", path)?,
-            }
-            std::thread::sleep(REMOVAL_STEP_INTERVAL * length as u32 / REMOVAL_STEP_BYTES as u32);
-        }
-    }
-    // A file system reuses freed blocks only after its next commit.
-    file.file.sync_all().add_context("fsync", path)
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn free_ranges_gradually(_path: &Path, _ranges: &[Range<u64>]) -> Result<()> {
-    Ok(())
+    // Zeroing a part of a block would write it.
+    let block_bytes = ALIGNMENT as u64;
+    let align_range =
+        |range: &Range<u64>| range.start.next_multiple_of(block_bytes)..range.end - range.end % block_bytes;
+    let ranges = Vec::from_iter(ranges.iter().map(align_range));
+    NamedFile::open_writable(path)?.file.free_ranges(&ranges).add_context("punch a hole in", path)
 }
 
 /// Returns the length of `file` if it has no name and no other open descriptor in any process.

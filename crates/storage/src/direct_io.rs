@@ -3,14 +3,8 @@
 //! On a virtual machine, each page that the cache has never used faults into the host, which costs more than the
 //! write itself (`journal/block-log.md`). Direct I/O needs aligned offsets, lengths and buffers.
 
-#[cfg(test)]
-pub(crate) mod bad_sectors;
-#[cfg(test)]
-pub(crate) mod failed_syncs;
-
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytemuck::{Pod, Zeroable};
@@ -45,7 +39,9 @@ impl AlignedBuffer {
 /// cache, which [`crate::FileSystemInfo`] reports.
 #[cfg(target_os = "linux")]
 pub(crate) fn enable_direct_io(file: &NamedFile) -> bool {
-    rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT).is_ok()
+    file.file
+        .get_descriptor()
+        .is_some_and(|file| rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok())
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -149,9 +145,7 @@ impl DirectReader {
         self.buffered = start..start;
         // Only the end of the file yields an unaligned count.
         while filled < bytes.len() && filled.is_multiple_of(ALIGNMENT) {
-            #[cfg(test)]
-            bad_sectors::check_read(&self.file, start + filled as u64, bytes.len() - filled)?;
-            match self.file.file.read_at(&mut bytes[filled..], start + filled as u64) {
+            match self.file.file.read_bytes(&mut bytes[filled..], start + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

@@ -1,6 +1,6 @@
 //! The data directory: its lock, its layout and its published snapshots.
 
-use std::fs::TryLockError;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -56,7 +56,7 @@ struct LockedFile(NamedFile);
 
 impl Drop for LockedFile {
     fn drop(&mut self) {
-        let _ = self.0.file.unlock();
+        let _ = self.0.file.get_descriptor().map(File::unlock);
     }
 }
 
@@ -76,7 +76,7 @@ impl DataDirectory {
     pub fn open(path: &Path, chain_id: ChainId) -> Result<Self> {
         files::create_directory(path)?;
         let lock = NamedFile::open_writable(&path.join("lock"))?;
-        match lock.file.try_lock() {
+        match lock.file.get_descriptor().map_or(Ok(()), File::try_lock) {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(error)) => return Err(error).add_context("lock", &lock.path),
@@ -131,7 +131,7 @@ impl DataDirectory {
     /// Records that the log belongs to `new_owner`, if it belongs to `old_owner`.
     pub fn rename_owner(&self, old_owner: DirectoryOwner, new_owner: DirectoryOwner) -> Result<()> {
         let old_path = self.get_owner_path(old_owner);
-        if old_path.exists() {
+        if files::is_present(&old_path)? {
             files::rename_durably(&old_path, &self.get_owner_path(new_owner))
         } else {
             Ok(())
@@ -141,15 +141,18 @@ impl DataDirectory {
     /// Returns when damage was last found in the directory, by any process.
     pub fn read_last_damage_time(&self) -> Result<Option<SystemTime>> {
         let path = self.path.join(LAST_DAMAGE_FILE);
-        match path.metadata().and_then(|metadata| metadata.modified()) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).add_context("stat", &path),
+        if !files::is_present(&path)? {
+            return Ok(None);
         }
+        let read_time = |file: &File| file.metadata()?.modified();
+        NamedFile::open(&path)?.file.get_descriptor().map(read_time).transpose().add_context("stat", &path)
     }
 
     pub(crate) fn record_damage_time(&self) -> Result<()> {
         let NamedFile { file, path } = NamedFile::open_writable(&self.path.join(LAST_DAMAGE_FILE))?;
-        file.set_modified(SystemTime::now()).add_context("touch", &path)
+        file.get_descriptor()
+            .map_or(Ok(()), |file| file.set_modified(SystemTime::now()))
+            .add_context("touch", &path)
     }
 
     /// Returns the directory's path.
@@ -233,17 +236,6 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Moves `snapshot` of a stopped node to the directory `abandoned-snapshots`, which no node reads.
-    pub fn abandon_snapshot(&self, snapshot: &StoredSnapshot) -> Result<()> {
-        let directory = self.get_path().join("abandoned-snapshots");
-        files::create_directory(&directory)?;
-        let path = directory.join(snapshot.path.file_name().expect("a snapshot is a file"));
-        snapshot.sidecar.write_file(&path.with_extension("sidecar"))?;
-        NamedFile::open(&snapshot.path)?.publish_file(&path)?;
-        files::remove_file(&snapshot.path.with_extension("sidecar"))?;
-        files::sync_parent(&snapshot.path)
-    }
-
     /// Publishes the verified snapshot at `source`, which must be on this file system, and removes those below the
     /// last two that have a valid sidecar.
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
@@ -315,11 +307,12 @@ impl DataDirectory {
     /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
     pub fn is_nearly_full(&self) -> Result<bool> {
         let path = self.get_snapshot_path(self.list_snapshot_heights()?.first().copied().unwrap_or(0));
-        let byte_count = crate::log::SEGMENT_BYTES + path.metadata().map_or(0, |metadata| metadata.len());
+        let byte_count = crate::log::SEGMENT_BYTES + files::find_length(&path)?.unwrap_or(0);
         let allocate_file = || {
             let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
             files::remove_file(&file.path)?;
-            rustix::fs::fallocate(&file.file, rustix::fs::FallocateFlags::empty(), 0, byte_count)
+            let Some(descriptor) = file.file.get_descriptor() else { return Ok(()) };
+            rustix::fs::fallocate(descriptor, rustix::fs::FallocateFlags::empty(), 0, byte_count)
                 .map_err(std::io::Error::from)
                 .add_context("allocate", &file.path)
         };
@@ -362,7 +355,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let open_directory = || DataDirectory::open(root.path(), ChainId([1; 32]));
         let directory = open_directory().unwrap();
-        let _inherited_file = directory._lock.0.file.try_clone().unwrap();
+        let _inherited_file = directory._lock.0.file.get_descriptor().unwrap().try_clone().unwrap();
         drop(directory.clone());
         assert!(matches!(open_directory(), Err(StorageError::Locked { .. })));
         drop(directory);

@@ -1,7 +1,5 @@
 //! File primitives: positioned I/O with error context, atomic replacement and checksummed metadata files.
 
-use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,33 +7,35 @@ pub(crate) use mesa_files::TEMPORARY_SUFFIX;
 
 use crate::checksum::compute_checksum;
 use crate::error::{IoContext, Result, StorageError};
+use crate::file_system::{FileHandle, OpenMode, use_file_system};
 
 /// An open file with the path that its errors name.
 #[derive(Debug)]
 pub(crate) struct NamedFile {
-    pub file: File,
+    pub file: Box<dyn FileHandle>,
     pub path: PathBuf,
 }
 
 impl NamedFile {
-    fn open_with(path: &Path, options: &mut OpenOptions) -> Result<Self> {
-        Ok(Self { file: options.read(true).open(path).add_context("open", path)?, path: path.to_owned() })
+    fn open_with(path: &Path, mode: OpenMode) -> Result<Self> {
+        let file = use_file_system(path, |system| system.open_file(path, mode)).add_context("open", path)?;
+        Ok(Self { file, path: path.to_owned() })
     }
 
     pub fn open(path: &Path) -> Result<Self> {
-        Self::open_with(path, &mut OpenOptions::new())
+        Self::open_with(path, OpenMode::Read)
     }
 
     /// Opens `path` for writing, creating it if it is absent.
     pub fn open_writable(path: &Path) -> Result<Self> {
-        Self::open_with(path, OpenOptions::new().write(true).create(true))
+        Self::open_with(path, OpenMode::Write)
     }
 
     /// Creates an empty file that [`Self::publish_file`] later renames to `path`.
     pub fn create_temporary(path: &Path) -> Result<Self> {
         let mut name = path.as_os_str().to_owned();
         name.push(TEMPORARY_SUFFIX);
-        Self::open_with(Path::new(&name), OpenOptions::new().write(true).create(true).truncate(true))
+        Self::open_with(Path::new(&name), OpenMode::Truncate)
     }
 
     /// Makes the content durable and then renames the file to `path`, durably.
@@ -46,43 +46,35 @@ impl NamedFile {
     }
 
     pub fn get_length(&self) -> Result<u64> {
-        Ok(self.file.metadata().add_context("stat", &self.path)?.len())
+        Ok(self.file.get_status().add_context("stat", &self.path)?.length)
     }
 
     pub fn set_length(&self, length: u64) -> Result<()> {
-        self.file.set_len(length).add_context("truncate", &self.path)
+        self.file.set_length(length).add_context("truncate", &self.path)
     }
 
     pub fn read_into(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        #[cfg(test)]
-        crate::direct_io::bad_sectors::check_read(self, offset, buffer.len())
-            .add_context("read", &self.path)?;
-        self.file.read_exact_at(buffer, offset).add_context("read", &self.path)
+        self.file.read_exact(buffer, offset).add_context("read", &self.path)
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        #[cfg(test)]
-        crate::direct_io::bad_sectors::check_write(self, offset, bytes.len())
-            .add_context("write", &self.path)?;
-        #[cfg(test)]
-        crate::direct_io::failed_syncs::record_write(self, offset, bytes.len());
-        mesa_files::track_io("write", &self.path, || self.file.write_all_at(bytes, offset))
+        mesa_files::track_io("write", &self.path, || self.file.write_bytes(bytes, offset))
             .add_context("write", &self.path)
     }
 
     /// Fails unless `path` still names this file. Writes to a deleted file succeed, and a restart loses them.
     pub fn check_linked(&self) -> Result<()> {
-        let open = self.file.metadata().add_context("stat", &self.path)?;
-        match fs::metadata(&self.path).add_context("stat", &self.path) {
-            Ok(named) if (named.dev(), named.ino()) == (open.dev(), open.ino()) => Ok(()),
+        let open = self.file.get_status().add_context("stat", &self.path)?;
+        match use_file_system(&self.path, |system| system.get_status(&self.path))
+            .add_context("stat", &self.path)
+        {
+            Ok(named) if named.identity == open.identity => Ok(()),
             Err(error) if !error.is_damage() => Err(error),
             _ => Err(StorageError::Deleted { path: self.path.clone() }),
         }
     }
 
     pub fn sync_data(&self) -> Result<()> {
-        #[cfg(test)]
-        crate::direct_io::failed_syncs::check_sync(self).add_context("fdatasync", &self.path)?;
         mesa_files::track_io("fdatasync", &self.path, || self.file.sync_data())
             .add_context("fdatasync", &self.path)
     }
@@ -100,40 +92,61 @@ pub(crate) fn raise_descriptor_limit() {
 
 /// Makes the directory entry of `path` durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
-    mesa_files::sync_parent(path).add_context("fsync the directory of", path)
+    sync_directory(mesa_files::get_parent(path))
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<()> {
-    mesa_files::sync_directory(path).add_context("fsync", path)
+    use_file_system(path, |system| system.sync_directory(path)).add_context("fsync", path)
 }
 
 pub(crate) fn rename_durably(source: &Path, target: &Path) -> Result<()> {
-    mesa_files::rename_durably(source, target).add_context("rename", source)
+    use_file_system(source, |system| system.rename_durably(source, target)).add_context("rename", source)
 }
 
 /// Replaces the content of `path` with `bytes`, atomically and durably.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    mesa_files::replace_file(path, bytes).add_context("write", path)
+    use_file_system(path, |system| system.replace_file(path, bytes)).add_context("write", path)
 }
 
 /// Creates `path` if it is absent, and makes its directory entry durable.
 pub fn create_directory(path: &Path) -> Result<()> {
-    mesa_files::create_directory(path).add_context("create", path)
+    use_file_system(path, |system| system.create_directory(path)).add_context("create", path)
 }
 
 pub(crate) fn remove_file(path: &Path) -> Result<()> {
-    match fs::remove_file(path) {
+    match use_file_system(path, |system| system.remove_file(path)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
         result => result.add_context("remove", path),
     }
 }
 
+/// Removes `path` with its content.
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+    use_file_system(path, |system| system.remove_directory(path)).add_context("remove", path)
+}
+
+/// Returns the length of the file at `path`, or `None` if it is absent.
+pub(crate) fn find_length(path: &Path) -> Result<Option<u64>> {
+    match use_file_system(path, |system| system.get_status(path)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(result.add_context("stat", path)?.length)),
+    }
+}
+
+pub(crate) fn is_present(path: &Path) -> Result<bool> {
+    Ok(find_length(path)?.is_some())
+}
+
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let file = NamedFile::open(path)?;
+    let mut bytes = vec![0; file.get_length()? as usize];
+    file.read_into(&mut bytes, 0).map(|()| bytes)
+}
+
 /// Returns the names in `directory`, sorted.
 pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(directory).add_context("list", directory)? {
-        names.extend(entry.add_context("list", directory)?.file_name().into_string());
-    }
+    let mut names =
+        use_file_system(directory, |system| system.list_names(directory)).add_context("list", directory)?;
     names.sort_unstable();
     Ok(names)
 }
@@ -163,7 +176,7 @@ pub(crate) trait Metadata: BorshSerialize + BorshDeserialize {
     }
 
     fn read_file(path: &Path) -> Result<Self> {
-        Self::decode_framed(&fs::read(path).add_context("read", path)?, path)
+        Self::decode_framed(&read_file(path)?, path)
     }
 
     /// Replaces `path` atomically and durably.

@@ -32,6 +32,8 @@ pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
 pub use error::{Result, StorageError};
 pub use file_system::FileSystemInfo;
+#[cfg(feature = "fault-injection")]
+pub use file_system::simulated::{DiskFault, SimulatedFileSystem};
 pub use files::{create_directory, replace_file};
 pub use history::height_set::HeightSet;
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;

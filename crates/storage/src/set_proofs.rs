@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use mesa_types::SetProof;
 
-use crate::error::{IoContext, Result};
+use crate::error::Result;
 use crate::files::Metadata;
 
 const FILE_NAME: &str = "validator-sets";
@@ -17,7 +17,7 @@ impl Metadata for Vec<Arc<SetProof>> {
 /// Reads the proofs in `data_directory` without verifying them. A missing or damaged file gives none.
 pub fn read_set_proofs(data_directory: &Path) -> Result<Vec<Arc<SetProof>>> {
     let path = data_directory.join(FILE_NAME);
-    if !path.try_exists().add_context("stat", &path)? {
+    if !crate::files::is_present(&path)? {
         return Ok(Vec::new());
     }
     match Vec::read_file(&path) {

@@ -20,7 +20,9 @@ impl DataFile {
         let (reader, mut tail) = (NamedFile::open(&writer.path)?, AppendBuffer::default());
         // A read-ahead would cache the last block, which the next direct write replaces.
         #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&reader.file, 0, None, rustix::fs::Advice::Random);
+        if let Some(descriptor) = reader.file.get_descriptor() {
+            let _ = rustix::fs::fadvise(descriptor, 0, None, rustix::fs::Advice::Random);
+        }
         tail.attach_file(&writer, length)?;
         Ok(Self { reader, writer, tail: tail.into() })
     }

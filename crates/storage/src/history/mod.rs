@@ -52,7 +52,7 @@ use self::row::{ROW_BYTES, ROWS_FILE, Row};
 use self::volume::Volume;
 use crate::background::StopSignal;
 use crate::config::ReceiptsHasher;
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata};
 use crate::{DataDirectory, LogReader, StoreConfig};
 
@@ -110,7 +110,7 @@ fn open_volume(context: &Arc<Context>, path: &Path, first_height: u64) -> Result
         Err(error) if error.is_damage() => {
             let manifest = Manifest::reconstruct(path, context.directory.get_chain_id(), first_height)?;
             // A volume whose creation was interrupted has no data.
-            if !manifest.heights.is_empty() || path.join(DATA_FILE).exists() {
+            if !manifest.heights.is_empty() || files::is_present(&path.join(DATA_FILE))? {
                 tracing::warn!(%error, recovered_heights = ?manifest.heights, "a history manifest is damaged");
                 context.counters.count_damage();
             }
@@ -119,7 +119,7 @@ fn open_volume(context: &Arc<Context>, path: &Path, first_height: u64) -> Result
         result => result?,
     };
     if manifest.heights.is_empty() {
-        return std::fs::remove_dir_all(path).add_context("remove", path).map(|()| None);
+        return files::remove_directory(path).map(|()| None);
     }
     Volume::open(context, path, manifest).map(Some)
 }
@@ -150,7 +150,7 @@ impl History {
             if let Ok(first_height) = name.parse() {
                 volumes.extend(open_volume(&context, &path, first_height)?.map(Arc::new));
             } else if path.extension().is_some_and(|extension| extension == PRUNED_EXTENSION) {
-                std::fs::remove_dir_all(&path).add_context("remove", &path)?;
+                files::remove_directory(&path)?;
             }
         }
         let first_stored_height = volumes.first().map_or(1, |volume| volume.get_heights().start);
@@ -181,10 +181,8 @@ impl History {
         for name in files::list_names(&history_path)? {
             let Ok(first_height) = name.parse::<u64>() else { continue };
             let path = history_path.join(name).join(ROWS_FILE);
-            let row_count = match path.metadata() {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
-                result => result.add_context("stat", &path)?.len() / ROW_BYTES as u64,
-            };
+            let Some(length) = files::find_length(&path)? else { continue };
+            let row_count = length / ROW_BYTES as u64;
             height = height.max((first_height + row_count).saturating_sub(1));
         }
         Ok(height)

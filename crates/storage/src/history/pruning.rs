@@ -9,7 +9,7 @@ use super::height_set::HeightSet;
 use super::volume::Volume;
 use super::{Context, History, PRUNED_EXTENSION, RETAINED_VOLUME_COUNT};
 use crate::background::{StopSignal, remove_file_gradually};
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{Result, StorageError};
 use crate::files::{self, NamedFile};
 
 /// The stored blocks that one pruning deletes.
@@ -102,7 +102,7 @@ impl History {
             files::rename_durably(&volume.path, &path)?;
             drop(volume);
             files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
-            std::fs::remove_dir_all(&path).add_context("remove", &path)?;
+            files::remove_directory(&path)?;
         }
         plan.trimmed_volume
             .iter()

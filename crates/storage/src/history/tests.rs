@@ -1,11 +1,11 @@
-//! Unreadable sectors in a volume. These are unit tests because only those can simulate one.
+//! Unreadable sectors in a volume.
 
 use mesa_types::{Block, BlockHeader, BlockId, BlockResult, ChainId, Hash, Slot};
 
 use super::derivation::build_empty_receipts;
 use super::row::{ROW_BYTES, ROWS_FILE};
 use super::*;
-use crate::direct_io::bad_sectors::add_bad_block;
+use crate::file_system::simulated::SimulatedFileSystem;
 use crate::{BlockLog, StoredBlock};
 
 const CHAIN_ID: ChainId = ChainId([7; 32]);
@@ -40,8 +40,8 @@ fn a_volume_with_an_unreadable_block_opens_and_is_repaired() {
     for (name, is_last_block) in
         [(ROWS_FILE, false), (ROWS_FILE, true), (DATA_FILE, false), (DATA_FILE, true)]
     {
-        let temporary = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        let directory = DataDirectory::open(temporary.path(), CHAIN_ID).unwrap();
+        let file_system = SimulatedFileSystem::new(0);
+        let directory = DataDirectory::open(&file_system.get_root().join("data"), CHAIN_ID).unwrap();
         let open_history = || {
             let log = BlockLog::open(&directory, 0).unwrap().0.get_reader();
             History::open(&directory, log, &StoreConfig::default(), crossbeam_channel::bounded(1).0).unwrap()
@@ -50,8 +50,8 @@ fn a_volume_with_an_unreadable_block_opens_and_is_repaired() {
         store_heights(&history, 1..BLOCK_COUNT + 1);
         history.write_checkpoint(&StopSignal::default()).unwrap();
         let path = history.list_volumes()[0].path.join(name);
-        let length = path.metadata().unwrap().len();
-        add_bad_block(&path, if is_last_block { length - 1 } else { length / 2 });
+        let length = files::find_length(&path).unwrap().unwrap();
+        file_system.add_unreadable_block(&path, if is_last_block { length - 1 } else { length / 2 });
         drop(history);
 
         let history = open_history();

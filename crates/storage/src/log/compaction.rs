@@ -43,7 +43,7 @@ impl LogReader {
             *next_sequence = successor.sequence;
             let height_count = successor.prior_height.saturating_sub(name.prior_height);
             let lengths = min_bytes..=height_count.saturating_mul(MAX_BYTES_PER_HEIGHT);
-            if !path.metadata().is_ok_and(|metadata| lengths.contains(&metadata.len())) {
+            if !matches!(files::find_length(&path), Ok(Some(length)) if lengths.contains(&length)) {
                 continue;
             }
             let compact = || compact_segment(&log_path, name, successor, stop).map(|()| true);

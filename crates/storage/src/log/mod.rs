@@ -169,7 +169,9 @@ impl BlockLog {
     /// Creates the log of a validator that has never signed anything on this chain.
     pub fn initialize(directory: &DataDirectory) -> Result<()> {
         let path = directory.get_log_path();
-        if !SegmentName::list_segments(&path)?.is_empty() || path.join(WATERMARK_FILE).exists() {
+        if !SegmentName::list_segments(&path)?.is_empty()
+            || crate::files::is_present(&path.join(WATERMARK_FILE))?
+        {
             return Err(StorageError::AlreadyInitialized { path: directory.get_path().to_owned() });
         }
         ActiveSegment::create_first(

@@ -280,7 +280,9 @@ impl LogReader {
     pub(crate) fn write_downgrade_guard(&self) -> Result<()> {
         let log_path = self.directory.get_log_path();
         let path = log_path.join(DOWNGRADE_GUARD_FILE);
-        if path.exists() || SegmentName::default().get_path(&log_path).exists() {
+        if crate::files::is_present(&path)?
+            || crate::files::is_present(&SegmentName::default().get_path(&log_path))?
+        {
             return Ok(());
         }
         NamedFile::open_writable(&path)?;

@@ -8,6 +8,7 @@ use tempfile::TempDir;
 
 use super::format::SECTOR_BYTES;
 use super::*;
+use crate::file_system::simulated::{DiskFault, SimulatedFileSystem};
 
 const CHAIN_ID: ChainId = ChainId([7; 32]);
 
@@ -29,14 +30,24 @@ struct Recovered {
 
 struct Fixture {
     directory: DataDirectory,
-    _temporary: TempDir,
+    _temporary: Option<TempDir>,
 }
 
 impl Fixture {
     fn new() -> Self {
         // A memory file system, where there is one, keeps thousands of fsyncs fast.
         let temporary = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-        Self { directory: DataDirectory::open(temporary.path(), CHAIN_ID).unwrap(), _temporary: temporary }
+        Self {
+            directory: DataDirectory::open(temporary.path(), CHAIN_ID).unwrap(),
+            _temporary: Some(temporary),
+        }
+    }
+
+    fn from_simulated(file_system: &SimulatedFileSystem) -> Self {
+        Self {
+            directory: DataDirectory::open(&file_system.get_root().join("data"), CHAIN_ID).unwrap(),
+            _temporary: None,
+        }
     }
 
     /// Appends one batch per height to segments of `segment_bytes`. Returns the files after each batch, with the
@@ -63,7 +74,10 @@ impl Fixture {
     fn read_files(&self) -> Files {
         let path = self.directory.get_log_path();
         let names = crate::files::list_names(&path).unwrap();
-        names.into_iter().map(|name| (name.clone(), fs::read(path.join(name)).unwrap())).collect()
+        names
+            .into_iter()
+            .map(|name| (name.clone(), crate::files::read_file(&path.join(name)).unwrap()))
+            .collect()
     }
 
     fn replace_files(&self, files: &Files) {
@@ -323,7 +337,7 @@ fn a_full_disk_is_a_permanent_error() {
     fixture.write_batches(1, SEGMENT_BYTES);
     let (mut log, _) = fixture.open(0);
     let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
-    let segment_file = std::mem::replace(&mut log.segment.file.file, full_device);
+    let segment_file = std::mem::replace(&mut log.segment.file.file, Box::new(full_device));
     let error = log.append_records(&[build_proposal(2, 10)]).unwrap_err();
     assert!(matches!(error, StorageError::Io { kind: std::io::ErrorKind::StorageFull, .. }), "{error}");
     log.segment.file.file = segment_file;
@@ -334,6 +348,7 @@ fn a_full_disk_is_a_permanent_error() {
 #[test]
 fn a_directory_has_one_process_and_one_chain() {
     let Fixture { directory, _temporary: temporary } = Fixture::new();
+    let temporary = temporary.unwrap();
     BlockLog::initialize(&directory).unwrap();
     assert!(matches!(DataDirectory::open(temporary.path(), CHAIN_ID), Err(StorageError::Locked { .. })));
     drop(directory);
@@ -534,14 +549,12 @@ fn damage_that_a_running_log_has_isolated_does_not_cost_the_safety_state() {
 #[test]
 fn an_unreadable_block_of_a_segment_is_damage_and_the_other_batches_are_kept() {
     for offset in [4096, 8192, 12_288] {
-        let fixture = Fixture::new();
+        let file_system = SimulatedFileSystem::new(0);
+        let fixture = Fixture::from_simulated(&file_system);
         let steps = fixture.write_batches(8, SEGMENT_BYTES);
         let log_path = fixture.directory.get_log_path();
-        crate::direct_io::bad_sectors::add_bad_block(
-            &SegmentName::default().get_path(&log_path),
-            offset as u64,
-        );
-        crate::direct_io::bad_sectors::add_bad_block(&log_path.join(WATERMARK_FILE), 0);
+        file_system.add_unreadable_block(&SegmentName::default().get_path(&log_path), offset as u64);
+        file_system.add_unreadable_block(&log_path.join(WATERMARK_FILE), 0);
         let is_readable =
             |batch: &std::ops::Range<usize>| batch.end <= offset || batch.start >= offset + 4096;
         let heights = (1..).zip(&steps).filter(|(_, (_, batch))| is_readable(batch));
@@ -555,25 +568,21 @@ fn an_unreadable_block_of_a_segment_is_damage_and_the_other_batches_are_kept() {
 
 #[test]
 fn a_batch_whose_sync_failed_is_durable_once_a_start_has_read_it() {
-    use crate::direct_io::failed_syncs::{drop_cached_pages, fail_next_sync};
-
     for has_watermark in [true, false] {
-        let fixture = Fixture::new();
+        let file_system = SimulatedFileSystem::new(0);
+        let fixture = Fixture::from_simulated(&file_system);
         fixture.write_batches(2, SEGMENT_BYTES);
         let mut log = fixture.open(0).0;
-        let (path, records) = (
-            log.segment.file.path.clone(),
-            [build_proposal(3, 20_000), LogRecord::SafetyState(build_state(3))],
-        );
-        fail_next_sync(&path);
+        let records = [build_proposal(3, 20_000), LogRecord::SafetyState(build_state(3))];
+        file_system.schedule_fault(DiskFault::FailedSync, 0);
         assert!(log.append_records(&records).is_err());
         if !has_watermark {
-            fs::remove_file(&log.watermark_file.path).unwrap();
+            crate::files::remove_file(&log.watermark_file.path).unwrap();
         }
         drop(log);
         let expected = fixture.open(0).1;
         assert_eq!(expected.safety_state, StoredSafetyState::Intact(build_state(3)));
-        drop_cached_pages(&path);
+        file_system.cut_power();
         let actual = fixture.open(0).1;
         assert_eq!((actual.safety_state, actual.records), (expected.safety_state, expected.records));
     }
@@ -643,10 +652,11 @@ fn a_signer_loses_its_state_if_an_older_segment_has_replaced_the_last_one() {
 #[test]
 fn an_unreadable_block_costs_a_signer_its_state_only_after_that_state() {
     for (offset, expected) in [(4096, Some(build_state(8))), (12_288, None), (16_384, None)] {
-        let fixture = Fixture::new();
+        let file_system = SimulatedFileSystem::new(0);
+        let fixture = Fixture::from_simulated(&file_system);
         fixture.write_batches(8, SEGMENT_BYTES);
         let path = SegmentName::default().get_path(&fixture.directory.get_log_path());
-        crate::direct_io::bad_sectors::add_bad_block(&path, offset);
+        file_system.add_unreadable_block(&path, offset);
         assert_eq!(fixture.open_signer_state(), expected, "offset {offset}");
     }
 }

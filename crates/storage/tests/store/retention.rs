@@ -153,23 +153,23 @@ fn a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
+    let (file_system, model) = (SimulatedFileSystem::new(0), ChainModel::new(100, 3));
+    let path = file_system.get_root().join("data");
     let config = StoreConfig {
         history_retention_blocks: Some(40),
         prunes_only_archived: true,
         snapshot_interval_blocks: 90,
         ..build_config()
     };
-    let mut node = Node::start(path.path(), &model, config.clone());
+    let mut node = Node::start(&path, &model, config.clone());
     node.advance_to_snapshot(&model, 90);
-    let record_path = path.path().join("history/pruned-range");
-    std::os::unix::fs::symlink("/dev/full", &record_path).unwrap();
+    file_system.schedule_fault(DiskFault::NoSpace, 0);
     node.store.set_archived_heights(vec![(1..91).into()]);
     assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
-    assert_eq!(path.path().join("history/0000000000000001/data").metadata().unwrap().len(), 0);
+    assert_eq!(file_system.read_file(&path.join("history/0000000000000001/data")).len(), 0);
     drop(node);
-    std::fs::remove_file(record_path).unwrap();
-    let mut node = Node::start(path.path(), &model, StoreConfig { prunes_only_archived: false, ..config });
+    file_system.clear_fault();
+    let mut node = Node::start(&path, &model, StoreConfig { prunes_only_archived: false, ..config });
     let last_pruned_height = node.store.list_history_gaps()[0].end - 1;
     assert!(node.store.get_pruned_time(1..=last_pruned_height).is_some());
     node.advance_to(&model, 100);

@@ -39,8 +39,9 @@ fn is_volatile(file: &NamedFile) -> Result<bool> {
 
     /// `TMPFS_MAGIC` and `RAMFS_MAGIC` in `linux/magic.h`.
     const VOLATILE_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58F6];
+    let Some(descriptor) = file.file.get_descriptor() else { return Ok(false) };
     let status =
-        rustix::fs::fstatfs(&file.file).map_err(std::io::Error::from).add_context("statfs", &file.path)?;
+        rustix::fs::fstatfs(descriptor).map_err(std::io::Error::from).add_context("statfs", &file.path)?;
     Ok(VOLATILE_TYPES.contains(&(status.f_type as u32)))
 }
 
