@@ -13,7 +13,8 @@ use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 const FORMAT_MARKER: &[u8] = b"MESAARCH\x01";
 
 /// A block with the result that a quorum has confirmed.
-pub(crate) struct ConfirmedBlock {
+#[allow(missing_docs, reason = "the types name the fields")]
+pub struct ConfirmedBlock {
     pub block: Block,
     pub result: BlockResult,
     /// `None` if only a descendant has a confirmation.
@@ -39,7 +40,7 @@ fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::
 }
 
 /// The writer of an archive's log.
-pub(crate) struct ArchiveLog {
+pub struct ArchiveLog {
     log: BlockLog,
     /// A new or damaged log has no marker until the archive has caught up, so a restart does not hide the damage.
     has_marker: bool,
@@ -48,7 +49,7 @@ pub(crate) struct ArchiveLog {
 }
 
 /// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
-pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(ArchiveLog, LogReplay)> {
+pub fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(ArchiveLog, LogReplay)> {
     let (log, recovered) = BlockLog::open(directory, height)?;
     let damage = check_marker(directory, recovered.safety_state)?;
     directory.bind_owner(DirectoryOwner::Archive)?;
@@ -59,16 +60,8 @@ pub(crate) fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result
     Ok((ArchiveLog { log, has_marker: damage.is_none(), was_empty }, recovered.records))
 }
 
-/// Like [`open_log`], for a reader that cannot fetch blocks. It also returns why the log is new or damaged, if it is.
-pub(crate) fn inspect_log(
-    directory: &DataDirectory,
-    height: u64,
-) -> anyhow::Result<(LogReplay, LogReader, Option<String>)> {
-    let (log, recovered) = BlockLog::open(directory, height)?;
-    Ok((recovered.records, log.get_reader(), check_marker(directory, recovered.safety_state)?))
-}
-
 impl ArchiveLog {
+    /// Returns a handle for reads.
     pub fn get_reader(&self) -> LogReader {
         self.log.get_reader()
     }
@@ -134,7 +127,8 @@ pub(crate) fn read_blocks(
     std::iter::from_fn(move || read_next_block().transpose())
 }
 
-fn decode_block(
+/// Decodes the `bytes` of a logged proposal.
+pub fn decode_block(
     chain_id: &ChainId,
     bytes: &Bytes,
     confirmation: Option<Confirmation>,

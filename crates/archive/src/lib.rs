@@ -7,10 +7,10 @@
 //! 3. `execution` runs both executors on it, and `publisher` passes it to the chain store and to clients.
 //!
 //! `freshness` decides whether the published chain is current, `node` reports that to the RPC server, and `startup`
-//! connects them. `successor` restores a network from a stopped archive.
+//! connects them.
 #![forbid(unsafe_code)]
 
-mod block_log;
+pub mod block_log;
 mod config;
 mod conflict;
 mod execution;
@@ -24,9 +24,7 @@ mod publisher;
 mod sets;
 mod sources;
 mod startup;
-mod successor;
 mod validator_chain;
 
 pub use config::ArchiveConfig;
 pub use startup::run_archive;
-pub use successor::{Successor, write_successor_genesis};

@@ -27,6 +27,7 @@ mod schedule;
 mod stake;
 mod state_machine;
 mod statement;
+mod stored_evidence;
 mod sum_verifier;
 mod timers;
 mod timestamp_check;
@@ -59,6 +60,7 @@ pub use state_machine::Core;
 pub use statement::{
     Ack, BlockCertificate, PartialSignature, Signed, Statement, Timeout, TimeoutCertificate, Veto,
 };
+pub use stored_evidence::EvidenceVerifier;
 pub use sum_verifier::SumVerifier;
 pub use timers::Timer;
 pub use timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};

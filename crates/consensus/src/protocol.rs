@@ -76,6 +76,12 @@ impl Protocol {
         self
     }
 
+    /// Appends `sets`, whose numbers follow the latest set's, without their proofs.
+    pub(crate) fn with_trusted_sets(mut self, sets: &[ValidatorSet]) -> Self {
+        self.memberships.extend(sets.iter().map(|set| Membership::new(set.clone(), None, self.epoch_length)));
+        self
+    }
+
     /// Replaces the shared `protocol` with a copy that has the set of `proof`, on the terms of [`Protocol::with_proofs`].
     pub fn append_proof(protocol: &mut Arc<Self>, proof: &Arc<SetProof>) {
         *protocol = Arc::new(Self::clone(protocol).with_proofs([proof.clone()]));

@@ -19,6 +19,7 @@ mod history;
 mod history_reader;
 mod log;
 mod records;
+pub mod salvage;
 mod set_proofs;
 mod snapshot;
 mod state;

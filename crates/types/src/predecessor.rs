@@ -41,6 +41,13 @@ pub struct Predecessor {
     pub destroyed_keys: Vec<PublicKey>,
 }
 
+impl Predecessor {
+    /// Whether `chain_id` is the predecessor, or a successor of it that this one supersedes.
+    pub fn retires_chain(&self, chain_id: ChainId) -> bool {
+        self.retirement_quorums.iter().any(|quorum| quorum.chain_id == chain_id)
+    }
+}
+
 /// The wallets that a chain had when it ended. Their addresses stay valid on its successors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -71,6 +78,13 @@ pub struct StakedKey {
     pub stake: u64,
     /// Its validator key.
     pub key: PublicKey,
+}
+
+impl StakedKey {
+    /// Sums the stakes of `members`, without overflow.
+    pub fn sum_stakes<'a>(members: impl IntoIterator<Item = &'a Self>) -> u64 {
+        members.into_iter().fold(0, |sum, member| sum.saturating_add(member.stake))
+    }
 }
 
 /// What both genesis versions state about the predecessor.

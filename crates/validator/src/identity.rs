@@ -13,6 +13,7 @@ use mesa_types::{ChainId, Genesis, Hash, SignatureScheme, Slot, ValidatorId};
 
 use crate::membership::{Discovery, Retired, wait_for_trusted_set};
 use crate::node_parts::NodeSettings;
+use crate::retirement::{RetirementRecord, check_statements};
 use crate::{Config, RestartRequired};
 
 /// The network and our place in its stake table.
@@ -75,6 +76,8 @@ impl Identity {
         let identity = Self::read_files(config)?;
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
+        // `mesa recover retire` holds the directory's lock while it writes the record.
+        RetirementRecord::open(&config.key_file)?.permit_signing(&identity.genesis, &key)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = config.trusted_set {
             wait_for_trusted_set(sets, hash, directory.get_path(), || Ok(discovery.sample_histories(sets)))?;
@@ -207,7 +210,10 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
         "{} already holds a chain",
         config.data_directory.display()
     );
-    BlockLog::initialize(&directory)?;
+    let (mut record, key) = (RetirementRecord::open(&config.key_file)?, identity.keys.get_public_key());
+    check_statements(&config.genesis_file, &identity.genesis)?;
+    record.permit_signing(&identity.genesis, &key)?;
+    record.initialize_once(&identity.genesis, || Ok(BlockLog::initialize(&directory)?))?;
     Ok(directory.bind_owner(DirectoryOwner::Validator(identity.validator))?)
 }
 

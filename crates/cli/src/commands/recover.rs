@@ -1,8 +1,10 @@
-//! `mesa recover`: restarts the ledger after a loss of disks or a halt.
+//! `mesa recover`: continues the ledger after a disaster or a halt (`docs/recovery.md`).
 
 use std::path::PathBuf;
 
-use mesa_archive::{ArchiveConfig, write_successor_genesis};
+use mesa_recovery::{Membership, RecoveryOptions, RecoveryReport, RetirementOptions, RetirementReport};
+use mesa_types::predecessor::StakedKey;
+use mesa_types::{BlockId, ValidatorId};
 use mesa_validator::{Config, clear_halt};
 
 use crate::output::OutputFormat;
@@ -15,19 +17,21 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// On a stopped archive, after every validator lost its disk: write the genesis of a chain that continues its state.
-    FromArchive {
-        /// The archive's TOML configuration.
+    /// Write a successor chain from the data directories that survived a disaster. It changes none of them.
+    Successor(SuccessorArguments),
+    /// On each stopped validator: check a successor, and never sign for the chain that it replaces again.
+    Retire {
+        /// The validator's current TOML configuration.
         #[arg(long)]
         config: PathBuf,
-        /// The name of the new chain. Use a different one for each attempt on which validators were started.
-        #[arg(long)]
-        name: String,
-        /// Uses a damaged log or an abandoned chain up to this height, which the refusal names, and gives up every other block.
+        /// Gives up this validator's blocks that the successor lacks. Pass the height that the refusal names.
         #[arg(long, value_name = "HEIGHT")]
         accept_height: Option<u64>,
-        /// The new directory for genesis.json and genesis.snapshot.
-        output_directory: PathBuf,
+        /// Confirms the successor's claim that no copy of these validators' keys exists.
+        #[arg(long, value_name = "ID", value_delimiter = ',')]
+        destroyed: Vec<ValidatorId>,
+        /// The output directory of `mesa recover successor`.
+        successor_directory: PathBuf,
     },
     /// On a stopped validator: end a halt whose cause has been found and corrected.
     ClearHalt {
@@ -37,35 +41,126 @@ enum Step {
     },
 }
 
+#[derive(clap::Args)]
+struct SuccessorArguments {
+    /// The halted chain's genesis.json, with its genesis.snapshot and peers.json in the same directory.
+    #[arg(long)]
+    genesis: PathBuf,
+    /// The new directory for the successor's files and the predecessor's archive.
+    #[arg(long = "output-dir", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// The successor's name. The default is the predecessor's.
+    #[arg(long)]
+    name: Option<String>,
+    /// Omits these unreachable validators. Over half of the stake must remain.
+    #[arg(long = "drop", value_name = "ID", value_delimiter = ',')]
+    dropped: Vec<ValidatorId>,
+    /// Omits these validators, and counts them as retired. If a copy of one's key exists, two chains can finalize.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    destroyed: Vec<ValidatorId>,
+    /// Starts with the validator set that the predecessor had scheduled, instead of cancelling it.
+    #[arg(long)]
+    use_scheduled_set: bool,
+    /// The genesis.json of a failed attempt for which some validators have retired the predecessor. It can be repeated.
+    #[arg(long = "supersede", value_name = "FILE")]
+    superseded_genesis_files: Vec<PathBuf>,
+    /// Gives up the blocks of which the sources have only evidence. Pass the height that the refusal names.
+    #[arg(long, value_name = "HEIGHT")]
+    accept_height: Option<u64>,
+    /// Selects one of two confirmed forks. Pass an id that the refusal names.
+    #[arg(long, value_name = "ID")]
+    keep_block: Option<BlockId>,
+    /// The highest rules version that a quorum approved, if the refusal asks for it.
+    #[arg(long, value_name = "VERSION")]
+    rules_version: Option<u8>,
+    /// Reads only the latest blocks. The chain id is the same, but the predecessor's archive lacks the earlier ones.
+    #[arg(long)]
+    skip_history: bool,
+    /// The data directories of stopped validators and archives, or copies of them, even damaged ones.
+    #[arg(value_name = "SOURCE", required = true)]
+    source_paths: Vec<PathBuf>,
+}
+
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let report_progress = &|text: &str| eprintln!("{text}");
     match arguments.step {
         Step::ClearHalt { config } => {
             let reason = clear_halt(&Config::load(&config)?)?;
             output.print_result(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
         }
-        Step::FromArchive { config, name, accept_height, output_directory } => {
-            let successor = write_successor_genesis(
-                &ArchiveConfig::load(&config)?,
-                &name,
-                accept_height,
-                &output_directory,
-            )?;
-            output.print_result(&successor, || {
-                let mut peers = String::new();
-                if successor.has_changed_peers {
-                    peers += "\npeers.json must list these addresses, in this order:";
-                    for (id, address) in successor.previous_validator_ids.iter().zip(&successor.peer_addresses) {
-                        peers += &match address.is_empty() {
-                            true => format!("\n  entry {id} of the old peers.json, counted from 0"),
-                            false => format!("\n  {address:?}"),
-                        };
-                    }
-                }
-                format!(
-                    "chain {} starts with the state after height {} (slot {}) of chain {}\nlater blocks of that chain are lost{peers}",
-                    successor.chain_id, successor.height, successor.slot, successor.previous_chain_id
-                )
-            })
+        Step::Successor(arguments) => {
+            let options = RecoveryOptions {
+                genesis_file: arguments.genesis,
+                source_paths: arguments.source_paths,
+                output_directory: arguments.output_directory,
+                name: arguments.name,
+                membership: Membership {
+                    dropped: arguments.dropped,
+                    destroyed: arguments.destroyed,
+                    uses_scheduled_set: arguments.use_scheduled_set,
+                },
+                superseded_genesis_files: arguments.superseded_genesis_files,
+                accepted_height: arguments.accept_height,
+                kept_block_id: arguments.keep_block,
+                approved_rules_version: arguments.rules_version,
+                skips_history: arguments.skip_history,
+            };
+            let report = mesa_recovery::write_successor(&options, report_progress)?;
+            output.print_result(&report, || describe_successor(&report))
+        }
+        Step::Retire { config, accept_height, destroyed, successor_directory } => {
+            let options =
+                RetirementOptions { successor_directory, accepted_height: accept_height, destroyed };
+            let report =
+                mesa_recovery::retire_predecessor(&Config::load(&config)?, &options, report_progress)?;
+            output.print_result(&report, || describe_retirement(&report))
         }
     }
+}
+
+fn describe_successor(report: &RecoveryReport) -> String {
+    let RecoveryReport { chain_id, predecessor, .. } = report;
+    let ids = Vec::from_iter(report.previous_validator_ids.iter().map(ValidatorId::to_string));
+    let mut lines = vec![
+        format!(
+            "chain {chain_id} starts with the state after height {} (slot {}) of chain {}",
+            predecessor.height, predecessor.slot, predecessor.chain_id
+        ),
+        format!("its validators, in the order of their new ids, had the ids {}", ids.join(", ")),
+    ];
+    lines.extend(
+        report
+            .cancelled_set_number
+            .map(|number| format!("the scheduled validator set {number} is cancelled")),
+    );
+    lines.extend(report.losses.iter().map(|loss| format!("accepted: {loss}")));
+    lines.extend(report.missing_heights.iter().map(|heights| {
+        format!(
+            "the archive lacks heights {} to {}, whose effects the state has",
+            heights.start(),
+            heights.end()
+        )
+    }));
+    lines.extend(predecessor.retirement_quorums.iter().map(|quorum| {
+        let total_stake = StakedKey::sum_stakes(&quorum.members);
+        format!(
+            "stake {} of {total_stake} must retire chain {} with `mesa recover retire`",
+            quorum.required_stake, quorum.chain_id
+        )
+    }));
+    lines.join("\n")
+}
+
+fn describe_retirement(
+    RetirementReport { chain_id, statement_file, config_file }: &RetirementReport,
+) -> String {
+    let mut lines = vec![format!("this key has retired every chain that {chain_id} replaces")];
+    lines.extend(statement_file.iter().map(|path| format!("send {} to the other operators", path.display())));
+    lines.push(config_file.as_ref().map_or("it is not a validator of the successor".into(), |path| {
+        format!(
+            "with their statements in the same directory, run `mesa validator --config {} --initialize`",
+            path.display()
+        )
+    }));
+    lines.join("\n")
 }

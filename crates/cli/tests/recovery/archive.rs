@@ -376,10 +376,10 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     let old_holds = read_holds(&network);
     let old_chain_id = archive.wait_until_status(&network, |_| true).chain_id;
     let restore_command = format!(
-        "recover from-archive --output json --config {} --name second restored",
-        archive.get_path("config.toml").display()
+        "recover successor --output json --genesis genesis.json {} --output-dir restored",
+        archive.get_path("data").display()
     );
-    assert!(run_command(&restore_command).unwrap_err().contains("stop the archive first"));
+    assert!(run_command(&restore_command).unwrap_err().contains("stop every node"));
     let archived_height = archive.wait_until_status(&network, |_| true).confirmed_height;
     archive.kill_process();
     // These payments are confirmed but not archived, so the restored chain lacks them.
@@ -389,7 +389,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     network.cluster.kill_all().unwrap();
 
     let successor: serde_json::Value = serde_json::from_str(&run_command(&restore_command).unwrap()).unwrap();
-    assert!(successor["height"].as_u64().unwrap() >= archived_height, "{successor}");
+    assert!(successor["predecessor"]["height"].as_u64().unwrap() >= archived_height, "{successor}");
     assert!(run_command(&restore_command).unwrap_err().contains("never overwritten"));
     std::fs::remove_dir_all(archive.get_path("data/log")).unwrap();
     let message = run_command(&format!("{restore_command}-2")).unwrap_err();
@@ -400,18 +400,9 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
             .contains("expected")
     );
     run_command(&format!("{restore_command}-2 --accept-height {height}")).unwrap();
-    copy_directory(&directory.get_path().join("restored"), directory.get_path());
-    for index in 0..VALIDATOR_COUNT {
-        network.cluster.wipe_validator(index).unwrap();
-        run_command(&format!(
-            "validator --initialize --config {}",
-            directory.get_config_path(index).display()
-        ))
-        .unwrap();
-    }
-    let mut network = PaymentCluster::resume(network.cluster, Vec::new());
+    let mut network = network.start_successor("restored");
     let (new_holds, slot_offset) =
-        (read_holds(&network), successor["slot"].as_u64().unwrap() - Slot::GENESIS.0);
+        (read_holds(&network), successor["predecessor"]["slot"].as_u64().unwrap() - Slot::GENESIS.0);
     assert_eq!((old_holds.len(), new_holds.len()), (1, 1));
     assert_eq!(new_holds[0].expiry_slot.0, old_holds[0].expiry_slot.0 - slot_offset);
     network.confirm_payments(0);
@@ -435,7 +426,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         let message = run_command(&format!("statement --key {key_path} {period}")).unwrap_err();
         assert!(message.contains("ask an archive of the previous chain"), "{message}");
     }
-    run_command("audit --genesis genesis.json").unwrap();
+    run_command("audit --genesis restored/genesis.json").unwrap();
     for arguments in ["--reference INV-1", &"0".repeat(64)] {
         let message = run_command(&format!("transaction {arguments}")).unwrap_err();
         assert!(message.contains(&format!("ask an archive of chain {old_chain_id}")), "{message}");

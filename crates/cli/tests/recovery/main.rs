@@ -3,6 +3,7 @@
 mod archive;
 mod block_times;
 mod catch_up;
+mod disaster;
 #[cfg(feature = "fault-injection")]
 mod guard;
 mod history;

@@ -26,7 +26,7 @@ const _: () = assert!(MAX_ANCHOR_DISTANCE as u64 <= MAX_DEPENDENCY_DISTANCE);
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Derivation {
     anchor_distance: u32,
-    confirmed_distance: u32,
+    pub(super) confirmed_distance: u32,
     /// Covers the header and the result.
     checksum: u32,
 }
@@ -38,7 +38,7 @@ pub(super) fn build_empty_receipts(block_id: BlockId) -> ReceiptList {
     receipts
 }
 
-fn compute_empty_result(parent: BlockResult, row: &Row) -> BlockResult {
+pub(super) fn compute_empty_result(parent: BlockResult, row: &Row) -> BlockResult {
     let leaf = Hash::digest(&[build_empty_receipts(row.block_id).as_bytes()]);
     BlockResult {
         parent_result_hash: parent.compute_hash(),

@@ -21,6 +21,7 @@ mod receipt_check;
 mod retention;
 mod row;
 pub(crate) mod run;
+pub(crate) mod salvage;
 pub(crate) mod scrub;
 mod sort;
 pub(crate) mod stored_rows;

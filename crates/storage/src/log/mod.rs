@@ -6,6 +6,7 @@ mod format;
 mod integrity;
 mod packing;
 mod reader;
+pub(crate) mod salvage;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -207,6 +208,11 @@ impl BlockLog {
         if scan.find_new_damage().is_some() {
             // The history still reads the intact payloads of a batch or segment that the scan has skipped.
             scan.max_height = scan.max_height.max(History::read_height_bound(directory)?);
+        }
+        if scan.has_damage()
+            && let Err(error) = crate::history::salvage::preserve_cut_rows(directory)
+        {
+            tracing::warn!(%error, "cannot save the history's latest rows for a disaster recovery");
         }
         let mut buffer = AppendBuffer::default();
         let (segment, safety_state) = match (scan.find_new_damage(), scan.tail, &scan.safety_state) {

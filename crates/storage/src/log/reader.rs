@@ -37,6 +37,10 @@ impl RecordLocation {
         self.offset as usize..self.offset as usize + self.length as usize
     }
 
+    pub fn get_segment_path(&self, log_path: &std::path::Path) -> std::path::PathBuf {
+        self.segment.get_path(log_path)
+    }
+
     /// Returns the segment offset of the last `byte_count` bytes of this proposal, if it has that many.
     pub fn get_suffix_offset(&self, byte_count: usize) -> Option<u64> {
         let start = (self.length as usize).checked_sub(byte_count)?;

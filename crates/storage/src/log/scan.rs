@@ -95,6 +95,10 @@ impl LogScan {
         Ok(scan)
     }
 
+    pub fn has_damage(&self) -> bool {
+        !self.defects.is_empty()
+    }
+
     /// Describes the first damage that no earlier open has reported.
     pub fn find_new_damage(&self) -> Option<&str> {
         let first_intact_sequence = self.tail.map_or(0, |(_, header, _)| header.first_intact_sequence);

@@ -335,8 +335,7 @@ fn known_issue_an_archive_copies_abandoned_blocks_while_no_validator_answers() {
 }
 
 #[test]
-#[should_panic(expected = "the restore used the abandoned chain")]
-fn known_issue_a_restore_accepts_an_archive_that_has_seen_only_the_abandoned_chain() {
+fn a_restore_warns_about_an_archive_that_has_seen_only_the_abandoned_chain() {
     let forked = ForkedNetwork::create(build_tuning(), None);
     let message =
         find_restore_error(&forked.old_archive, "restored").expect("the restore used the abandoned chain");

@@ -85,10 +85,8 @@ fn clients_audits_archives_and_a_restore_follow_two_changes() {
     network.confirm_payments(0);
     archive.assert_has_payments(&network);
     archive.kill_process();
-    let config_path = archive.get_path("config.toml");
-    let restore_command = format!("recover from-archive --config {} --name second", config_path.display());
-    let text = run_command(&network, &format!("{restore_command} after-removal")).unwrap();
-    assert!(text.contains("entry 2 of the old peers.json") && !text.contains("entry 3 "), "{text}");
+    let source = archive.get_path("data").display().to_string();
+    assert_eq!(network.write_successor("after-removal", &source).unwrap().previous_validator_ids, [0, 1, 2]);
     archive.start_process(&network.cluster, &[]);
     let second_hash = apply_change(&mut network, 2, "--add small.toml");
 
@@ -128,17 +126,9 @@ fn clients_audits_archives_and_a_restore_follow_two_changes() {
 
     archive.kill_process();
     network.cluster.kill_all().unwrap();
-    run_command(&network, &format!("{restore_command} restored")).unwrap();
-    copy_directory(&directory.get_path().join("restored"), directory.get_path());
-    let initialize_command =
-        |index| format!("validator --initialize --config {}", directory.get_config_path(index).display());
-    network.cluster.wipe_validator(3).unwrap();
-    assert_refused(&network, &initialize_command(3), "is not a genesis validator");
-    for index in 0..3 {
-        network.cluster.wipe_validator(index).unwrap();
-        run_command(&network, &initialize_command(index)).unwrap();
-        network.cluster.restart_validator(index).unwrap();
-    }
+    network.write_successor("restored", &source).unwrap();
+    assert!(network.retire_validator(3, "restored").unwrap().contains("not a validator of the successor"));
+    let mut network = network.start_successor("restored");
     network.wait_for_blocks(0, 1);
     let text = run_command(&network, "admin validators").unwrap();
     assert!(

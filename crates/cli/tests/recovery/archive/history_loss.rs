@@ -5,10 +5,13 @@ use std::path::Path;
 
 use super::*;
 
-/// Returns the error of `mesa recover from-archive`, if it fails.
+/// Returns the error of `mesa recover successor`, if it fails.
 pub fn find_restore_error(archive: &Archive, output_name: &str) -> Option<String> {
     let mut command = Command::new(PROGRAM);
-    command.args(["recover", "from-archive", "--name", "second", "--config", "config.toml", output_name]);
+    let config = mesa_archive::ArchiveConfig::load(&archive.get_path("config.toml")).unwrap();
+    command
+        .args(["recover", "successor", "data", "--output-dir", output_name, "--genesis"])
+        .arg(config.genesis_file);
     let output = command.current_dir(archive.directory.path()).output().unwrap();
     (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
 }

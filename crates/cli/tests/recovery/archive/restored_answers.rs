@@ -48,17 +48,8 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
     assert!(run_command(&archive.get_address(), "transaction --reference INV-2").is_err());
 
     archive.kill_process();
-    let config_path = archive.get_path("config.toml");
-    let restore = format!("recover from-archive --config {} --name second restored", config_path.display());
-    run_command(&rpc_address, &restore).unwrap();
-    copy_directory(&directory.get_path().join("restored"), directory.get_path());
-    for index in 0..VALIDATOR_COUNT {
-        network.cluster.wipe_validator(index).unwrap();
-        let initialize =
-            format!("validator --initialize --config {}", directory.get_config_path(index).display());
-        run_command(&rpc_address, &initialize).unwrap();
-    }
-    let mut network = PaymentCluster::resume(network.cluster, Vec::new());
+    network.write_successor("restored", archive.get_path("data").to_str().unwrap()).unwrap();
+    let mut network = network.start_successor("restored");
     network.wait_for_blocks(0, 1);
     assert_fails(&format!("balances --at {old_time}"), "ask an archive");
     assert_fails(&format!("order events 1 {cursor_arguments}"), "chain");
@@ -104,13 +95,9 @@ fn a_restore_keeps_the_rules_version() {
     network.cluster.kill_all().unwrap();
     archive.kill_process();
 
-    assert_eq!(super::history_loss::find_restore_error(&archive, "restored"), None);
-    copy_directory(&archive.get_path("restored"), directory.get_path());
     network.cluster.wipe_validator(0).unwrap();
-    let mut initialize = Command::new(PROGRAM);
-    initialize.args(["validator", "--initialize", "--config"]).arg(directory.get_config_path(0));
-    assert!(initialize.output().unwrap().status.success());
-    let mut network = PaymentCluster::resume(network.cluster, Vec::new());
+    network.accept_losses("restored", archive.get_path("data").to_str().unwrap(), "no validator's log");
+    let mut network = network.start_successor("restored");
     network.wait_for_blocks(0, 1);
     let actual = network.cluster.fetch_status(0).unwrap().rules_version;
     assert_eq!(actual, status.rules_version, "the restore activated a rules version that nobody approved");

@@ -1,0 +1,294 @@
+//! Determines the predecessor's last block and state.
+//!
+//! A replay can show that a snapshot is damaged, that a block does not execute, or that the validator sets were
+//! guessed wrongly. Each finding is permanent and starts the selection again, so the loop ends.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use mesa_consensus::EvidenceVerifier;
+use mesa_storage::salvage::{SalvagedItem, lock_for_reading, salvage_snapshots};
+use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
+use mesa_types::{BlockId, Genesis, ScheduledSet, Slot};
+
+use crate::index::Index;
+use crate::losses::Comparison;
+use crate::replay::Replayer;
+use crate::scan::{SnapshotFile, Source, scan_source};
+use crate::sets::Sets;
+use crate::tip::{Tip, TipSelector};
+
+/// How far this machine's clock may be behind those of the validators.
+const MAX_CLOCK_LAG_MS: u64 = 10_000;
+
+/// What to read, and how to select the tip.
+pub(crate) struct ChainRequest<'a> {
+    pub genesis_snapshot_file: &'a Path,
+    pub source_paths: &'a [PathBuf],
+    /// Whether the blocks below every source's newest snapshot are skipped.
+    pub skips_history: bool,
+    /// The tip of an existing successor. Without it, one is selected.
+    pub tip_id: Option<BlockId>,
+    pub kept_id: Option<BlockId>,
+    pub approved_rules_version: Option<u8>,
+    pub report_progress: &'a dyn Fn(&str),
+}
+
+pub(crate) struct RecoveredChain {
+    /// The state after the tip.
+    pub state: Snapshot,
+    pub rules_version: u8,
+    pub block_time_ms: u64,
+    /// The sets up to the latest that `state` has scheduled.
+    pub sets: Sets,
+    /// The sets that a replay has seen scheduled, by the height of their blocks.
+    pub scheduled_sets: BTreeMap<u64, Arc<ScheduledSet>>,
+    /// The snapshots of the tip's ancestors, ascending. The replay started at the last.
+    pub snapshots: Vec<SnapshotFile>,
+    /// Describes the evidence of other blocks.
+    pub losses: Vec<String>,
+}
+
+impl RecoveredChain {
+    /// Fails if there are losses, unless `accepted_height` is the tip's.
+    pub fn check_losses(&self, accepted_height: Option<u64>, remedy: &str) -> Result<()> {
+        let SnapshotHeader { height, slot, .. } = self.state.header;
+        match accepted_height {
+            Some(accepted) => ensure!(accepted == height, "--accept-height is {accepted}, expected {height}"),
+            None => ensure!(
+                self.losses.is_empty(),
+                "the chain would end at height {height} (slot {slot}), but:\n  {}\n{remedy}, or give up every other block \
+                 with --accept-height {height}",
+                self.losses.join("\n  ")
+            ),
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `path` is a data directory that no node uses, and keeps nodes from opening it.
+pub(crate) fn lock_source(path: &Path) -> Result<Option<File>> {
+    let mut entries = path.read_dir().with_context(|| format!("cannot read source {}", path.display()))?;
+    ensure!(
+        entries.next().is_none()
+            || ["log", "history", "snapshots"].iter().any(|name| path.join(name).is_dir()),
+        "source {} is not a data directory: it has no log/, history/ or snapshots/",
+        path.display()
+    );
+    lock_for_reading(path).context("stop every node whose data directory is a source")
+}
+
+pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>) -> Result<RecoveredChain> {
+    let (index, genesis) = (replayer.index, replayer.genesis);
+    let mut sets = Sets::read(genesis, request.source_paths)?;
+    let min_height =
+        if request.skips_history { find_lowest_snapshot_height(request.source_paths)? } else { 0 };
+    let mut search = Search::new(replayer, request, &sets, min_height)?;
+    let mut scheduled_sets = BTreeMap::new();
+    loop {
+        let (tip_id, mut snapshots, losses) = match search.link_chain() {
+            // Every operator must get the same tip, so a doubt is settled with all blocks.
+            result
+                if search.min_height > 0 && !result.as_ref().is_ok_and(|(.., losses)| losses.is_empty()) =>
+            {
+                search.min_height = 0;
+                search.scan_sources(&sets)?;
+                continue;
+            }
+            result => result?,
+        };
+        let tip = index.headers.get(tip_id)?;
+        let (tip_height, tip_slot) = tip.map_or((0, Slot::GENESIS), |tip| (tip.height, tip.slot));
+        let base = snapshots.pop().with_context(|| format!("no usable snapshot precedes block {tip_id}"))?;
+        (request.report_progress)(&format!("replaying from height {} to {tip_height}", base.header.height));
+        let replay = match replayer.replay_blocks(&base, tip_height, false)? {
+            Ok(replay) => replay,
+            Err(reason) => {
+                (request.report_progress)(&format!("skipping {}: {reason}", base.path.display()));
+                search.damaged_paths.push(base.path);
+                continue;
+            }
+        };
+        if let Some((block_id, reason)) = replay.failure {
+            ensure!(request.tip_id.is_none() && !search.failures.contains_key(&block_id), reason);
+            search.failures.insert(block_id, reason);
+            continue;
+        }
+        let header = replay.state.header;
+        ensure!(
+            header.block_id == tip_id,
+            "the blocks after height {} are missing, up to block {tip_id}",
+            header.height
+        );
+        scheduled_sets.extend(replay.scheduled_sets);
+        if sets.correct_sets(&replay.sets, tip_slot)? {
+            search.scan_sources(&sets)?;
+            continue;
+        }
+        let (actual, expected) = (mesa_ledger::compute_state_hash(&replay.state.tables), header.state_hash);
+        ensure!(
+            actual == expected,
+            "the state at height {tip_height} has hash {actual}, expected {expected}"
+        );
+        let set_number = replay.sets.last().map_or(0, |set| set.number as usize);
+        ensure!(set_number < sets.sets.len(), "no source proves validator set {}", sets.sets.len());
+        sets.sets.truncate(set_number + 1);
+        sets.proofs.truncate(set_number);
+        snapshots.push(base);
+        return Ok(RecoveredChain {
+            state: replay.state,
+            rules_version: tip.map_or(genesis.get_initial_rules_version(), |tip| tip.rules_version),
+            block_time_ms: compute_block_time(index, genesis, tip_id)?,
+            sets,
+            scheduled_sets,
+            snapshots,
+            losses,
+        });
+    }
+}
+
+/// Returns the lowest of the sources' newest snapshots. Any lower block is an ancestor of what each source claims.
+fn find_lowest_snapshot_height(source_paths: &[PathBuf]) -> Result<u64> {
+    let mut heights = Vec::new();
+    for path in source_paths {
+        let mut height = None;
+        salvage_snapshots(path, &mut |item| {
+            if let SalvagedItem::Sidecar(sidecar) = item {
+                height = height.max(sidecar.ancestors.last().map(|last| last.header.height));
+            }
+            anyhow::Ok(())
+        })?;
+        let has_history = path.join("history").read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        heights.extend(height.or(has_history.then_some(0)));
+    }
+    Ok(heights.into_iter().min().unwrap_or(0))
+}
+
+fn compute_block_time(index: &Index, genesis: &Genesis, block_id: BlockId) -> Result<u64> {
+    let Some(header) = index.headers.get(block_id)? else {
+        return Ok(genesis.predecessor.as_ref().map_or(0, |predecessor| predecessor.block_time_ms));
+    };
+    let rule = BlockTimeRule::new(genesis);
+    let ancestors = index.iter_ancestors(block_id).take(rule.list_input_heights(header.height).count());
+    let mut timestamps =
+        ancestors.map(|ancestor| Ok(ancestor?.1.timestamp_ms)).collect::<Result<Vec<_>>>()?;
+    timestamps.reverse();
+    Ok(if header.rules_version >= 5 { header.timestamp_ms } else { rule.compute_time(&timestamps) })
+}
+
+/// What is known about the sources so far.
+struct Search<'a> {
+    replayer: &'a Replayer<'a>,
+    request: &'a ChainRequest<'a>,
+    min_height: u64,
+    verifier: EvidenceVerifier,
+    sources: Vec<Source>,
+    /// The snapshots that the executors have refused.
+    damaged_paths: Vec<PathBuf>,
+    /// Why each of these blocks does not execute.
+    failures: BTreeMap<BlockId, String>,
+}
+
+impl<'a> Search<'a> {
+    fn new(
+        replayer: &'a Replayer<'a>,
+        request: &'a ChainRequest<'a>,
+        sets: &Sets,
+        min_height: u64,
+    ) -> Result<Self> {
+        let (verifier, (sources, damaged_paths, failures)) =
+            (sets.build_verifier(replayer.genesis)?, Default::default());
+        let mut search = Self { replayer, request, min_height, verifier, sources, damaged_paths, failures };
+        search.scan_sources(sets)?;
+        Ok(search)
+    }
+
+    fn scan_sources(&mut self, sets: &Sets) -> Result<()> {
+        self.verifier = sets.build_verifier(self.replayer.genesis)?;
+        self.replayer.index.clear_statements()?;
+        let scan = |path: &PathBuf| {
+            (self.request.report_progress)(&format!("reading {}", path.display()));
+            scan_source(self.replayer.index, &self.verifier, path, self.min_height)
+        };
+        self.sources = self.request.source_paths.iter().map(scan).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    /// Lists the genesis snapshot, and those whose header describes the root of a confirmation, ascending.
+    fn list_snapshots(&self) -> Result<Vec<SnapshotFile>> {
+        let (index, header) = (self.replayer.index, SnapshotHeader::from_genesis(self.replayer.genesis));
+        let mut snapshots =
+            vec![SnapshotFile { path: self.request.genesis_snapshot_file.to_owned(), header }];
+        for snapshot in self.sources.iter().flat_map(|source| &source.snapshots) {
+            let (block_id, result) = (snapshot.header.block_id, snapshot.header.get_result());
+            if let (Some(block), Some(finality)) =
+                (index.headers.get(block_id)?, index.find_finality(block_id)?)
+                && finality.vote.root_result_hash == result.compute_hash()
+                && snapshot.header == SnapshotHeader::new(index.chain_id, block.slot, block.height, &result)
+            {
+                snapshots.push(snapshot.clone());
+            }
+        }
+        snapshots.retain(|snapshot| !self.damaged_paths.contains(&snapshot.path));
+        snapshots.sort_by_key(|snapshot| snapshot.header.height);
+        Ok(snapshots)
+    }
+
+    fn select_tip(&self, snapshots: &[SnapshotFile]) -> Result<Tip> {
+        if let Some(block_id) = self.request.tip_id {
+            return Ok(Tip { block_id, certified_id: block_id, unchecked_slot: None });
+        }
+        let selector = TipSelector {
+            index: self.replayer.index,
+            verifier: &self.verifier,
+            snapshot_ids: snapshots.iter().map(|snapshot| snapshot.header.block_id).collect(),
+            failed_ids: self.failures.keys().copied().collect(),
+            kept_id: self.request.kept_id,
+            initial_rules_version: self.replayer.genesis.get_initial_rules_version(),
+            approved_rules_version: self.request.approved_rules_version,
+            max_time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 + MAX_CLOCK_LAG_MS,
+        };
+        selector.select_tip()
+    }
+
+    /// Selects the tip and links its chain. Returns its id, the snapshots on that chain, and the losses.
+    fn link_chain(&self) -> Result<(BlockId, Vec<SnapshotFile>, Vec<String>)> {
+        let (index, candidates) = (self.replayer.index, self.list_snapshots()?);
+        let tip = self.select_tip(&candidates)?;
+        let first_slot = index
+            .link_chain(tip.block_id)?
+            .filter(|lowest| lowest.height > 1)
+            .map_or(Slot(0), |lowest| lowest.slot);
+        let tip_slot = index.headers.get(tip.block_id)?.map_or(Slot::GENESIS, |header| header.slot);
+        let comparison = Comparison { index, sources: &self.sources, slots: first_slot..=tip_slot };
+        let mut losses = comparison.list_losses(self.replayer.genesis)?;
+        match comparison.find_conflict(self.request.kept_id)? {
+            Some((slot, block_id)) if self.request.tip_id.is_some() => {
+                losses.push(format!("block {block_id} at slot {slot} is confirmed, and is on another fork"));
+            }
+            Some((_, block_id)) => bail!(
+                "the sources have two confirmed forks; after `mesa recover apply` of an earlier release, the one with the \
+                 later time is current; omit the other's sources, or pass one of:\n  {}\n  {}",
+                comparison.describe_fork(tip.certified_id, true)?,
+                comparison.describe_fork(block_id, false)?
+            ),
+            None => {}
+        }
+        if self.request.tip_id.is_none() {
+            losses.extend(comparison.list_doubts(self.replayer.genesis));
+        }
+        losses.extend(self.failures.values().cloned());
+        losses.extend(tip.unchecked_slot.map(|slot| {
+            format!("the uncertified block at slot {slot} is dated after this machine's clock, or its leader is unknown")
+        }));
+        let mut snapshots = Vec::new();
+        for snapshot in candidates {
+            snapshots.extend(index.is_on_chain(snapshot.header.block_id)?.then_some(snapshot));
+        }
+        Ok((tip.block_id, snapshots, losses))
+    }
+}

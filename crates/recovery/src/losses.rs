@@ -1,0 +1,109 @@
+//! Finds the sources' evidence of blocks that the selected chain lacks.
+
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use mesa_types::{BlockId, Genesis, Slot};
+
+use crate::index::Index;
+use crate::scan::Source;
+use crate::tip::descends_from;
+
+/// The selected chain, and what the sources claim.
+pub(crate) struct Comparison<'a> {
+    pub index: &'a Index,
+    pub sources: &'a [Source],
+    /// The slots from the lowest linked block to the tip. Nothing below them can be compared.
+    pub slots: RangeInclusive<Slot>,
+}
+
+impl Comparison<'_> {
+    /// Returns the highest confirmed block that conflicts with the chain, among the descendants of `kept_id`.
+    pub fn find_conflict(&self, kept_id: Option<BlockId>) -> Result<Option<(Slot, BlockId)>> {
+        let is_conflict = |slot, block_id| {
+            anyhow::Ok(
+                self.slots.contains(&slot)
+                    && !self.index.is_on_chain(block_id)?
+                    && descends_from(self.index, block_id, kept_id)?,
+            )
+        };
+        for entry in self.index.certificates.iter_blocks_from(*self.slots.end()) {
+            let (slot, block_id, confirmation) = entry?;
+            if confirmation.is_some() && is_conflict(slot, block_id)? {
+                return Ok(Some((slot, block_id)));
+            }
+        }
+        // A fork's own validator set may be unknown, and a history omits most confirmations.
+        for (slot, block_id) in self.sources.iter().filter_map(|source| source.confirmed) {
+            if is_conflict(slot, block_id)? {
+                return Ok(Some((slot, block_id)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Describes the fork that has `block_id`, which `is_selected` or else conflicts with the selected one.
+    pub fn describe_fork(&self, block_id: BlockId, is_selected: bool) -> Result<String> {
+        let mut paths = Vec::new();
+        for source in self.sources {
+            if source.confirmed.map(|(_, block_id)| self.index.is_on_chain(block_id)).transpose()?
+                == Some(is_selected)
+            {
+                paths.push(source.path.display().to_string());
+            }
+        }
+        let position =
+            self.index.headers.get(block_id)?.map_or("no source has that block".into(), |header| {
+                format!("height {}, Unix time {} s", header.height, header.timestamp_ms / 1000)
+            });
+        Ok(format!(
+            "--keep-block {block_id} ({position}; sources that end on this fork: [{}])",
+            paths.join(", ")
+        ))
+    }
+
+    /// Describes why the sources together may lack even the evidence of the latest blocks.
+    pub fn list_doubts(&self, genesis: &Genesis) -> Vec<String> {
+        let describe_source = |source: &Source| {
+            Some(format!(
+                "{} may lack the latest blocks: {}",
+                source.path.display(),
+                source.incompleteness.as_ref()?
+            ))
+        };
+        // One complete source suffices.
+        let mut losses =
+            self.sources.iter().map(describe_source).collect::<Option<Vec<_>>>().unwrap_or_default();
+        // Only earlier releases could abandon confirmed blocks without a new chain id.
+        if genesis.version == 1 && !self.sources.iter().any(|source| source.is_validator) {
+            losses.push(
+                "no validator's log shows that `mesa recover apply` has not abandoned these blocks".into(),
+            );
+        }
+        losses
+    }
+
+    /// Describes each claim that the chain gives up, or may give up.
+    pub fn list_losses(&self, genesis: &Genesis) -> Result<Vec<String>> {
+        let mut losses = Vec::new();
+        for Source { path, confirmed, certified_slot, conflict, .. } in self.sources {
+            let path = path.display();
+            if certified_slot > self.slots.end() {
+                losses.push(format!("{path} shows that slot {certified_slot} was certified"));
+            }
+            let Some((slot, block_id)) = confirmed else { continue };
+            if let Some(reason) = conflict
+                && self.index.is_on_chain(*block_id)?
+            {
+                losses.push(format!("{path} has recorded a conflict: {reason}"));
+            }
+            if genesis.version == 1 && slot < self.slots.start() {
+                losses.push(format!(
+                    "{path} ends at slot {slot}, and no headers show whether the later blocks continue it or are a fork that \
+                     `mesa recover apply` abandoned"
+                ));
+            }
+        }
+        Ok(losses)
+    }
+}

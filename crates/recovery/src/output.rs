@@ -1,0 +1,226 @@
+//! `mesa recover successor`: writes the successor's network directory.
+//!
+//! ```text
+//! genesis.json, genesis.snapshot, peers.json    the successor
+//! retirements/                                  empty until `retire` adds the validators' statements
+//! predecessor/                                  genesis.json, genesis.snapshot, archive.toml and data/
+//! ```
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use mesa_storage::{Snapshot, SnapshotHeader};
+use mesa_types::predecessor::{Predecessor, StakedKey};
+use mesa_types::state::StateTables;
+use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
+use mesa_validator::Tuning;
+use mesa_validator::node_parts::{NodeSettings, read_genesis};
+use mesa_validator::retirement::STATEMENT_DIRECTORY;
+use serde::Serialize;
+use tempfile::TempDir;
+
+use crate::archive::write_archive;
+use crate::chain::{ChainRequest, lock_source, recover_chain};
+use crate::index::Index;
+use crate::replay::Replayer;
+use crate::successor::{
+    GenesisInputs, Membership, Successor, build_successor, list_staked_keys, take_tables,
+};
+
+pub(crate) const GENESIS_FILE: &str = "genesis.json";
+pub(crate) const SNAPSHOT_FILE: &str = "genesis.snapshot";
+pub(crate) const PEERS_FILE: &str = "peers.json";
+pub(crate) const PREDECESSOR_DIRECTORY: &str = "predecessor";
+pub(crate) const DATA_DIRECTORY: &str = "data";
+const ARCHIVE_CONFIG: &str = r#"genesis_file = "genesis.json"
+genesis_snapshot_file = "genesis.snapshot"
+successor_genesis_file = "../genesis.json"
+data_directory = "data"
+rpc_listen = "127.0.0.1:8890"
+"#;
+
+/// The arguments of [`write_successor`]. `docs/recovery.md` describes them.
+#[derive(Clone, Debug, Default)]
+#[allow(missing_docs, reason = "each field is an option of the command")]
+pub struct RecoveryOptions {
+    /// `genesis.snapshot` and `peers.json` are in its directory.
+    pub genesis_file: PathBuf,
+    pub source_paths: Vec<PathBuf>,
+    pub output_directory: PathBuf,
+    pub name: Option<String>,
+    pub membership: Membership,
+    pub superseded_genesis_files: Vec<PathBuf>,
+    pub accepted_height: Option<u64>,
+    pub kept_block_id: Option<BlockId>,
+    pub approved_rules_version: Option<u8>,
+    pub skips_history: bool,
+}
+
+/// What [`write_successor`] has written.
+#[derive(Clone, Debug, Serialize)]
+pub struct RecoveryReport {
+    /// The successor.
+    pub chain_id: ChainId,
+    /// The chain and the block that it continues.
+    pub predecessor: Predecessor,
+    /// For each validator of the successor, its id on the predecessor.
+    pub previous_validator_ids: Vec<ValidatorId>,
+    /// The number of a scheduled validator set that the successor does not use.
+    pub cancelled_set_number: Option<u32>,
+    /// The heights whose effects are in the state, but whose blocks are not in the predecessor's archive.
+    pub missing_heights: Vec<RangeInclusive<u64>>,
+    /// What `--accept-height` has given up.
+    pub losses: Vec<String>,
+}
+
+/// Creates a directory beside `path` that is deleted on drop.
+pub(crate) fn create_work_directory(path: &Path) -> Result<TempDir> {
+    let path = std::path::absolute(path)?;
+    let parent = path.parent().unwrap_or(&path);
+    (tempfile::Builder::new().prefix("mesa-recovery-").tempdir_in(parent))
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+/// Writes `options.output_directory`, completely or not at all. Equal inputs give the same chain id.
+pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)) -> Result<RecoveryReport> {
+    let output_directory = &options.output_directory;
+    ensure!(
+        !output_directory.exists(),
+        "{} already exists and is never overwritten",
+        output_directory.display()
+    );
+    let previous = read_genesis(&options.genesis_file)?;
+    let [genesis_snapshot_file, peers_file] =
+        [SNAPSHOT_FILE, PEERS_FILE].map(|name| options.genesis_file.with_file_name(name));
+    let previous_peers = read_peers(&peers_file, &previous)
+        .with_context(|| format!("cannot read {}", peers_file.display()))?;
+    let superseded = list_superseded_chains(&options.superseded_genesis_files, previous.compute_chain_id())?;
+    let _locks = options.source_paths.iter().map(|path| lock_source(path)).collect::<Result<Vec<_>>>()?;
+    let work_directory = create_work_directory(output_directory)?;
+    let staging_directory = work_directory.path().join("output");
+    let archive_directory = staging_directory.join(PREDECESSOR_DIRECTORY);
+    mesa_files::create_directory(&archive_directory)?;
+    copy_file(&options.genesis_file, &archive_directory.join(GENESIS_FILE))?;
+    copy_file(&genesis_snapshot_file, &archive_directory.join(SNAPSHOT_FILE))?;
+    mesa_files::replace_file(&archive_directory.join("archive.toml"), ARCHIVE_CONFIG.as_bytes())?;
+    let request = ChainRequest {
+        genesis_snapshot_file: &genesis_snapshot_file,
+        source_paths: &options.source_paths,
+        skips_history: options.skips_history,
+        tip_id: None,
+        kept_id: options.kept_block_id,
+        approved_rules_version: options.approved_rules_version,
+        report_progress,
+    };
+    let settings = NodeSettings {
+        genesis: &previous,
+        genesis_file: &options.genesis_file,
+        genesis_snapshot_file: &genesis_snapshot_file,
+        data_directory: &archive_directory.join(DATA_DIRECTORY),
+        tuning: &Tuning::default(),
+        stagger_index: 0,
+    };
+    let index = &Index::create(create_work_directory(&staging_directory)?, previous.compute_chain_id())?;
+    let replayer = Replayer {
+        index,
+        genesis: &previous,
+        incident_directory: &output_directory.with_file_name("incidents"),
+    };
+    let mut chain = recover_chain(&replayer, &request)?;
+    if chain.state.header.height == 0 {
+        // Nothing shows that enough stake has retired the chain before this one.
+        ensure!(
+            previous.predecessor.is_none(),
+            "the sources have no usable block of this successor; recover its predecessor again, with --supersede {}",
+            options.genesis_file.display()
+        );
+        chain.losses.push("no source has a usable block".into());
+    }
+    chain.check_losses(options.accepted_height, "add a source with the missing blocks")?;
+    let name = options.name.as_deref().unwrap_or(&previous.name);
+    let mut tables = take_tables(&mut chain);
+    let successor = build_successor(
+        &previous,
+        &chain,
+        &mut tables,
+        GenesisInputs { name, membership: &options.membership, superseded },
+    )?;
+    let mut report = write_genesis(&staging_directory, successor, tables, &previous_peers)?;
+    report_progress("writing the predecessor's archive");
+    report.missing_heights = write_archive(&replayer, &mut chain, &settings, !options.skips_history)?;
+    mesa_files::rename_durably(&staging_directory, output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    Ok(RecoveryReport { losses: chain.losses, ..report })
+}
+
+fn read_peers(path: &Path, genesis: &Genesis) -> Result<Vec<String>> {
+    let peers: Vec<String> = serde_json::from_slice(&std::fs::read(path)?)?;
+    ensure!(
+        peers.len() == genesis.validators.len(),
+        "it has {} addresses, expected {}",
+        peers.len(),
+        genesis.validators.len()
+    );
+    Ok(peers)
+}
+
+/// Lists the chains of `genesis_files` and those that they supersede, by id. Each must be a successor of `chain_id`.
+fn list_superseded_chains(
+    genesis_files: &[PathBuf],
+    chain_id: ChainId,
+) -> Result<Vec<(ChainId, Vec<StakedKey>)>> {
+    let mut chains = BTreeMap::new();
+    for path in genesis_files {
+        let genesis = read_genesis(path)?;
+        chains.insert(genesis.compute_chain_id(), list_staked_keys(&ValidatorSet::from_genesis(&genesis)));
+        let predecessor = (genesis.predecessor.filter(|predecessor| predecessor.chain_id == chain_id))
+            .with_context(|| {
+                format!("--supersede {} is not a successor of chain {chain_id}", path.display())
+            })?;
+        let earlier_attempts =
+            predecessor.retirement_quorums.into_iter().filter(|quorum| quorum.chain_id != chain_id);
+        chains.extend(earlier_attempts.map(|quorum| (quorum.chain_id, quorum.members)));
+    }
+    Ok(chains.into_iter().collect())
+}
+
+fn write_genesis(
+    directory: &Path,
+    successor: Successor,
+    tables: StateTables,
+    previous_peers: &[String],
+) -> Result<RecoveryReport> {
+    let Successor { genesis, members, cancelled_set_number } = successor;
+    let peers = Vec::from_iter(members.iter().map(|(id, member)| match member.address.is_empty() {
+        true => previous_peers.get(id.to_index()).cloned().unwrap_or_default(),
+        false => String::from_utf8_lossy(&member.address).into(),
+    }));
+    Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables }
+        .write(&directory.join(SNAPSHOT_FILE))?;
+    for (name, text) in [
+        (GENESIS_FILE, serde_json::to_string_pretty(&genesis)?),
+        (PEERS_FILE, serde_json::to_string_pretty(&peers)?),
+    ] {
+        mesa_files::replace_file(&directory.join(name), (text + "\n").as_bytes())?;
+    }
+    mesa_files::create_directory(&directory.join(STATEMENT_DIRECTORY))?;
+    Ok(RecoveryReport {
+        chain_id: genesis.compute_chain_id(),
+        predecessor: genesis.predecessor.expect("a successor has a predecessor"),
+        previous_validator_ids: members.iter().map(|(id, _)| *id).collect(),
+        cancelled_set_number,
+        missing_heights: Vec::new(),
+        losses: Vec::new(),
+    })
+}
+
+fn copy_file(source: &Path, target: &Path) -> Result<()> {
+    let copy = || {
+        let mut file = mesa_files::PendingFile::create(target)?;
+        std::io::copy(&mut std::fs::File::open(source)?, file.get_writer())?;
+        file.commit_file()
+    };
+    copy().with_context(|| format!("cannot copy {}", source.display()))
+}

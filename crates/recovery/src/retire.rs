@@ -1,0 +1,215 @@
+//! `mesa recover retire`: one validator's irrevocable consent to a successor.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use mesa_crypto::KeyFile;
+use mesa_storage::DataDirectory;
+use mesa_types::predecessor::{RetirementQuorum, StakedKey};
+use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
+use mesa_validator::Config;
+use mesa_validator::node_parts::read_genesis;
+use mesa_validator::retirement::{RetirementRecord, check_statements, write_statement};
+use serde::Serialize;
+
+use crate::chain::{ChainRequest, RecoveredChain, recover_chain};
+use crate::index::Index;
+use crate::output::{
+    DATA_DIRECTORY, GENESIS_FILE, PEERS_FILE, PREDECESSOR_DIRECTORY, SNAPSHOT_FILE, create_work_directory,
+};
+use crate::replay::Replayer;
+use crate::scan::scan_source;
+use crate::sets::Sets;
+use crate::successor::{
+    GenesisInputs, Membership, Successor, build_successor, list_signing_sets, list_staked_keys, take_tables,
+};
+
+/// The arguments of [`retire_predecessor`].
+#[derive(Clone, Debug, Default)]
+pub struct RetirementOptions {
+    /// The output of [`write_successor`](crate::write_successor).
+    pub successor_directory: PathBuf,
+    /// The predecessor's last height, if the operator gives up the other blocks on this validator's disk.
+    pub accepted_height: Option<u64>,
+    /// The validators of whose keys the operator knows that no copy exists.
+    pub destroyed: Vec<ValidatorId>,
+}
+
+/// What [`retire_predecessor`] has written.
+#[derive(Clone, Debug, Serialize)]
+pub struct RetirementReport {
+    /// The successor.
+    pub chain_id: ChainId,
+    /// The statement for the other operators. A key that has chosen another successor signs none.
+    pub statement_file: Option<PathBuf>,
+    /// The validator's configuration for the successor, if it is a member.
+    pub config_file: Option<PathBuf>,
+}
+
+/// Verifies a successor, records that the key of the stopped validator with `config` has left every chain that it
+/// replaces, and signs a statement of that. It can be repeated.
+pub fn retire_predecessor(
+    config: &Config,
+    options: &RetirementOptions,
+    report_progress: &dyn Fn(&str),
+) -> Result<RetirementReport> {
+    let genesis_file = options.successor_directory.join(GENESIS_FILE);
+    let (own_genesis, successor) = (read_genesis(&config.genesis_file)?, read_genesis(&genesis_file)?);
+    let (own_chain_id, chain_id) = (own_genesis.compute_chain_id(), successor.compute_chain_id());
+    let predecessor =
+        (successor.predecessor.as_ref().filter(|predecessor| predecessor.retires_chain(own_chain_id)))
+            .with_context(|| {
+                format!("{} does not replace chain {own_chain_id} of --config", genesis_file.display())
+            })?;
+    let key = KeyFile::read(&config.key_file)?.key;
+    // The lock shows that the validator is stopped, and a later start reads the record.
+    let _directory =
+        DataDirectory::open(&config.data_directory, own_chain_id).context("stop the validator first")?;
+    let mut record = RetirementRecord::open(&config.key_file)?;
+    if let Some(expected) =
+        record.get_initialized_chain_id().filter(|id| *id != chain_id && predecessor.retires_chain(*id))
+    {
+        ensure!(
+            own_chain_id == expected,
+            "--config is of chain {own_chain_id}, expected {expected}, on which this key last ran"
+        );
+    }
+    verify_successor(config, &own_genesis, &successor, options, report_progress)?;
+    let statement_file = match record.adopt_successor(&successor) {
+        Ok(()) => Some(write_statement(&genesis_file, chain_id, &key)?),
+        // The other successor can no longer start, so the key may follow this one without counting toward it.
+        Err(_) if check_statements(&genesis_file, &successor).is_ok() => {
+            record.concede_to(&successor).map(|()| None)?
+        }
+        Err(error) => return Err(error),
+    };
+    let config_file = write_config(config, &options.successor_directory, &successor, key.get_public_key())?;
+    Ok(RetirementReport { chain_id, statement_file, config_file })
+}
+
+/// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again.
+fn verify_successor(
+    config: &Config,
+    own_genesis: &Genesis,
+    successor: &Genesis,
+    options: &RetirementOptions,
+    report_progress: &dyn Fn(&str),
+) -> Result<()> {
+    let predecessor = successor.predecessor.as_ref().expect("the caller has checked it");
+    let archive_directory = options.successor_directory.join(PREDECESSOR_DIRECTORY);
+    let previous = read_genesis(&archive_directory.join(GENESIS_FILE))?;
+    let (actual, expected) = (previous.compute_chain_id(), predecessor.chain_id);
+    ensure!(actual == expected, "{} is of chain {actual}, expected {expected}", archive_directory.display());
+    let (mut source_paths, mut losses) = (vec![archive_directory.join(DATA_DIRECTORY)], Vec::new());
+    if *own_genesis == previous {
+        source_paths.push(config.data_directory.clone());
+    } else {
+        let verifier = Sets::read(own_genesis, &[])?.build_verifier(own_genesis)?;
+        let index =
+            &Index::create(create_work_directory(&archive_directory)?, own_genesis.compute_chain_id())?;
+        let slot = scan_source(index, &verifier, &config.data_directory, 0)?.certified_slot;
+        losses.extend(
+            (slot > Slot::GENESIS)
+                .then(|| format!("the superseded chain of --config has certified slot {slot}")),
+        );
+    }
+    let request = ChainRequest {
+        genesis_snapshot_file: &archive_directory.join(SNAPSHOT_FILE),
+        source_paths: &source_paths,
+        skips_history: true,
+        tip_id: Some(predecessor.block_id),
+        kept_id: None,
+        approved_rules_version: None,
+        report_progress,
+    };
+    let index = &Index::create(create_work_directory(&archive_directory)?, predecessor.chain_id)?;
+    let incident_directory = &options.successor_directory.join("incidents");
+    let mut chain = recover_chain(&Replayer { index, genesis: &previous, incident_directory }, &request)?;
+    chain.losses.extend(losses);
+    chain.check_losses(
+        options.accepted_height,
+        "write another successor with this validator's data directory as a source",
+    )?;
+    check_genesis(&previous, &mut chain, successor, &options.destroyed)
+}
+
+/// Fails unless `mesa recover successor` can have derived `successor` from `chain`.
+fn check_genesis(
+    previous: &Genesis,
+    chain: &mut RecoveredChain,
+    successor: &Genesis,
+    destroyed: &[ValidatorId],
+) -> Result<()> {
+    let predecessor = successor.predecessor.as_ref().expect("the caller has checked it");
+    let latest = chain.sets.sets.last().expect("a chain has a validator set");
+    let declared =
+        Vec::from_iter(predecessor.destroyed_keys.iter().filter_map(|key| latest.find_validator(key)));
+    ensure!(
+        declared.iter().all(|id| destroyed.contains(id)),
+        "the successor counts destroyed keys as retired; if you know that no copy of them exists, pass --destroyed {}",
+        Vec::from_iter(declared.iter().map(ValidatorId::to_string)).join(",")
+    );
+    // The archive may lack headers that the sources had.
+    chain.block_time_ms = predecessor.block_time_ms;
+    let is_superseded = |quorum: &&RetirementQuorum| quorum.chain_id != predecessor.chain_id;
+    let superseded = predecessor.retirement_quorums.iter().filter(is_superseded);
+    let superseded = Vec::from_iter(superseded.map(|quorum| (quorum.chain_id, quorum.members.clone())));
+    let mut tables = take_tables(chain);
+    for (set, uses_scheduled_set) in list_signing_sets(chain).iter().zip([false, true]) {
+        let is_dropped = |(_, member): &(u16, &Member)| {
+            member.info.stake > 0 && !successor.validators.contains(&member.info)
+        };
+        let dropped = (0..).zip(&set.members).filter(is_dropped).map(|(id, _)| ValidatorId(id)).collect();
+        let membership = &Membership { dropped, destroyed: declared.clone(), uses_scheduled_set };
+        let inputs = GenesisInputs { name: &successor.name, membership, superseded: superseded.clone() };
+        let Ok(Successor { genesis: mut expected, .. }) =
+            build_successor(previous, chain, &mut tables, inputs)
+        else {
+            continue;
+        };
+        let quorums = expected.predecessor.iter_mut().flat_map(|expected| &mut expected.retirement_quorums);
+        let keys = Vec::from_iter(list_staked_keys(set).iter().map(|member| member.key));
+        for (expected, actual) in quorums.zip(&predecessor.retirement_quorums) {
+            // The genesis does not show which validators outside `set` were dropped.
+            if expected.members.iter().any(|member| !keys.contains(&member.key))
+                && actual.required_stake > StakedKey::sum_stakes(&expected.members) / 2
+            {
+                expected.required_stake = actual.required_stake;
+            }
+        }
+        if expected == *successor {
+            return Ok(());
+        }
+    }
+    bail!("genesis.json does not follow from the predecessor's last block; write the successor again")
+}
+
+/// Writes `validator-ID/config.toml` with absolute paths, so that a copy of it works anywhere.
+fn write_config(
+    config: &Config,
+    directory: &Path,
+    successor: &Genesis,
+    key: PublicKey,
+) -> Result<Option<PathBuf>> {
+    let Some(id) = successor.validators.iter().position(|validator| validator.key == key) else {
+        return Ok(None);
+    };
+    let directory = directory.canonicalize()?;
+    let validator_directory = directory.join(format!("validator-{id}"));
+    let config = Config {
+        genesis_file: directory.join(GENESIS_FILE),
+        genesis_snapshot_file: directory.join(SNAPSHOT_FILE),
+        peers_file: directory.join(PEERS_FILE),
+        bootstrap_peers: Vec::new(),
+        trusted_set: Some(mesa_types::ValidatorSet::from_genesis(successor).compute_hash()),
+        key_file: config.key_file.canonicalize()?,
+        data_directory: validator_directory.join(DATA_DIRECTORY),
+        ..config.clone()
+    };
+    let path = validator_directory.join("config.toml");
+    if !path.exists() {
+        mesa_files::create_directory(&validator_directory)?;
+        config.save(&path)?;
+    }
+    Ok(Some(path))
+}

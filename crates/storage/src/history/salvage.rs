@@ -1,0 +1,184 @@
+//! Reads the blocks of a history from its valid rows, durable or not, without its manifests.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mesa_types::{BlockHeader, BlockId, BlockResult, ChainId, Confirmation, Hash};
+
+use super::FIRST_COMPACT_RULES_VERSION;
+use super::block_file::{BlockMetadata, DATA_FILE};
+use super::derivation::{MAX_DEPENDENCY_DISTANCE, build_empty_receipts, compute_empty_result};
+use super::manifest::{MANIFEST_FILE, Manifest};
+use super::row::{ROW_BYTES, ROWS_FILE, Row};
+use crate::DataDirectory;
+use crate::direct_io::DirectReader;
+use crate::error::{Result, StorageError};
+use crate::files::{self, Metadata};
+use crate::log::RecordLocation;
+use crate::salvage::{Content, SalvagedItem, Visitor, skip_damage};
+
+const READ_AHEAD_BYTES: usize = 1 << 20;
+const CUT_ROWS_SUFFIX: &str = ".cut-rows";
+
+/// What a row and its metadata add to a damaged log.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RowSummary {
+    header: BlockHeader,
+    result: Option<BlockResult>,
+    confirmation: Option<Confirmation>,
+    /// The record that ends with the payload, and the payload's length.
+    logged_payload: Option<(RecordLocation, u32)>,
+}
+
+impl Metadata for Vec<RowSummary> {
+    const MAGIC: &'static [u8; 8] = b"MESACUTR";
+}
+
+impl RowSummary {
+    /// `payload` is that in the volume's `data`.
+    fn visit_items<E>(
+        self,
+        log_path: &Path,
+        payload: Option<Content>,
+        receipts: Option<Content>,
+        visit: Visitor<'_, E>,
+    ) -> Result<(), E> {
+        let Self { header, result, confirmation, logged_payload } = self;
+        let locate_payload = |(record, length): (RecordLocation, u32)| {
+            let offset = record.get_suffix_offset(length as usize)?;
+            Some(Content::Extent { path: record.get_segment_path(log_path), offset, length })
+        };
+        let payload = logged_payload.map_or(payload, locate_payload);
+        visit(SalvagedItem::Block { header, result, payload, receipts })?;
+        confirmation.map(SalvagedItem::Confirmation).map_or(Ok(()), visit)
+    }
+}
+
+/// Returns the first height and the path of each volume, ascending.
+fn list_volumes(data_directory: &Path) -> Result<Vec<(u64, PathBuf)>> {
+    let path = data_directory.join("history");
+    let names = skip_damage(files::list_names(&path))?.unwrap_or_default();
+    Ok(names.iter().filter_map(|name| Some((name.parse().ok()?, path.join(name)))).collect())
+}
+
+pub(crate) fn salvage_history<E: From<StorageError>>(
+    data_directory: &Path,
+    chain_id: ChainId,
+    min_height: u64,
+    visit: Visitor<'_, E>,
+) -> Result<(), E> {
+    let log_path = data_directory.join("log");
+    for (first_height, path) in list_volumes(data_directory)? {
+        read_rows(&path, chain_id, first_height, min_height, |row, summary| {
+            visit(SalvagedItem::Row(row.get_position(row.height)))?;
+            let locate_data = |offset, length| Content::Extent { path: path.join(DATA_FILE), offset, length };
+            let (payload, receipts) = match (row.derivation, row.get_receipts_offset()) {
+                (Some(_), _) => {
+                    (None, Content::Inline(build_empty_receipts(row.block_id).as_bytes().to_vec()))
+                }
+                (None, offset) => (
+                    Some(locate_data(offset + u64::from(row.receipts_bytes), row.payload_bytes)),
+                    locate_data(offset, row.receipts_bytes),
+                ),
+            };
+            summary.map_or(Ok(()), |summary| summary.visit_items(&log_path, payload, Some(receipts), visit))
+        })?;
+    }
+    let names = skip_damage(files::list_names(&log_path))?.unwrap_or_default();
+    for name in names.iter().filter(|name| name.ends_with(CUT_ROWS_SUFFIX)) {
+        for summary in skip_damage(Vec::<RowSummary>::read_file(&log_path.join(name)))?.unwrap_or_default() {
+            summary.visit_items(&log_path, None, None, visit)?;
+        }
+    }
+    Ok(())
+}
+
+/// Saves the rows that opening the history will cut because they are not durable. A replay normally stores them
+/// again, but a damaged log may lack their headers.
+pub(crate) fn preserve_cut_rows(directory: &DataDirectory) -> Result<()> {
+    for (first_height, path) in list_volumes(directory.get_path())? {
+        let Some(manifest) = skip_damage(Manifest::read_file(&path.join(MANIFEST_FILE)))? else { continue };
+        let mut summaries = Vec::new();
+        read_rows::<StorageError>(
+            &path,
+            directory.get_chain_id(),
+            first_height,
+            manifest.heights.end,
+            |_, summary| {
+                summaries.extend(summary);
+                Ok(())
+            },
+        )?;
+        if let Some(last) = summaries.last() {
+            let name = format!("{:016}-{:016}{CUT_ROWS_SUFFIX}", manifest.heights.end, last.header.height);
+            summaries.write_file(&directory.get_log_path().join(name))?;
+        }
+    }
+    Ok(())
+}
+
+/// Passes each valid row from `min_height` of the volume at `path` to `visit`, with its summary if the header is known.
+fn read_rows<E: From<StorageError>>(
+    path: &Path,
+    chain_id: ChainId,
+    first_height: u64,
+    min_height: u64,
+    mut visit: impl FnMut(&Row, Option<RowSummary>) -> Result<(), E>,
+) -> Result<(), E> {
+    let Some(mut rows) = skip_damage(DirectReader::open(&path.join(ROWS_FILE)))? else { return Ok(()) };
+    let (mut recent_ids, mut last_result) = (BTreeMap::new(), None::<BlockResult>);
+    let first_index = min_height.saturating_sub(first_height.saturating_add(MAX_DEPENDENCY_DISTANCE));
+    for index in first_index..rows.get_length()? / ROW_BYTES as u64 {
+        let bytes = rows.read_ahead(index * ROW_BYTES as u64, ROW_BYTES, READ_AHEAD_BYTES);
+        let row = bytes.and_then(|bytes| Row::decode(first_height.saturating_add(index), bytes, path));
+        let Some(row) = skip_damage(row)? else { continue };
+        let (header, result, confirmation) = if row.derivation.is_some() {
+            let header = derive_header(&row, chain_id, &recent_ids);
+            let parent =
+                last_result.filter(|last| header.is_some_and(|header| header.parent_id == last.block_id));
+            (header, parent.map(|parent| compute_empty_result(parent, &row)), None)
+        } else {
+            let extent = Content::Extent {
+                path: path.join(DATA_FILE),
+                offset: row.data_offset,
+                length: row.metadata_bytes,
+            };
+            match skip_damage(BlockMetadata::decode(&extent.read_bytes()?.unwrap_or_default(), &row, path))? {
+                Some(BlockMetadata { summary, confirmation, .. }) => {
+                    (Some(summary.header), Some(summary.result), confirmation)
+                }
+                None => (None, None, None),
+            }
+        };
+        last_result = result;
+        recent_ids.insert(row.height, row.block_id);
+        if recent_ids.len() as u64 > MAX_DEPENDENCY_DISTANCE {
+            recent_ids.pop_first();
+        }
+        if row.height >= min_height {
+            let logged_payload = row.is_payload_in_log.then_some((row.proposal, row.payload_bytes));
+            visit(&row, header.map(|header| RowSummary { header, result, confirmation, logged_payload }))?;
+        }
+    }
+    Ok(())
+}
+
+/// Unlike a normal read, it needs no intact anchor: the block id shows the rules version.
+fn derive_header(row: &Row, chain_id: ChainId, recent_ids: &BTreeMap<u64, BlockId>) -> Option<BlockHeader> {
+    let find_id = |distance: u32| recent_ids.get(&row.height.checked_sub(distance.into())?).copied();
+    let (parent_id, confirmed_id) = (find_id(1)?, find_id(row.derivation?.confirmed_distance)?);
+    let &Row { slot, height, timestamp_ms, .. } = row;
+    let payload_hash = Hash::digest(&[]);
+    (FIRST_COMPACT_RULES_VERSION..=u8::MAX)
+        .map(|rules_version| BlockHeader {
+            rules_version,
+            slot,
+            height,
+            parent_id,
+            confirmed_id,
+            timestamp_ms,
+            payload_hash,
+        })
+        .find(|header| header.compute_id(&chain_id) == row.block_id)
+}

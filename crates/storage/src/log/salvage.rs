@@ -1,0 +1,137 @@
+//! Finds the records of a log at any offset, without its segment headers and batch frames.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use mesa_types::ChainId;
+
+use super::compacted::CompactedSegment;
+use super::format::{
+    DecodedRecord, FRAME_BYTES, PROPOSAL_PREFIX_BYTES, SECTOR_BYTES, SegmentHeader, SegmentName, Watermark,
+    decode_frame, decode_record,
+};
+use super::packing::unpack_records;
+use super::{LogRecord, StoredSafetyState, WATERMARK_FILE};
+use crate::direct_io::DirectReader;
+use crate::error::{Result, StorageError};
+use crate::files::Metadata;
+use crate::salvage::{SalvagedItem, Visitor, skip_damage};
+
+/// Bounds the bytes that are checksummed for a frame that is not a proposal's.
+const MAX_SMALL_RECORD_BYTES: usize = 1 << 20;
+/// A group has 256 KiB and one further record.
+const MAX_GROUP_BYTES: usize = 2 * super::MAX_RECORD_BYTES;
+
+pub(crate) fn salvage_log<E: From<StorageError>>(
+    log_path: &Path,
+    chain_id: ChainId,
+    min_height: u64,
+    visit: Visitor<'_, E>,
+) -> Result<(), E> {
+    let names = skip_damage(SegmentName::list_segments(log_path))?.unwrap_or_default();
+    let first_index = names.iter().rposition(|name| name.prior_height < min_height).unwrap_or(0);
+    let mut end = Watermark::default();
+    for name in &names[first_index..] {
+        let (path, compacted_path) = (name.get_path(log_path), name.get_compacted_path(log_path));
+        if let Some(segment) = skip_damage(CompactedSegment::open(&compacted_path, *name))? {
+            visit(SalvagedItem::ChainId(segment.index.header.chain_id))?;
+        }
+        salvage_compacted(&read_file(&compacted_path)?, chain_id, *name, visit)?;
+        end = Watermark {
+            sequence: name.sequence,
+            length: salvage_segment(&read_file(&path)?.into(), &path, visit)?,
+        };
+    }
+    if skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))? > Some(end) {
+        visit(SalvagedItem::IncompleteLog("its last synced records are unreadable".into()))?;
+    }
+    Ok(())
+}
+
+/// Unreadable sectors are zeros, and a missing file is empty.
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let Some(mut file) = skip_damage(DirectReader::open(path))? else { return Ok(Vec::new()) };
+    let length = file.get_length()? as usize;
+    match skip_damage(file.read_range(0, length))? {
+        Some(bytes) => Ok(bytes.to_vec()),
+        None => file.read_readable_blocks(),
+    }
+}
+
+/// Returns the end of the last sector that has a valid record.
+fn salvage_segment<E: From<StorageError>>(
+    segment: &Bytes,
+    path: &Path,
+    visit: Visitor<'_, E>,
+) -> Result<u64, E> {
+    if let Some(header) = skip_damage(SegmentHeader::decode(segment, path))? {
+        visit(SalvagedItem::ChainId(header.chain_id))?;
+    }
+    let (mut offset, mut last_end) = (0, 0);
+    while offset < segment.len() {
+        let bytes = &segment[offset..];
+        let decoded = may_be_record(bytes).then(|| decode_record(bytes, |bytes| segment.slice_ref(bytes)));
+        let Some((record, length)) = decoded.flatten() else {
+            offset += 1;
+            continue;
+        };
+        visit_gap(&segment[last_end..offset], visit)?;
+        offset += length;
+        last_end = offset;
+        visit_record(record, Some((path, offset as u64)), visit)?;
+    }
+    visit_gap(&segment[last_end..], visit)?;
+    Ok(last_end.next_multiple_of(SECTOR_BYTES) as u64)
+}
+
+/// Excludes most offsets without computing a checksum. A proposal has its height in the prefix and in the header, which
+/// a validator's record starts one byte later than an archive's.
+fn may_be_record(bytes: &[u8]) -> bool {
+    let (Some((length, _)), Some(tag)) = (decode_frame(bytes), bytes.get(FRAME_BYTES)) else { return false };
+    let read_height = |offset: usize| bytes.get(offset..offset + 8);
+    let has_height = |offset| read_height(PROPOSAL_PREFIX_BYTES + offset) == read_height(FRAME_BYTES + 1);
+    match tag {
+        0 => length >= PROPOSAL_PREFIX_BYTES && (has_height(9) || has_height(10)),
+        _ => *tag <= 4 && (1..=MAX_SMALL_RECORD_BYTES).contains(&length),
+    }
+}
+
+fn visit_gap<E>(bytes: &[u8], visit: Visitor<'_, E>) -> Result<(), E> {
+    let is_padding = bytes.iter().rev().skip(FRAME_BYTES).all(|byte| *byte == 0);
+    if is_padding { Ok(()) } else { visit(SalvagedItem::DamagedBytes(bytes)) }
+}
+
+fn visit_record<E>(record: DecodedRecord, end: Option<(&Path, u64)>, visit: Visitor<'_, E>) -> Result<(), E> {
+    visit(match record {
+        DecodedRecord::Safety(StoredSafetyState::Intact(bytes)) => SalvagedItem::SafetyState(bytes),
+        DecodedRecord::Safety(StoredSafetyState::Lost { reason }) => SalvagedItem::IncompleteLog(reason),
+        DecodedRecord::Safety(StoredSafetyState::Genesis) => return Ok(()),
+        DecodedRecord::Chain(record) => match *record {
+            LogRecord::Proposal { bytes, .. } => SalvagedItem::Proposal { bytes, end },
+            LogRecord::Confirmation { confirmation, .. } => SalvagedItem::Confirmation(confirmation),
+            _ => return Ok(()),
+        },
+    })
+}
+
+/// Finds the groups by the magic number of their Zstandard frames, so a damaged index loses none.
+fn salvage_compacted<E>(
+    file: &[u8],
+    chain_id: ChainId,
+    name: SegmentName,
+    visit: Visitor<'_, E>,
+) -> Result<(), E> {
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    let unpack_group = |bytes: &[u8]| {
+        let frame = bytes.get(..zstd::zstd_safe::find_frame_compressed_size(bytes).ok()?)?;
+        unpack_records(&chain_id, name, &zstd::bulk::decompress(frame, MAX_GROUP_BYTES).ok()?)
+    };
+    let frames = (0..file.len()).map(|offset| &file[offset..]).filter(|bytes| bytes.starts_with(&magic));
+    for (_, bytes) in frames.filter_map(unpack_group).flatten() {
+        match decode_record(&bytes, Bytes::copy_from_slice) {
+            Some((record, _)) => visit_record(record, None, visit)?,
+            None => visit(SalvagedItem::DamagedBytes(&bytes))?,
+        }
+    }
+    Ok(())
+}

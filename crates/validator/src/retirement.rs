@@ -1,0 +1,217 @@
+//! Keeps two chains from both finalizing after a disaster recovery (`docs/recovery.md`).
+//!
+//! A **record** beside the key file lists the chains for which the key never signs again. A **statement** tells the
+//! other operators that a key's record names their successor, which nobody initializes without enough statements.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use mesa_crypto::{SignatureCheck, SigningKey, verify_signature};
+use mesa_types::predecessor::StakedKey;
+use mesa_types::{ChainId, Genesis, PublicKey, Signature, SigningDomain};
+use serde::{Deserialize, Serialize};
+
+/// The directory of the statements, beside a successor's `genesis.json`.
+pub const STATEMENT_DIRECTORY: &str = "retirements";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecordFields {
+    version: u32,
+    /// Maps each retired chain to the one successor for which it was retired.
+    successors: BTreeMap<ChainId, ChainId>,
+    /// The last successor for which a data directory was initialized.
+    initialized_chain_id: Option<ChainId>,
+}
+
+/// The retirements of one validator key. No other process can change them while this exists.
+pub struct RetirementRecord {
+    path: PathBuf,
+    fields: RecordFields,
+    _locked_key_file: File,
+}
+
+impl RetirementRecord {
+    /// Reads `KEY_FILE.retirements`. Only an absent file means that nothing is retired.
+    pub fn open(key_file: &Path) -> Result<Self> {
+        let lock_key_file = || {
+            let file = File::open(key_file)?;
+            file.lock()?;
+            std::io::Result::Ok((file, key_file.canonicalize()?.with_added_extension("retirements")))
+        };
+        let (file, path) = lock_key_file().with_context(|| format!("cannot lock {}", key_file.display()))?;
+        let empty =
+            RecordFields { version: FORMAT_VERSION, successors: BTreeMap::new(), initialized_chain_id: None };
+        Ok(Self { fields: read_file(&path)?.unwrap_or(empty), path, _locked_key_file: file })
+    }
+
+    /// Returns the last successor for which a data directory was initialized.
+    pub fn get_initialized_chain_id(&self) -> Option<ChainId> {
+        self.fields.initialized_chain_id
+    }
+
+    fn check_not_retired(&self, chain_id: ChainId) -> Result<()> {
+        if let Some(successor) = self.fields.successors.get(&chain_id) {
+            bail!(
+                "this key has retired chain {chain_id} for its successor {successor}, as {} records",
+                self.path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the last chain of the recorded successions that start with `chain_id`.
+    fn find_last_successor(&self, chain_id: ChainId) -> ChainId {
+        let successors = &self.fields.successors;
+        let chain_ids = std::iter::successors(Some(&chain_id), |id| successors.get(id));
+        *chain_ids.take(successors.len() + 1).last().expect("the first is chain_id")
+    }
+
+    /// Permits the key to sign for the chain of `genesis`, and durably retires the chains that it replaces. Fails if that
+    /// chain is retired, or if the key has chosen a successor that it does not replace.
+    pub fn adopt_successor(&mut self, genesis: &Genesis) -> Result<()> {
+        let (chain_id, mut fields) = (genesis.compute_chain_id(), self.fields.clone());
+        self.check_not_retired(chain_id)?;
+        let Some(predecessor) = &genesis.predecessor else { return Ok(()) };
+        for quorum in &predecessor.retirement_quorums {
+            let chosen_id = *fields.successors.entry(quorum.chain_id).or_insert(chain_id);
+            ensure!(
+                chosen_id == chain_id || predecessor.retires_chain(chosen_id),
+                "this key has retired chain {} for the successor {chosen_id}, expected {chain_id}; to replace that one, write \
+                 a successor with --supersede",
+                quorum.chain_id
+            );
+        }
+        self.store_fields(fields)
+    }
+
+    /// Retires the successor that the key has chosen, for `successor`, which has enough statements without this key's.
+    pub fn concede_to(&mut self, successor: &Genesis) -> Result<()> {
+        let (chain_id, mut fields) = (successor.compute_chain_id(), self.fields.clone());
+        self.check_not_retired(chain_id)?;
+        for quorum in successor.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums) {
+            let chosen_id = self.find_last_successor(quorum.chain_id);
+            if chosen_id != chain_id {
+                ensure!(
+                    chosen_id == quorum.chain_id || self.fields.initialized_chain_id != Some(chosen_id),
+                    "this key has started the successor {chosen_id}, and {chain_id} has enough retirements too; stop both chains"
+                );
+                fields.successors.insert(chosen_id, chain_id);
+            }
+        }
+        self.store_fields(fields)
+    }
+
+    /// Fails unless `key` may sign for the chain of `genesis`. If its record is lost, it adopts that chain.
+    pub(crate) fn permit_signing(&mut self, genesis: &Genesis, key: &PublicKey) -> Result<()> {
+        let chain_id = genesis.compute_chain_id();
+        let mut quorums = genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums);
+        let must_adopt = quorums.any(|quorum| {
+            quorum.members.iter().any(|member| member.key == *key)
+                && self.find_last_successor(quorum.chain_id) != chain_id
+        });
+        if must_adopt { self.adopt_successor(genesis) } else { self.check_not_retired(chain_id) }
+    }
+
+    /// Calls `initialize` for the chain of `genesis`. A successor is initialized only once: equal sources give the same
+    /// chain id, so a repeated recovery could otherwise make the key sign twice.
+    pub(crate) fn initialize_once(
+        &mut self,
+        genesis: &Genesis,
+        initialize: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let chain_id = genesis.compute_chain_id();
+        ensure!(
+            self.fields.initialized_chain_id != Some(chain_id),
+            "this key has initialized chain {chain_id} before; start without --initialize"
+        );
+        initialize()?;
+        let initialized_chain_id =
+            genesis.predecessor.as_ref().map(|_| chain_id).or(self.fields.initialized_chain_id);
+        self.store_fields(RecordFields { initialized_chain_id, ..self.fields.clone() })
+    }
+
+    fn store_fields(&mut self, fields: RecordFields) -> Result<()> {
+        if fields != self.fields {
+            write_file(&self.path, &fields)?;
+            self.fields = fields;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Statement {
+    version: u32,
+    /// Covers the successor's chain id, which covers the retired ones.
+    signature: Signature,
+}
+
+fn get_statement_path(genesis_file: &Path, key: &PublicKey) -> PathBuf {
+    genesis_file.with_file_name(STATEMENT_DIRECTORY).join(format!("{key}.json"))
+}
+
+/// Signs that the record of `key` has adopted the successor `chain_id` of `genesis_file`. Returns the statement's path.
+pub fn write_statement(genesis_file: &Path, chain_id: ChainId, key: &SigningKey) -> Result<PathBuf> {
+    let path = get_statement_path(genesis_file, &key.get_public_key());
+    let signature = key.sign_digest(SigningDomain::Retirement, &chain_id.0);
+    mesa_files::create_directory(&genesis_file.with_file_name(STATEMENT_DIRECTORY))?;
+    write_file(&path, &Statement { version: FORMAT_VERSION, signature })?;
+    Ok(path)
+}
+
+/// Fails unless the statements beside `genesis_file` have the stake that `genesis` requires.
+pub fn check_statements(genesis_file: &Path, genesis: &Genesis) -> Result<()> {
+    let (Some(predecessor), chain_id) = (&genesis.predecessor, genesis.compute_chain_id()) else {
+        return Ok(());
+    };
+    // One operator's invalid file must not block the others.
+    let has_retired = |member: &&StakedKey| {
+        let statement = read_file::<Statement>(&get_statement_path(genesis_file, &member.key)).ok().flatten();
+        predecessor.destroyed_keys.contains(&member.key)
+            || statement.is_some_and(|Statement { signature, .. }| {
+                let (public_key, domain) = (member.key, SigningDomain::Retirement);
+                verify_signature(&SignatureCheck { public_key, signature, domain, digest: chain_id.0 })
+            })
+    };
+    for quorum in &predecessor.retirement_quorums {
+        let (retired, missing): (Vec<_>, Vec<&StakedKey>) = quorum.members.iter().partition(has_retired);
+        let stake = StakedKey::sum_stakes(retired);
+        ensure!(
+            stake >= quorum.required_stake,
+            "stake {stake} has retired chain {}, expected at least {}; {} has no valid statement of these keys: {}",
+            quorum.chain_id,
+            quorum.required_stake,
+            genesis_file.with_file_name(STATEMENT_DIRECTORY).display(),
+            Vec::from_iter(missing.iter().map(|member| member.key.to_string())).join(", ")
+        );
+    }
+    Ok(())
+}
+
+fn read_file<T: serde::de::DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let read_value = || {
+        let value: serde_json::Value = match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => serde_json::from_slice(&result?)?,
+        };
+        ensure!(
+            value["version"] == FORMAT_VERSION,
+            "its version is {}, expected {FORMAT_VERSION}",
+            value["version"]
+        );
+        Ok(Some(serde_json::from_value(value)?))
+    };
+    read_value().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn write_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(value)? + "\n";
+    mesa_files::replace_file(path, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
