@@ -272,6 +272,8 @@ pub struct RulesStatus {
 pub struct Counters {
     /// Windows for which we signed TIMEOUT.
     pub timeout_count: u64,
+    /// The same, indexed by [`TimeoutRule`](crate::TimeoutRule).
+    pub timeout_counts_by_rule: [u64; crate::TimeoutRule::ALL.len()],
     /// Signatures and certificates that failed verification.
     pub invalid_signature_count: u64,
     /// Proposals that broke a validity rule.

@@ -29,6 +29,7 @@ mod state_machine;
 mod statement;
 mod stored_evidence;
 mod sum_verifier;
+mod timeout_rule;
 mod timers;
 mod timestamp_check;
 mod tree;
@@ -62,6 +63,7 @@ pub use statement::{
 };
 pub use stored_evidence::EvidenceVerifier;
 pub use sum_verifier::SumVerifier;
+pub use timeout_rule::TimeoutRule;
 pub use timers::Timer;
 pub use timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 pub use window::Window;

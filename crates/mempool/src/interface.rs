@@ -94,6 +94,19 @@ pub enum Action {
     ReportOmission(BlockId),
 }
 
+impl Action {
+    /// Returns the framed entries that `validator`, which produced this action, has just sent in its lane.
+    pub fn get_sent_entries(&self, validator: ValidatorId) -> Option<Bytes> {
+        match self {
+            Self::Verify { origin, entries } if *origin == validator => Some(entries.clone()),
+            Self::Send(Destination::Leader(_), frame) if !crate::is_lane_frame(frame) => {
+                Some(frame.slice_ref(frame.get(size_of::<mesa_consensus::Window>()..)?))
+            }
+            _ => None,
+        }
+    }
+}
+
 /// A block of this validator.
 #[derive(Clone, Debug)]
 pub struct PackedBlock {

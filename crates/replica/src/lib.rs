@@ -9,6 +9,7 @@
 //! | [`Router`] | The encoding, the channel and the receiver of all traffic | All senders, and `net-io-*` |
 //! | [`ReceiptExchange`] | When to fetch and to serve receipts for early outcomes | `receipts` |
 //! | [`Evidence`] | Whether two signed statements prove misbehavior | `evidence` |
+//! | [`LatencyTracer`] | Which stage and cause made a transaction slow | `latency-trace` |
 //! | [`ReplaySample`] | Whether a snapshot is faster than replaying blocks | `sync-client` |
 
 mod commit;
@@ -18,6 +19,7 @@ mod effect;
 mod event_queue;
 mod evidence;
 mod execution;
+mod latency;
 mod log;
 mod overlay_quota;
 mod publication;
@@ -35,6 +37,9 @@ pub use effect::{Effect, Event};
 pub use event_queue::EventQueue;
 pub use evidence::{Accusation, Claim, ClaimVerifier, Evidence, EvidenceError, Offense};
 pub use execution::ResultError;
+pub use latency::{
+    LatencyCause, LatencySample, LatencyStage, LatencyTable, LatencyTotals, LatencyTracer, TraceEvent,
+};
 pub use log::{LogBatch, LogEntry};
 pub use overlay_quota::OverlayQuota;
 pub use receipts::{ReceiptEvent, ReceiptExchange, ReceiptHost};

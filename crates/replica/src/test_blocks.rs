@@ -10,7 +10,11 @@ use mesa_types::{
 pub fn build_block(slot: u64, height: u64) -> Block {
     let mut payload = PayloadBuilder::default();
     payload.push(b"entry");
-    let payload = payload.finish();
+    build_block_with_payload(slot, height, payload.finish())
+}
+
+/// Builds a block with the framed entries of `payload`.
+pub fn build_block_with_payload(slot: u64, height: u64, payload: bytes::Bytes) -> Block {
     let header = BlockHeader {
         rules_version: FIRST_RULES_VERSION,
         slot: Slot(slot),

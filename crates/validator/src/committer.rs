@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
-use mesa_replica::Commit;
+use mesa_replica::{Commit, TraceEvent};
 use mesa_rpc::RpcServer;
 use mesa_storage::ChainStore;
 
 use crate::mempool_service::MempoolHandle;
+use crate::metrics::Metrics;
 use crate::read_barrier::ReadBarriers;
 use crate::served_check::ServedCheck;
 
@@ -19,6 +20,7 @@ pub(crate) struct Committer {
     pub server: RpcServer,
     pub served_check: ServedCheck,
     pub mempool: MempoolHandle,
+    pub metrics: Arc<Metrics>,
     pub read_barriers: Arc<ReadBarriers>,
 }
 
@@ -35,6 +37,7 @@ impl Committer {
                         self.store.record_confirmation(&confirmation);
                     }
                     self.server.notify_confirmed(executed.clone());
+                    self.metrics.latency.post_event(TraceEvent::Reported(executed.block.get_id()));
                     self.mempool.notify_confirmed(executed);
                 }
                 Commit::Finalized(block_id, confirmation) => {

@@ -11,7 +11,8 @@ use crossbeam_channel::Sender;
 use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_replica::{
-    Commit, Effect, Event, Evidence, LogBatch, LogEntry, Outbound, PublishedChain, Replica, Topology,
+    Commit, Effect, Event, Evidence, LatencyCause, LogBatch, LogEntry, Outbound, PublishedChain, Replica,
+    Topology, TraceEvent,
 };
 use mesa_storage::{ChainStore, LogReplay, ReadLevel};
 use mesa_types::{ChainId, ValidatorId};
@@ -83,9 +84,14 @@ impl Driver {
         let mut events = VecDeque::new();
         let mut next_status = Instant::now();
         let mut logged_rules = Default::default();
+        let mut quorum_slots = Default::default();
         loop {
             self.replay_stored_records()?;
             self.replica.handle_deadline(self.start.elapsed());
+            let slots = self.replica.get_core().get_quorum_slots();
+            if std::mem::replace(&mut quorum_slots, slots) != slots {
+                self.metrics.latency.post_event(TraceEvent::QuorumSlots(slots));
+            }
             while let Some(effect) = self.replica.poll_effect(&PublishedStore(&self.store))? {
                 self.run_effect(effect)?;
             }
@@ -111,6 +117,7 @@ impl Driver {
                 self.read_barriers.request_wake_up();
             }
             self.inbox.receive_batch(&mut events, deadline, core.count_deferrable_read_frames());
+            self.metrics.latency.record_delay(LatencyCause::OriginPause, deadline);
             let read_request = self.read_barriers.seal_batch().map(Event::Input);
             read_request.into_iter().chain(events.drain(..)).for_each(|event| self.handle_event(event));
         }
@@ -121,6 +128,7 @@ impl Driver {
             Event::Guard(GuardEvent::Executed(executed)) => {
                 let executed_slot = executed.block.get_header().slot;
                 self.timer.record_stage(executed_slot, Stage::UntilExecuted);
+                self.metrics.latency.post_event(TraceEvent::Executed(executed.block.get_id()));
                 let slot = self.execution.guard.get_divided_slot();
                 if slot >= executed_slot {
                     self.replica
@@ -202,6 +210,7 @@ impl Driver {
             Effect::BuildPayload(template) => self.mempool.request_payload(template),
             Effect::BlockStored(leader, block) => {
                 self.timer.record_arrival(block.get_header());
+                self.metrics.latency.post_event(TraceEvent::Stored(block.clone()));
                 self.mempool.notify_block_stored(leader, block);
             }
             Effect::ViewChanged(view) => {

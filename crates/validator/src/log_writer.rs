@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Context;
 use crossbeam_channel::Receiver;
 use mesa_consensus::{Input, Proposal};
-use mesa_replica::{LogBatch, LogEntry};
+use mesa_replica::{LatencyCause, LogBatch, LogEntry};
 use mesa_storage::{BlockLog, LogRecord, LogReplay};
 use mesa_types::ChainId;
 
@@ -65,9 +65,12 @@ pub(crate) fn run_log_writer(
             std::mem::forget(batches.clone());
             return Err(error).context("cannot write the block log, so the validator signs nothing more");
         }
+        #[cfg(feature = "fault-injection")]
+        crate::faults::delay_fsync();
         if let Some(sequence) = sequence {
             inbox.post_local(Input::Durable { sequence });
         }
+        metrics.latency.record_delay(LatencyCause::SlowFsync, start);
         metrics.observe_stage(Stage::LogWrite, start.elapsed());
     }
     Ok(())

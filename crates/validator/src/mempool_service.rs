@@ -12,6 +12,7 @@ use mesa_crypto::{Committee, SetHistory};
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_network::NetworkHandle;
+use mesa_replica::{LatencyCause, TraceEvent};
 use mesa_rpc::{Admission, RpcServer};
 use mesa_storage::{BlockTimeRule, ChainStore, ReadLevel};
 use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
@@ -186,6 +187,7 @@ pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> SharedClo
 }
 
 pub(crate) struct MempoolService {
+    pub validator: ValidatorId,
     pub handle: MempoolHandle,
     pub events: Receiver<Event>,
     pub peer_sender: PeerSender,
@@ -202,6 +204,7 @@ impl MempoolService {
     pub fn run_event_loop(mut self) -> anyhow::Result<()> {
         let (start, shared) = (Instant::now(), self.handle.shared.clone());
         let (mut deadline, mut confirmed_blocks) = (Duration::ZERO, VecDeque::new());
+        let mut assembly_start = None;
         loop {
             let event = match self.events.recv_deadline(start + deadline) {
                 Ok(event) => event,
@@ -209,6 +212,11 @@ impl MempoolService {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
             let frame_count = self.collect_frames(start.elapsed());
+            if self.mempool.is_assembling() {
+                assembly_start.get_or_insert_with(Instant::now);
+            } else if let Some(start) = assembly_start.take() {
+                self.metrics.latency.record_delay(LatencyCause::MissingBatch, start);
+            }
             confirmed_blocks.extend(self.handle_event(event, start));
             if (self.events.is_empty() || confirmed_blocks.len() > MAX_DEFERRED_BLOCKS)
                 && let Some(executed) = confirmed_blocks.pop_front()
@@ -302,6 +310,9 @@ impl MempoolService {
 
     fn run_actions(&mut self) {
         while let Some(action) = self.mempool.poll_action() {
+            if let Some(entries) = action.get_sent_entries(self.validator) {
+                self.metrics.latency.post_event(TraceEvent::Sent(entries));
+            }
             match action {
                 Action::Send(destination, frame) => {
                     if let Some(outbound) = self.inbox.offer_lane_frame(destination, frame) {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::latency_trace::LatencyTrace;
+
 /// A timed step on a block's path. The `Until` stages start when consensus receives the proposal.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Stage {
@@ -49,6 +51,7 @@ const STAGE_NAMES: [&str; 13] = [
 
 /// The metrics that the validator's threads update.
 pub(crate) struct Metrics {
+    pub latency: LatencyTrace,
     stages: [Histogram; STAGE_NAMES.len()],
     /// Each stage's microseconds and observations, which a `Histogram` does not expose.
     totals: [[AtomicU64; 2]; STAGE_NAMES.len()],
@@ -59,6 +62,7 @@ impl Metrics {
         Self {
             stages: std::array::from_fn(|_| Histogram::new(exponential_buckets(0.000_25, 1.25, 40))),
             totals: Default::default(),
+            latency: LatencyTrace::default(),
         }
     }
 

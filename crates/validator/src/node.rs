@@ -56,6 +56,7 @@ pub(crate) struct ValidatorNode {
     pub store: Arc<ChainStore>,
     pub genesis_snapshot: GenesisSnapshot,
     pub mempool: MempoolHandle,
+    pub metrics: Arc<crate::metrics::Metrics>,
     pub execution: Execution,
     pub served_check: crate::served_check::ServedCheck,
     pub health: Arc<Health>,
@@ -81,13 +82,14 @@ impl ValidatorNode {
 
 impl Node for ValidatorNode {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        let slot = self.get_confirmed_slot();
+        let (start, slot) = (std::time::Instant::now(), self.get_confirmed_slot());
         let leaving = self.membership.is_leaving(slot).then_some(Unavailable::Leaving);
         if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
         let results =
             admit_transactions(&self.get_committee(), &self.store, &self.mempool.outbox, transactions);
+        self.metrics.latency.sample_admissions(&results, start);
         self.mempool.notify_submitted();
         results
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_network::{Channel, NetworkHandle};
-use mesa_replica::{ReceiptEvent, ReceiptExchange, ReceiptHost};
+use mesa_replica::{ReceiptEvent, ReceiptExchange, ReceiptHost, TraceEvent};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Block, ExecutedBlock, Hash, ReceiptProof, ValidatorId};
@@ -105,6 +105,7 @@ impl ReceiptHost for ReceiptService {
         fetch_duration: Duration,
     ) {
         self.server.notify_early_receipts(&block, &proof, result_hash);
+        self.metrics.latency.post_event(TraceEvent::Reported(block.get_id()));
         self.metrics.observe_stage(Stage::ReceiptFetch, fetch_duration);
     }
 }

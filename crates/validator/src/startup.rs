@@ -108,6 +108,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         mempool: mempool.clone(),
         execution: execution.clone(),
+        metrics: metrics.clone(),
         served_check: ServedCheck::new(&settings, &execution.guard)?,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
@@ -161,10 +162,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         store: store.clone(),
         server: server.clone(),
         served_check: node.served_check.clone(),
+        metrics: metrics.clone(),
         mempool: mempool.clone(),
         read_barriers: node.read_barriers.clone(),
     };
     let mempool_service = MempoolService {
+        validator,
         handle: mempool.clone(),
         events: mempool_events,
         server,
@@ -233,6 +236,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     supervisor.spawn_thread("membership", move || {
         membership.follow_sets(discovery, &set_server, &membership_store, &membership_inbox, &health)
     })?;
+    let (trace_metrics, start) = (metrics.clone(), driver.start);
+    supervisor.spawn_thread("latency-trace", move || trace_metrics.latency.run_tracer(start))?;
     supervisor.spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
     supervisor
         .spawn_thread("block-server", || block_server::run_block_server(store, peer_sender, request_queue))?;

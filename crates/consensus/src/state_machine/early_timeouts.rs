@@ -8,6 +8,7 @@ use std::time::Duration;
 use mesa_types::{BlockId, Slot, ValidatorId};
 
 use super::Core;
+use crate::TimeoutRule;
 use crate::window::{Window, get_first_slot, get_last_slot, get_next_slot, get_window};
 
 impl Core {
@@ -25,17 +26,24 @@ impl Core {
 
     /// W4: whether we abandon `window` as soon as we are in it.
     pub(super) fn is_skipped(&self, leader: ValidatorId, window: Window) -> bool {
+        self.find_skip_rule(leader, window).is_some()
+    }
+
+    fn find_skip_rule(&self, leader: ValidatorId, window: Window) -> Option<TimeoutRule> {
         if !self.are_early_timeouts_active() {
-            false
+            None
         } else if leader == self.config.validator {
-            self.leader.has_forfeited(window)
+            (self.leader.has_forfeited(window)
                 || self.is_backlogged()
                 || self.is_distant(self.state.highest_certificate.get_slot())
-                || self.has_lost_early_parent(window)
+                || self.has_lost_early_parent(window))
+            .then_some(TimeoutRule::OwnWindow)
+        } else if self.pacing.is_censoring(leader, window) {
+            Some(TimeoutRule::Omission)
+        } else if self.is_late(leader) && self.count_received_blocks(window) == 0 {
+            Some(TimeoutRule::LateLeader)
         } else {
-            self.peers.has_abandoned(leader, window)
-                || self.pacing.is_censoring(leader, window)
-                || (self.is_late(leader) && self.count_received_blocks(window) == 0)
+            self.peers.has_abandoned(leader, window).then_some(TimeoutRule::DeclinedWindow)
         }
     }
 
@@ -73,24 +81,40 @@ impl Core {
         stakes.exceeds_one_third(stakes.sum_stake(self.peers.iter_abandoning(window)))
     }
 
+    /// Returns the rule among W4, W6 and W7 that abandons the current `window` now.
+    fn find_immediate_rule(&self, window: Window) -> Option<TimeoutRule> {
+        let leader = self.predict_leader(window);
+        // After a predecessor that sent its blocks early, the leader may still be fetching its parent.
+        let is_due = self.pacing.is_window_due() || leader == self.config.validator;
+        (is_due.then(|| self.find_skip_rule(leader, window)).flatten())
+            .or_else(|| self.has_equivocated(leader, window).then_some(TimeoutRule::Equivocation))
+            .or_else(|| self.is_abandoned_by_one_third(window).then_some(TimeoutRule::AbandonedWindow))
+    }
+
+    /// W5: returns the time until the next block of the current `window` is overdue, unless the running clock is stopped.
+    fn get_time_to_block_deadline(&self, window: Window) -> Option<Duration> {
+        self.pacing
+            .get_time_to_deadline(self.count_received_blocks(window))
+            .filter(|_| !self.has_overdue_work())
+    }
+
     /// Returns when to look at the current `window` again. A time that is not in the future abandons it.
     pub(super) fn check_early_timeout(&self, window: Window) -> Option<Duration> {
         if !self.are_early_timeouts_active() {
             return None;
         }
-        let leader = self.predict_leader(window);
-        // After a predecessor that sent its blocks early, the leader may still be fetching its parent.
-        let is_due = self.pacing.is_window_due() || leader == self.config.validator;
-        if (is_due && self.is_skipped(leader, window))
-            || self.has_equivocated(leader, window)
-            || self.is_abandoned_by_one_third(window)
-        {
+        if self.find_immediate_rule(window).is_some() {
             return Some(self.now);
         }
         let heartbeat = self.pacing.get_heartbeat_interval();
-        let remaining = self.pacing.get_time_to_deadline(self.count_received_blocks(window));
-        let remaining = remaining.filter(|_| !self.has_overdue_work()).unwrap_or(heartbeat);
-        Some(self.now + remaining.min(heartbeat))
+        Some(self.now + self.get_time_to_block_deadline(window).unwrap_or(heartbeat).min(heartbeat))
+    }
+
+    /// Returns the rule by which the timer of the current `window` has expired.
+    pub(super) fn find_timeout_rule(&self, window: Window) -> TimeoutRule {
+        let is_block_late = self.get_time_to_block_deadline(window) == Some(Duration::ZERO);
+        let rule = self.find_immediate_rule(window).or(is_block_late.then_some(TimeoutRule::LateBlock));
+        rule.filter(|_| self.are_early_timeouts_active()).unwrap_or(TimeoutRule::Expired)
     }
 
     /// Updates the measurements when we sign TIMEOUT for `window`.

@@ -220,6 +220,11 @@ impl Core {
         self.tree.get_confirmed_tip().height
     }
 
+    /// Returns the highest slots that a quorum is known to have certified and confirmed.
+    pub fn get_quorum_slots(&self) -> [Slot; 2] {
+        [self.state.highest_certificate.get_slot(), self.certificates.highest_confirmed_slot]
+    }
+
     /// Whether `block_id` is the last finalized block or a known descendant of it.
     pub fn has_block(&self, block_id: BlockId) -> bool {
         self.tree.get(block_id).is_some()

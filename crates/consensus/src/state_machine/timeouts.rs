@@ -117,6 +117,8 @@ impl Core {
     }
 
     fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
+        let rule = self.find_timeout_rule(window);
+        self.counters.timeout_counts_by_rule[rule as usize] += 1;
         self.record_abandoned_window(window);
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;

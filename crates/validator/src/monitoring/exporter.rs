@@ -42,7 +42,7 @@ fn get_halt_reason_index(reason: &HaltReason) -> usize {
 }
 
 /// The values of one request.
-pub struct Scrape(Registry);
+pub struct Scrape(pub(super) Registry);
 
 impl Scrape {
     fn add_gauge(&mut self, name: &str, help: &str, value: u64) {
@@ -58,7 +58,7 @@ impl Scrape {
         self.add_family("slot", "The highest slot that has reached a level", "level", gauges);
     }
 
-    fn add_family<M: Metric>(
+    pub(super) fn add_family<M: Metric>(
         &mut self,
         name: &str,
         help: &str,
@@ -134,6 +134,8 @@ pub(super) fn collect_validator(monitor: &Monitor, scrape: &mut Scrape) {
         collect(monitor, scrape);
     }
     monitor.metrics.register_histograms(&mut scrape.0);
+    super::latency::collect_latency(monitor, scrape);
+    super::host::collect_host(scrape);
     let status = monitor.sources.server.get_status().node;
     let labels = [
         ("version", status.version),

@@ -7,6 +7,8 @@ mod condition;
 mod disk;
 mod exporter;
 mod findings;
+mod host;
+mod latency;
 mod node;
 mod overload;
 mod routes;
