@@ -1,46 +1,63 @@
 //! Injects faults into a local cluster in the middle of a run.
 
 mod replacement;
+mod starvation;
 
-use std::ops::Range;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use mesa_client::api::{AuditorState, Readiness};
+use mesa_emulation::{PauseModel, SiteMap, parse_loss_percent, spread_indexes};
 use mesa_testnet::LocalCluster;
 use mesa_types::Slot;
 use mesa_validator::admin::AdminRequest;
 use tokio::runtime::Handle;
 
 use self::replacement::Replacement;
+use self::starvation::Starvation;
 use crate::load::{LoadContext, LoadRecord};
 use crate::measurements::{find_longest_gap, list_confirmation_times};
 use crate::report::FaultReport;
+use crate::sites::SiteNetwork;
 
 /// An in-process fault starts this many slots ahead, so that every validator has the request before then.
 const INJECTION_LEAD_SLOTS: u64 = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 enum FaultKind {
     Kill,
     Restart,
     Wipe,
     Replace,
     Pause(Duration),
+    /// The index of the site.
+    SiteLoss(usize),
+    /// The probability of a loss.
+    PacketLoss(f64),
+    Starve,
+    /// The added milliseconds.
+    SlowFsync(usize),
     /// A kind that the validator interprets.
     InProcess(String),
 }
 
+impl FaultKind {
+    /// Whether [`FaultPlan::duration`] applies.
+    fn has_duration(&self) -> bool {
+        matches!(self, Self::SiteLoss(_) | Self::PacketLoss(_) | Self::Starve | Self::SlowFsync(_))
+    }
+}
+
 /// One `--fault` argument: `KIND[:VALUE][@COUNT]`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Fault {
     specification: String,
     kind: FaultKind,
-    /// The number of affected validators, or `None` for all. They are the ones with the highest indexes.
+    /// The number of affected validators, or `None` for all.
     validator_count: Option<usize>,
 }
 
@@ -74,6 +91,20 @@ impl FromStr for Fault {
                 parse_number(value)?;
                 (FaultKind::InProcess(text.to_owned()), validator_count.or(Some(1)))
             }
+            "site-loss" | "packet-loss" if validator_count.is_some() => {
+                return Err(format!(
+                    "fault {specification:?} has a validator count, expected none for {name}"
+                ));
+            }
+            "site-loss" => {
+                let site = value.parse().map_err(|_| {
+                    format!("fault {specification:?} has the value {value:?}, expected a site index, counted from 0")
+                })?;
+                (FaultKind::SiteLoss(site), None)
+            }
+            "packet-loss" => (FaultKind::PacketLoss(parse_loss_percent(value)?), None),
+            "starve" => (FaultKind::Starve, Some(parse_number(value)?)),
+            "slow-fsync" => (FaultKind::SlowFsync(parse_number(value)?), validator_count),
             "power-loss" => (FaultKind::Restart, validator_count),
             "pause" => {
                 (FaultKind::Pause(Duration::from_millis(parse_number(value)? as u64)), validator_count)
@@ -91,14 +122,38 @@ pub struct FaultPlan {
     pub faults: Vec<Fault>,
     /// When they start. The default is the middle of the schedule.
     pub start_offset: Option<Duration>,
+    /// How long `site-loss`, `packet-loss`, `starve` and `slow-fsync` last. The default is the rest of the load.
+    pub duration: Option<Duration>,
     /// In-process faults repeat after this many transactions.
     pub repeat_interval_transactions: Option<u64>,
 }
 
 impl FaultPlan {
-    /// Checks the faults' validator counts against the cluster's.
-    pub fn validate_counts(&self, cluster_size: usize) -> anyhow::Result<()> {
-        for Fault { specification, validator_count, .. } in &self.faults {
+    /// Checks the faults' validator counts against the cluster's, and their kinds against its `sites`.
+    pub fn validate_faults(&self, cluster_size: usize, sites: Option<&SiteMap>) -> anyhow::Result<()> {
+        ensure!(
+            self.duration.is_none() || self.faults.iter().any(|fault| fault.kind.has_duration()),
+            "--fault-duration-ms requires one of the faults site-loss, packet-loss, starve and slow-fsync"
+        );
+        for Fault { specification, kind, validator_count } in &self.faults {
+            match (kind, sites.map(|sites| sites.list_names().len())) {
+                (FaultKind::SiteLoss(_) | FaultKind::PacketLoss(_), None) => {
+                    bail!("fault {specification} requires --sites")
+                }
+                (FaultKind::SiteLoss(site), Some(count)) => {
+                    ensure!(
+                        *site < count,
+                        "fault {specification} names site {site}, expected 0 to {}",
+                        count - 1
+                    )
+                }
+                (FaultKind::Replace, Some(_)) => {
+                    bail!(
+                        "fault {specification} cannot be used with --sites, because a joining validator has no site"
+                    )
+                }
+                _ => {}
+            }
             let count = validator_count.unwrap_or(cluster_size);
             ensure!(
                 count <= cluster_size,
@@ -124,6 +179,7 @@ impl FaultPlan {
         &self,
         runtime: &Handle,
         cluster: &mut LocalCluster,
+        site_network: Option<&SiteNetwork>,
         context: &LoadContext,
         is_finished: &AtomicBool,
     ) -> anyhow::Result<Vec<FaultReport>> {
@@ -152,21 +208,38 @@ impl FaultPlan {
             fault,
             effect,
             injected_at_ms,
+            ended_at_ms: None,
             resume_ms: None,
             ready_ms: None,
         };
         let faults = self.faults.iter().filter(|fault| fault.kind != FaultKind::Replace);
-        let mut reports = Vec::new();
+        let sites = site_network.map(|network| &network.sites);
+        let list_indexes = |fault: &Fault, replacement: &Replacement| {
+            let indexes = fault.list_indexes(cluster_size, sites).into_iter();
+            Vec::from_iter(indexes.map(|index| replacement.get_current_index(index)))
+        };
+        let mut injector = Injector { plan: self, cluster_size, site_network, slot, starvations: Vec::new() };
+        let (mut reports, mut ended_at_ms) = (Vec::new(), None);
         for fault in faults.clone() {
             let injected_at_ms = get_time_ms();
-            let effect = (self.inject_fault(cluster, cluster_size, &replacement, fault, slot))
+            let effect = (injector.inject_fault(cluster, &fault.kind, &list_indexes(fault, &replacement)))
                 .with_context(|| format!("cannot inject {}", fault.specification))?;
             eprintln!("{:.3} s: {effect}", injected_at_ms / 1e3);
             reports.push(build_report(fault.specification.clone(), effect, injected_at_ms));
         }
         let (mut deadline, mut loaded_count) = (None, replacement.count_replaced());
         loop {
-            if !is_finished.load(Ordering::Relaxed) {
+            let is_load_finished = is_finished.load(Ordering::Relaxed);
+            let is_due =
+                self.duration.is_some_and(|duration| context.start_time.elapsed() >= offset + duration);
+            if ended_at_ms.is_none() && (is_due || is_load_finished) {
+                ended_at_ms = Some(get_time_ms());
+                for fault in faults.clone() {
+                    (injector.end_fault(cluster, &fault.kind, &list_indexes(fault, &replacement)))
+                        .with_context(|| format!("cannot end {}", fault.specification))?;
+                }
+            }
+            if !is_load_finished {
                 loaded_count = replacement.count_replaced();
             } else if deadline.is_none() && replacement.is_complete() {
                 cluster.start_stopped()?;
@@ -177,11 +250,18 @@ impl FaultPlan {
             }
             let readiness = poll_validators(cluster);
             for (fault, report) in faults.clone().zip(&mut reports) {
-                let is_ready = fault
-                    .list_indexes(cluster_size)
-                    .all(|index| readiness[replacement.get_current_index(index)] == Some(Readiness::Ready));
-                if is_ready && matches!(fault.kind, FaultKind::Restart | FaultKind::Wipe) {
-                    report.ready_ms.get_or_insert(get_time_ms() - report.injected_at_ms);
+                report.ended_at_ms = ended_at_ms.filter(|_| fault.kind.has_duration());
+                let restarted_at_ms = match fault.kind {
+                    FaultKind::Restart | FaultKind::Wipe => Some(report.injected_at_ms),
+                    FaultKind::SiteLoss(_) => ended_at_ms,
+                    _ => None,
+                };
+                if let Some(restarted_at_ms) = restarted_at_ms
+                    && list_indexes(fault, &replacement)
+                        .iter()
+                        .all(|index| readiness[*index] == Some(Readiness::Ready))
+                {
+                    report.ready_ms.get_or_insert(get_time_ms() - restarted_at_ms);
                 }
             }
             let is_settled = readiness.iter().enumerate().all(|(index, readiness)| {
@@ -203,19 +283,73 @@ impl FaultPlan {
         }
         Ok(reports)
     }
+}
+
+/// Starts and ends single faults.
+struct Injector<'a> {
+    plan: &'a FaultPlan,
+    cluster_size: usize,
+    site_network: Option<&'a SiteNetwork>,
+    /// The slot at which in-process faults start.
+    slot: Slot,
+    /// Each with the index of its validator.
+    starvations: Vec<(usize, Starvation)>,
+}
+
+impl Injector<'_> {
+    fn get_site_network(&self) -> anyhow::Result<&SiteNetwork> {
+        self.site_network.context("the cluster has no sites")
+    }
+
+    fn send_fault(&self, cluster: &LocalCluster, index: usize, kind: String) -> anyhow::Result<()> {
+        let (slot, repeat_interval_transactions) = (self.slot, self.plan.repeat_interval_transactions);
+        cluster.send_admin_request(
+            index,
+            &AdminRequest::InjectFault { kind, slot, repeat_interval_transactions },
+        )
+    }
 
     /// Returns a description of what happened.
     fn inject_fault(
-        &self,
+        &mut self,
         cluster: &mut LocalCluster,
-        cluster_size: usize,
-        replacement: &Replacement,
-        fault: &Fault,
-        slot: Slot,
+        kind: &FaultKind,
+        indexes: &[usize],
     ) -> anyhow::Result<String> {
-        let indexes = fault.list_indexes(cluster_size).map(|index| replacement.get_current_index(index));
-        let validators = format!("{} of {cluster_size} validators", indexes.len());
-        Ok(match &fault.kind {
+        let running_indexes = list_running(cluster, indexes);
+        let indexes = indexes.iter().copied();
+        let validators = format!("{} of {} validators", indexes.len(), self.cluster_size);
+        Ok(match kind {
+            FaultKind::SiteLoss(site) => {
+                // A starved validator would be continued.
+                self.starvations
+                    .retain(|(starved_index, _)| indexes.clone().all(|index| index != *starved_index));
+                running_indexes.into_iter().try_for_each(|index| cluster.pause_validator(index))?;
+                let name = &self.get_site_network()?.sites.list_names()[*site];
+                format!("stopped site {name}, {validators}, without closing a connection")
+            }
+            FaultKind::PacketLoss(probability) => {
+                self.get_site_network()?.set_packet_loss(*probability);
+                "every connection of the validators and the clients loses packets in both directions"
+                    .to_owned()
+            }
+            FaultKind::Starve => {
+                for index in running_indexes.iter().copied() {
+                    let process_id = cluster.get_process_id(index).context("the validator is not running")?;
+                    self.starvations.push((index, Starvation::start(process_id)?));
+                }
+                let PauseModel { paused_share, mean_pause } = PauseModel::STARVED;
+                let percent = 100.0 * paused_share;
+                format!(
+                    "validators {running_indexes:?} stop for {percent:.0}% of the time, {mean_pause:?} at a time on average"
+                )
+            }
+            FaultKind::SlowFsync(delay_ms) => {
+                let send_delay =
+                    |index: &usize| self.send_fault(cluster, *index, format!("slow-fsync:{delay_ms}"));
+                running_indexes.iter().try_for_each(send_delay)?;
+                format!("added {delay_ms} ms to each fsync of the block log on {validators}")
+            }
             FaultKind::Kill => {
                 cluster.kill_together(indexes)?;
                 format!("killed {validators} for the rest of the load")
@@ -242,19 +376,54 @@ impl FaultPlan {
                 format!("stopped {validators} for {duration:?}")
             }
             FaultKind::InProcess(kind) => {
-                let repeat_interval_transactions = self.repeat_interval_transactions;
-                let request =
-                    AdminRequest::InjectFault { kind: kind.clone(), slot, repeat_interval_transactions };
-                indexes.clone().try_for_each(|index| cluster.send_admin_request(index, &request))?;
-                format!("injected {kind} into {validators} at slot {slot}")
+                indexes.clone().try_for_each(|index| self.send_fault(cluster, index, kind.clone()))?;
+                format!("injected {kind} into {validators} at slot {}", self.slot)
             }
         })
     }
+
+    /// Ends a fault that has a duration.
+    fn end_fault(
+        &mut self,
+        cluster: &mut LocalCluster,
+        kind: &FaultKind,
+        indexes: &[usize],
+    ) -> anyhow::Result<()> {
+        match kind {
+            FaultKind::SiteLoss(_) => {
+                cluster.kill_together(indexes.iter().copied())?;
+                indexes.iter().try_for_each(|index| cluster.restart_validator(*index))?;
+            }
+            FaultKind::PacketLoss(_) => self.get_site_network()?.set_packet_loss(0.0),
+            FaultKind::Starve => self.starvations.clear(),
+            // A validator that another fault has restarted has no delay, and may not serve its admin socket yet.
+            FaultKind::SlowFsync(_) => {
+                for index in list_running(cluster, indexes) {
+                    if let Err(error) = self.send_fault(cluster, index, "slow-fsync:0".to_owned()) {
+                        eprintln!("warning: cannot end slow-fsync on validator {index}: {error:#}");
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Lists those of `indexes` that no other fault has killed or stopped.
+fn list_running(cluster: &LocalCluster, indexes: &[usize]) -> Vec<usize> {
+    let is_running = |index: &usize| cluster.get_process_id(*index).is_some() && !cluster.is_paused(*index);
+    indexes.iter().copied().filter(is_running).collect()
 }
 
 impl Fault {
-    fn list_indexes(&self, cluster_size: usize) -> Range<usize> {
-        cluster_size - self.validator_count.unwrap_or(cluster_size)..cluster_size
+    fn list_indexes(&self, cluster_size: usize, sites: Option<&SiteMap>) -> Vec<usize> {
+        let count = self.validator_count.unwrap_or(cluster_size);
+        match (&self.kind, sites) {
+            (FaultKind::SiteLoss(site), Some(sites)) => sites.list_validators(*site, cluster_size).collect(),
+            (FaultKind::Starve, _) => spread_indexes(count, cluster_size),
+            _ => (cluster_size - count..cluster_size).collect(),
+        }
     }
 }
 
@@ -266,7 +435,7 @@ fn fetch_current_slot(cluster: &LocalCluster) -> anyhow::Result<Slot> {
 /// Re-enables parallel mode where a tie-break disabled it, and returns each answering validator's readiness.
 fn poll_validators(cluster: &LocalCluster) -> Vec<Option<Readiness>> {
     let poll_validator = |index| {
-        let status = cluster.fetch_status(index).ok()?.node;
+        let status = (!cluster.is_paused(index)).then(|| cluster.fetch_status(index))?.ok()?.node;
         if status.auditor == AuditorState::Serial
             && let Err(error) = cluster.send_admin_request(index, &AdminRequest::EnableParallel)
         {
@@ -294,6 +463,7 @@ mod tests {
 
     #[test]
     fn specifications_select_the_kind_and_the_validators() {
+        let sites = SiteMap::new_uniform(2, Duration::ZERO, Duration::ZERO);
         let in_process = |kind: &str| FaultKind::InProcess(kind.to_owned());
         for (specification, kind, indexes) in [
             ("kill:1", FaultKind::Kill, 6..7),
@@ -304,17 +474,42 @@ mod tests {
             ("flood-lane:2", in_process("flood-lane"), 5..7),
             ("slow-leader:150", in_process("slow-leader:150"), 6..7),
             ("slow-leader:150@2", in_process("slow-leader:150"), 5..7),
+            ("slow-fsync:20", FaultKind::SlowFsync(20), 0..7),
+            ("slow-fsync:20@2", FaultKind::SlowFsync(20), 5..7),
+            ("site-loss:0", FaultKind::SiteLoss(0), 0..4),
+            ("packet-loss:0.5", FaultKind::PacketLoss(0.005), 0..7),
+            ("starve:1", FaultKind::Starve, 3..4),
             ("stall:100", in_process("stall:100"), 0..7),
             ("stale-read@1", in_process("stale-read"), 6..7),
         ] {
             let fault: Fault = specification.parse().unwrap();
-            assert_eq!((fault.list_indexes(7), fault.kind), (indexes, kind));
+            assert_eq!((fault.list_indexes(7, Some(&sites)), fault.kind), (indexes.collect(), kind));
         }
         assert!("kill".parse::<Fault>().unwrap_err().contains("expected a positive integer"));
         assert!(
             FaultPlan { faults: vec!["kill:5".parse().unwrap()], ..FaultPlan::default() }
-                .validate_counts(4)
+                .validate_faults(4, None)
                 .is_err()
         );
+    }
+
+    #[test]
+    fn a_fault_that_does_not_fit_the_sites_is_refused() {
+        let sites = SiteMap::new_uniform(2, Duration::ZERO, Duration::ZERO);
+        for (specification, sites, expected) in [
+            ("site-loss:0", None, "requires --sites"),
+            ("packet-loss:1", None, "requires --sites"),
+            ("site-loss:2", Some(&sites), "names site 2, expected 0 to 1"),
+            ("site-loss:paris", Some(&sites), "expected a site index"),
+            ("site-loss:1@2", Some(&sites), "has a validator count"),
+            ("packet-loss:NaN", Some(&sites), "expected a percentage from 0 to 50"),
+            ("replace-validator:1", Some(&sites), "cannot be used with --sites"),
+        ] {
+            let result = specification.parse().map_err(anyhow::Error::msg).and_then(|fault| {
+                FaultPlan { faults: vec![fault], ..FaultPlan::default() }.validate_faults(4, sites)
+            });
+            let actual = result.unwrap_err().to_string();
+            assert!(actual.contains(expected), "{actual}");
+        }
     }
 }

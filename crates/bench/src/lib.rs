@@ -4,6 +4,7 @@
 //! everything that the clients saw with the auditor's serial replay of the chain.
 
 mod checker;
+mod counters;
 mod endpoints;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
@@ -17,12 +18,14 @@ mod report;
 mod routing;
 mod run;
 mod schedule;
+mod sites;
 mod trace;
 mod workload;
 
 pub use checker::{CheckReport, Violation, ViolationKind, check_history_files};
 pub use heavy::{HeavyClient, HeavyClientReport};
 pub use load::LoadSettings;
+pub use mesa_emulation::SiteMap;
 pub use operation::Operation;
 pub use report::{Report, merge_reports};
 pub use routing::Shard;

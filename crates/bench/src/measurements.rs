@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use mesa_emulation::SiteMap;
 use mesa_types::{Slot, WalletId};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::counters::CounterIncreases;
 use crate::histogram::LatencyHistogram;
 use crate::load::{LoadRecord, SenderRecord, Timeouts, ValidatorUsage};
 use crate::operation::Class;
@@ -103,6 +105,14 @@ pub(crate) struct Measurements {
     pub unaffected: Latencies,
     /// By the address of the validator that is the sender's first choice.
     pub confirm_by_validator: BTreeMap<String, LatencyHistogram>,
+    #[serde(default)]
+    pub confirm_by_site: BTreeMap<String, LatencyHistogram>,
+    /// The errors of the emulated delays.
+    #[serde(default)]
+    pub emulation_lag: LatencyHistogram,
+    /// By the validator's RPC address.
+    #[serde(default)]
+    pub counters: BTreeMap<String, CounterIncreases>,
     pub busiest_wallet: Option<BusiestWallet>,
     pub refusal_latency: LatencyHistogram,
     pub scheduling_lag: LatencyHistogram,
@@ -224,6 +234,17 @@ impl Measurements {
         }
     }
 
+    /// Sums the latencies of the validators at `addresses` by their site.
+    pub fn group_by_site(&mut self, sites: &SiteMap, addresses: &[String]) {
+        for (index, address) in addresses.iter().enumerate() {
+            let name = sites.list_names()[sites.get_site(index, addresses.len())].clone();
+            self.confirm_by_site
+                .entry(name)
+                .or_default()
+                .merge_histogram(&self.confirm_by_validator[address]);
+        }
+    }
+
     fn get_second(&mut self, index: usize) -> &mut Second {
         self.seconds.resize_with(self.seconds.len().max(index + 1), Second::default);
         &mut self.seconds[index]
@@ -245,6 +266,11 @@ impl Measurements {
         for (address, histogram) in &other.confirm_by_validator {
             self.confirm_by_validator.entry(address.clone()).or_default().merge_histogram(histogram);
         }
+        for (name, histogram) in &other.confirm_by_site {
+            self.confirm_by_site.entry(name.clone()).or_default().merge_histogram(histogram);
+        }
+        self.emulation_lag.merge_histogram(&other.emulation_lag);
+        self.counters.extend(other.counters.clone());
         let candidates = [&self.busiest_wallet, &other.busiest_wallet].into_iter().flatten();
         self.busiest_wallet = candidates.max_by_key(|busiest| busiest.submitted).cloned();
         self.refusal_latency.merge_histogram(&other.refusal_latency);

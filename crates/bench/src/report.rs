@@ -8,8 +8,9 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::checker::{CheckReport, Violation};
+use crate::counters::Breakdown;
 use crate::heavy::HeavyClientReport;
-use crate::histogram::Percentiles;
+use crate::histogram::{LatencyHistogram, Percentiles};
 use crate::load::ValidatorUsage;
 use crate::measurements::{Counts, Latencies, Measurements};
 use crate::routing::Shard;
@@ -30,6 +31,10 @@ pub struct Report {
     pub by_class: ClassReport,
     pub unaffected: Option<LatencyReport>,
     pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
+    #[serde(default)]
+    pub confirm_ms_by_site: BTreeMap<String, Percentiles>,
+    pub emulation_lag_ms: Option<Percentiles>,
+    pub breakdown: Option<Breakdown>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heavy_client: Option<HeavyClientReport>,
     pub busiest_wallet: Option<WalletReport>,
@@ -92,6 +97,7 @@ pub struct FaultReport {
     pub fault: String,
     pub effect: String,
     pub injected_at_ms: f64,
+    pub ended_at_ms: Option<f64>,
     pub resume_ms: Option<f64>,
     pub ready_ms: Option<f64>,
 }
@@ -153,9 +159,11 @@ impl Report {
             latency: (&all_classes).into(),
             by_class: ClassReport { payment: payment.into(), market: market.into() },
             unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
-            confirm_ms_by_validator: (measurements.confirm_by_validator.iter())
-                .map(|(address, histogram)| (address.clone(), histogram.compute_percentiles()))
-                .collect(),
+            confirm_ms_by_validator: summarize_groups(&measurements.confirm_by_validator),
+            confirm_ms_by_site: summarize_groups(&measurements.confirm_by_site),
+            emulation_lag_ms: (measurements.emulation_lag.count_samples() > 0)
+                .then(|| measurements.emulation_lag.compute_percentiles()),
+            breakdown: Breakdown::from_counters(&measurements.counters),
             heavy_client: None,
             busiest_wallet: measurements.busiest_wallet.as_ref().map(|busiest| WalletReport {
                 wallet: busiest.wallet,
@@ -188,6 +196,10 @@ impl Report {
             shard: shard.map(|shard| ShardData { shard, measurements }),
         }
     }
+}
+
+fn summarize_groups(groups: &BTreeMap<String, LatencyHistogram>) -> BTreeMap<String, Percentiles> {
+    groups.iter().map(|(name, histogram)| (name.clone(), histogram.compute_percentiles())).collect()
 }
 
 /// Averages over the validators that ran throughout, or over all if none did. A shard sees only its own
@@ -271,6 +283,14 @@ impl fmt::Display for Report {
         if let Some((address, percentiles)) = slowest {
             write_row("  slowest validator", &format!("{percentiles}   ({address})"))?;
         }
+        for (name, percentiles) in &self.confirm_ms_by_site {
+            write_row(&format!("  site {} ", name.escape_debug()), percentiles)?;
+        }
+        if let Some(Breakdown { all: Some(all), slowest: Some(slowest), .. }) = &self.breakdown {
+            write_row("mean at the origin, ms", &all.format_stages())?;
+            write_row("  slowest 1%", &slowest.format_stages())?;
+            write_row("  their causes", &slowest.format_causes())?;
+        }
         if let Some(client) = self.heavy_client {
             let HeavyClientReport {
                 requests,
@@ -296,6 +316,9 @@ impl fmt::Display for Report {
             write_row("  scheduling lag", &scheduling_lag_ms)?;
         }
         write_row("scheduling lag, ms", &self.scheduling_lag_ms)?;
+        if let Some(lag_ms) = self.emulation_lag_ms {
+            write_row("emulation lag, ms", &lag_ms)?;
+        }
         write_row("worst second p99, ms", &format!("{:.1}", self.worst_second_p99_ms))?;
         write_row("longest gap, ms", &format!("{:.1}", self.longest_confirmation_gap_ms))?;
         let get_maximum =
@@ -305,6 +328,11 @@ impl fmt::Display for Report {
         let cpu_us = self.cpu_us_per_transaction;
         write_row("per validator", &format!("{cpu_us} us of CPU per transaction, at most {memory_mib} MiB"))?;
         write_row("consensus", &format!("{skipped_count} skipped slots, {} vetoes", self.vetoes))?;
+        let timeouts = self.breakdown.iter().flat_map(|breakdown| &breakdown.timeouts_by_rule);
+        let timeouts = Vec::from_iter(timeouts.map(|(rule, count)| format!("{rule} {count}")));
+        if !timeouts.is_empty() {
+            write_row("  TIMEOUTs", &timeouts.join(", "))?;
+        }
         let Counts { failovers, resubmitted_after_failover, resubmitted_after_timeout, .. } = self.counts;
         if failovers + resubmitted_after_timeout > 0 || !self.refusals_by_reason.is_empty() {
             let resubmitted = format!(

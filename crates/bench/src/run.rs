@@ -1,5 +1,6 @@
 //! One benchmark run from start to end: prepare, sign, send, measure and check.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,23 +9,28 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
 use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_emulation::SiteMap;
 use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
 use mesa_types::{AssetId, Slot, WalletId};
 use tokio::runtime::Runtime;
 
 use crate::checker::{Checker, ViolationKind, Violations};
+use crate::counters::{CounterIncreases, scrape_validators};
 use crate::endpoints::Endpoints;
 use crate::history::{HISTORY_VERSION, HistoryHeader};
-use crate::load::{LoadContext, LoadRecord, LoadSettings, SenderRecord, run_load};
+use crate::load::{LoadContext, LoadRecord, LoadSettings, SenderPlan, SenderRecord, run_load};
 use crate::measurements::Measurements;
 use crate::report::FaultReport;
 use crate::routing::{Purpose, select_index};
 use crate::schedule::{Schedule, SigningContext};
+use crate::sites::SiteNetwork;
 use crate::{HeavyClient, Operation, Report, Shard, write_json_lines};
 
 /// The senders connect this long before the first transaction is due.
 const CONNECT_LEAD_TIME: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A higher 99th percentile of the emulated delays' error causes a warning.
+const MAX_EMULATION_LAG_MS: f64 = 2.0;
 
 /// The network under test.
 pub enum Target {
@@ -34,6 +40,8 @@ pub enum Target {
         program: PathBuf,
         /// The cluster's size and settings.
         network: Box<TestNetwork>,
+        /// The sites whose round trips are emulated.
+        sites: Option<SiteMap>,
         /// Receives a copy of each validator's log.
         log_directory: Option<PathBuf>,
         /// The faults to inject.
@@ -46,6 +54,8 @@ pub enum Target {
         addresses: Vec<String>,
         /// The RPC addresses of validators that may take over from the last of `addresses`, in the same order.
         replacement_addresses: Vec<String>,
+        /// The monitoring addresses of `addresses`, in the same order, or none.
+        monitoring_addresses: Vec<String>,
         /// The chain's `genesis.snapshot`. Without it, the checker rebuilds the state.
         snapshot_path: Option<PathBuf>,
     },
@@ -107,20 +117,17 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let runtime = Runtime::new()?;
-    let (mut cluster, mut addresses, snapshot_path) = open_target(&target, state)?;
+    let (mut running, mut addresses, snapshot_path) = open_target(&target, state)?;
     let (genesis, slot) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
     let context = SigningContext::new(&genesis, layout, slot);
     let home_count = addresses.len();
-    addresses.extend(prepare_replacements(&target, cluster.as_mut())?);
-    let (records, duration_us) = sign_workload(
-        &runtime,
-        &addresses[..home_count],
-        addresses.len(),
-        &context,
-        operations,
-        shard,
-        settings,
-    )?;
+    addresses.extend(prepare_replacements(&target, running.cluster.as_mut())?);
+    let plan = match &running.site_network {
+        Some(network) => SenderPlan::from_sites(network, home_count),
+        None => SenderPlan::new(&addresses, home_count, settings.sender_thread_count),
+    };
+    let (records, duration_us) =
+        sign_workload(&runtime, &addresses[..home_count], &plan, &context, operations, shard)?;
     ensure!(
         settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
         "--warmup-seconds is {}, expected less than the workload's {:.1} s",
@@ -143,6 +150,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         timeouts,
         addresses: addresses.clone(),
         home_count,
+        plan,
         layout,
         start_time: wait_for_start(start_time)?,
         duration_us,
@@ -152,16 +160,20 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
     let finish_heavy_client = heavy_client.map(|client| client.start_load(time_range));
     let result = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
-        run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, cluster.as_mut())
+        run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, &mut running)
     });
     let mut violations = Violations::default();
-    if let Some(cluster) = &mut cluster {
+    if let Some(cluster) = &mut running.cluster {
         finish_cluster(cluster, &target, &mut violations)?;
     }
-    let (record, faults) = result?;
+    let TimedPhase { record, faults, environment } = result?;
     let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
     record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
-    let measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
+    let mut measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
+    measurements.merge_measurements(&environment);
+    if let Some(network) = &running.site_network {
+        measurements.group_by_site(&network.sites, &addresses);
+    }
     let mut report = Report::new(description, measurements, shard);
     (report.faults, report.heavy_client) = (faults, heavy_client);
     let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));
@@ -185,6 +197,15 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
             Err(error) => violations.add_violation(ViolationKind::IncompleteCheck, || format!("{error:#}")),
         }
     }
+    if let Some(network) = &mut running.site_network {
+        network.stop_relays()?;
+    }
+    if let Some(lag_ms) = report.emulation_lag_ms.filter(|lag_ms| lag_ms.p99 > MAX_EMULATION_LAG_MS) {
+        eprintln!(
+            "warning: 1% of the emulated delays may be off by over {:.1} ms, because this machine is overloaded",
+            lag_ms.p99
+        );
+    }
     report.violations = violations.0;
     Ok(report)
 }
@@ -197,24 +218,48 @@ fn run_step<T>(description: &str, step: impl FnOnce() -> anyhow::Result<T>) -> a
     Ok(value)
 }
 
-/// Returns the local cluster if there is one, the RPC addresses and the path of the genesis snapshot.
+/// What the benchmark controls and observes of the network under test.
+struct RunningTarget {
+    cluster: Option<LocalCluster>,
+    site_network: Option<SiteNetwork>,
+    monitoring_addresses: Vec<String>,
+}
+
+/// Also returns the RPC addresses and the path of the genesis snapshot.
 fn open_target(
     target: &Target,
     state: InitialState,
-) -> anyhow::Result<(Option<LocalCluster>, Vec<String>, Option<PathBuf>)> {
+) -> anyhow::Result<(RunningTarget, Vec<String>, Option<PathBuf>)> {
     match target {
-        Target::Local { program, network, .. } => {
+        Target::Local { program, network, sites, .. } => {
             let description =
                 format!("Building the genesis and starting {} validators", network.validators_per_host);
-            let cluster = run_step(&description, || {
-                LocalCluster::start(program, TestNetwork { state, ..*network.clone() })
+            let (cluster, site_network) = run_step(&description, || {
+                let mut cluster = LocalCluster::create(program, TestNetwork { state, ..*network.clone() })?;
+                let connect_sites = |sites| SiteNetwork::connect_cluster(sites, &mut cluster);
+                let site_network = sites.clone().map(connect_sites).transpose()?;
+                cluster.start_stopped()?;
+                cluster.wait_until_ready()?;
+                Ok((cluster, site_network))
             })?;
             let (addresses, snapshot_path) =
                 (cluster.list_rpc_addresses(), cluster.get_directory().get_snapshot_path());
-            Ok((Some(cluster), addresses, Some(snapshot_path)))
+            let listeners =
+                (0..addresses.len()).filter_map(|index| cluster.get_config(index).monitoring_listen);
+            let monitoring_addresses = listeners.map(|address| address.to_string()).collect();
+            Ok((
+                RunningTarget { cluster: Some(cluster), site_network, monitoring_addresses },
+                addresses,
+                Some(snapshot_path),
+            ))
         }
-        Target::Remote { addresses, snapshot_path, .. } => {
-            Ok((None, addresses.clone(), snapshot_path.clone()))
+        Target::Remote { addresses, monitoring_addresses, snapshot_path, .. } => {
+            let running = RunningTarget {
+                cluster: None,
+                site_network: None,
+                monitoring_addresses: monitoring_addresses.clone(),
+            };
+            Ok((running, addresses.clone(), snapshot_path.clone()))
         }
     }
 }
@@ -262,21 +307,19 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
 fn sign_workload(
     runtime: &Runtime,
     addresses: &[String],
-    endpoint_count: usize,
+    plan: &SenderPlan,
     context: &SigningContext,
     operations: impl Iterator<Item = Operation>,
     shard: Option<Shard>,
-    settings: LoadSettings,
 ) -> anyhow::Result<(Vec<SenderRecord>, u64)> {
-    let thread_count = settings.sender_thread_count.clamp(1, addresses.len());
-    let mut groups = vec![Vec::new(); thread_count];
+    let mut groups = vec![Vec::new(); plan.addresses.len()];
     let mut is_sender = vec![false; context.layout.wallet_count as usize];
     let mut duration_us = 0;
     for operation in operations {
         duration_us = operation.time_us + 1;
         if shard.unwrap_or(Shard::WHOLE).contains(operation.wallet) {
             is_sender[operation.wallet.to_index()] = true;
-            groups[select_index(operation.wallet, Purpose::Home, addresses.len()) % thread_count]
+            groups[plan.thread_indexes[select_index(operation.wallet, Purpose::Home, addresses.len())]]
                 .push(operation);
         }
     }
@@ -291,7 +334,7 @@ fn sign_workload(
     let sign_group = |operations: Vec<Operation>| {
         Ok(SenderRecord::new(
             Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?),
-            endpoint_count,
+            plan.thread_indexes.len(),
         ))
     };
     Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
@@ -331,6 +374,48 @@ fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Instant> {
     Ok(start_time)
 }
 
+struct TimedPhase {
+    record: LoadRecord,
+    faults: Vec<FaultReport>,
+    /// The validators' counters and the errors of the emulated delays, after the warm-up.
+    environment: Measurements,
+}
+
+/// Measures from the end of the warm-up until `stop_signal` closes.
+fn measure_environment(
+    context: &LoadContext,
+    monitoring_addresses: &[String],
+    site_network: Option<&SiteNetwork>,
+    stop_signal: std::sync::mpsc::Receiver<()>,
+) -> Measurements {
+    // The scrape ends before the first measured transaction is due.
+    let start_time = context.start_time + Duration::from_secs(context.settings.warmup_seconds);
+    std::thread::sleep(start_time.saturating_duration_since(Instant::now() + CONNECT_LEAD_TIME / 2));
+    let first_scrapes = scrape_validators(monitoring_addresses);
+    site_network.map(SiteNetwork::take_lag);
+    let _ = stop_signal.recv();
+    let (emulation_lag, mut counters) =
+        (site_network.map(SiteNetwork::take_lag).unwrap_or_default(), BTreeMap::new());
+    for (index, scrapes) in first_scrapes.into_iter().zip(scrape_validators(monitoring_addresses)).enumerate()
+    {
+        match scrapes {
+            (Ok(before), Ok(after)) => {
+                counters.insert(
+                    context.addresses[index].clone(),
+                    CounterIncreases::from_scrapes(&before, &after),
+                );
+            }
+            (Err(error), _) | (_, Err(error)) => {
+                eprintln!(
+                    "warning: the breakdown omits the metrics at {}: {error}",
+                    monitoring_addresses[index]
+                )
+            }
+        }
+    }
+    Measurements { emulation_lag, counters, ..Measurements::default() }
+}
+
 #[cfg_attr(not(feature = "fault-injection"), allow(unused_variables, reason = "only faults use the cluster"))]
 fn run_timed_phase(
     runtime: &Runtime,
@@ -338,8 +423,10 @@ fn run_timed_phase(
     records: Vec<SenderRecord>,
     live_checker: Option<&mut Checker>,
     target: &Target,
-    cluster: Option<&mut LocalCluster>,
-) -> anyhow::Result<(LoadRecord, Vec<FaultReport>)> {
+    RunningTarget { cluster, site_network, monitoring_addresses }: &mut RunningTarget,
+) -> anyhow::Result<TimedPhase> {
+    let (site_network, (stop_sender, stop_signal)) =
+        (site_network.as_ref(), std::sync::mpsc::sync_channel(0));
     let is_finished = &AtomicBool::new(false);
     std::thread::scope(|scope| {
         if let Some(checker) = live_checker {
@@ -353,27 +440,31 @@ fn run_timed_phase(
             });
         }
         #[cfg(feature = "fault-injection")]
-        let injector = cluster.map(|cluster| {
+        let injector = cluster.as_mut().map(|cluster| {
             let Target::Local { faults, .. } = target else {
                 unreachable!("only a local target has a cluster")
             };
             let context = context.clone();
             scope.spawn(move || {
                 faults
-                    .run_schedule(runtime.handle(), cluster, &context, is_finished)
+                    .run_schedule(runtime.handle(), cluster, site_network, &context, is_finished)
                     .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
             })
         });
+        let observer =
+            scope.spawn(|| measure_environment(&context, monitoring_addresses, site_network, stop_signal));
         let record = run_load(runtime.handle(), context.clone(), records);
+        drop(stop_sender);
+        let environment = observer.join().expect("the observing thread does not panic");
         is_finished.store(true, Ordering::Relaxed);
         let record = record?;
         #[cfg(feature = "fault-injection")]
         if let Some(injector) = injector {
             let mut reports = injector.join().expect("the fault thread does not panic")?;
             crate::faults::add_resume_times(&mut reports, &record, context.duration_us);
-            return Ok((record, reports));
+            return Ok(TimedPhase { record, faults: reports, environment });
         }
-        Ok((record, Vec::new()))
+        Ok(TimedPhase { record, faults: Vec::new(), environment })
     })
 }
 

@@ -75,6 +75,38 @@ fn local_benchmark_reports_every_documented_field() {
     assert_eq!((&report["check"]["validators"], &report["reads"]["submitted"]), (&4.into(), &80.into()));
 }
 
+/// Returns a directory with a `sites.json` of four sites, which are 40 ms apart.
+fn create_sites_directory() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let sites = r#"{"sites": ["a", "b", "c", "d"],
+        "round_trip_ms": [[2, 40, 40, 40], [40, 2, 40, 40], [40, 40, 2, 40], [40, 40, 40, 2]]}"#;
+    std::fs::write(directory.path().join("sites.json"), sites).unwrap();
+    directory
+}
+
+#[test]
+fn sites_delay_the_validators_and_the_report_shows_where_the_time_went() {
+    let directory = create_sites_directory();
+    let report =
+        run_successfully(directory.path(), &format!("bench --local 4 {SMALL_LOAD} --sites sites.json"));
+    assert_complete_and_checked(&report);
+    // No confirmation takes fewer than three hops of 20 ms, however fast the machine is.
+    for site in ["a", "b", "c", "d"] {
+        assert!(report["confirm_ms_by_site"][site]["p50"].as_f64().unwrap() > 60.0, "{report}");
+    }
+    let breakdown = &report["breakdown"];
+    let [mean_ms, slowest_ms] = ["all", "slowest"].map(|group| breakdown[group]["mean_ms"].as_f64().unwrap());
+    assert!(60.0 < mean_ms && mean_ms <= slowest_ms, "{breakdown}");
+    let hosts = breakdown["by_validator"].as_object().unwrap().values();
+    assert_eq!(
+        hosts.filter(|host| host["thread_run_percent"]["consensus"].is_f64()).count(),
+        4,
+        "{breakdown}"
+    );
+    let expected = "sites.json: sites has 4 names, expected 1 to 3 for 3 validators";
+    assert_failure(directory.path(), "bench --local 3 --sites sites.json", expected);
+}
+
 #[test]
 fn trace_runs_and_a_malformed_line_stops_the_command() {
     let directory = tempfile::tempdir().unwrap();
@@ -242,6 +274,21 @@ mod faults {
             assert_complete_and_checked(&report);
             assert!(report["faults"][0]["resume_ms"].is_f64(), "{report}");
         }
+    }
+
+    #[test]
+    fn wide_area_faults_lose_no_transaction() {
+        let faults = "--fault site-loss:0 --fault packet-loss:1 --fault starve:1 --fault slow-fsync:20 --fault-at-ms 0";
+        let arguments = format!("bench --local 4 {SMALL_LOAD} --sites sites.json {faults}");
+        let report = run_successfully(create_sites_directory().path(), &arguments);
+        assert_complete_and_checked(&report);
+        assert!(
+            report["failovers"].as_u64().unwrap() > 0 && report["faults"][0]["ready_ms"].is_f64(),
+            "{report}"
+        );
+        let hosts = report["breakdown"]["by_validator"].as_object().unwrap().values();
+        let has_slow_fsync = |host: &&Value| host["block_stage_ms"]["log_write"].as_f64().unwrap() > 5.0;
+        assert_eq!(hosts.filter(has_slow_fsync).count(), 3, "{report}");
     }
 
     #[test]

@@ -118,6 +118,22 @@ impl LocalCluster {
         Ok(self.validators.len() - 1)
     }
 
+    /// Makes a validator dial the genesis validators at `addresses`, from its next start on.
+    pub fn set_peer_addresses(&mut self, index: usize, addresses: &[String]) -> anyhow::Result<()> {
+        let Validator { directory_index, config, .. } = &mut self.validators[index];
+        config.peers_file = self.directory.get_validator_path(*directory_index).join("peers.json");
+        crate::directory::write_json(&config.peers_file, &addresses)?;
+        let config_path = self.directory.get_config_path(*directory_index);
+        let mut table: toml::Table = fs::read_to_string(&config_path)?.parse()?;
+        table.insert("peers_file".into(), "peers.json".into());
+        Ok(fs::write(config_path, table.to_string())?)
+    }
+
+    /// Whether a validator is stopped by [`Self::pause_validator`].
+    pub fn is_paused(&self, index: usize) -> bool {
+        self.validators[index].is_paused
+    }
+
     /// Whether [`Self::take_exit_status`] has seen a validator exit because it left the validator set.
     pub fn is_retired(&self, index: usize) -> bool {
         self.validators[index].is_retired

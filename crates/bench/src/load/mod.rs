@@ -26,6 +26,7 @@ pub(crate) use self::monitor::{ValidatorRecord, ValidatorUsage};
 use self::progress::ProgressClock;
 pub(crate) use self::reads::ReadRecord;
 pub(crate) use self::record::SenderRecord;
+use crate::sites::SiteNetwork;
 
 /// Each default is the longer of a number of milliseconds and a number of slots.
 const DEFAULT_TIMEOUT: (u64, u64) = (10_000, 128);
@@ -65,6 +66,36 @@ impl LoadSettings {
     }
 }
 
+/// Which thread sends each validator's wallets, and how that thread reaches the validators.
+pub(crate) struct SenderPlan {
+    /// Indexed by the endpoint.
+    pub thread_indexes: Vec<usize>,
+    /// Per thread, the address of every endpoint.
+    pub addresses: Vec<Vec<String>>,
+}
+
+impl SenderPlan {
+    /// Distributes `addresses` over `thread_count` threads, or over `home_count` if that is lower.
+    pub fn new(addresses: &[String], home_count: usize, thread_count: usize) -> Self {
+        let thread_count = thread_count.clamp(1, home_count);
+        Self {
+            thread_indexes: (0..addresses.len()).map(|endpoint| endpoint % thread_count).collect(),
+            addresses: vec![addresses.to_vec(); thread_count],
+        }
+    }
+
+    /// Gives each site one thread, so that a wallet that fails over to another site has the round trip to it.
+    pub fn from_sites(network: &SiteNetwork, home_count: usize) -> Self {
+        let site_indexes = 0..network.sites.list_names().len();
+        Self {
+            thread_indexes: (0..home_count)
+                .map(|endpoint| network.sites.get_site(endpoint, home_count))
+                .collect(),
+            addresses: site_indexes.map(|site| network.list_rpc_addresses(site).to_vec()).collect(),
+        }
+    }
+}
+
 /// What the tasks of the timed phase share.
 pub(crate) struct LoadContext {
     pub settings: LoadSettings,
@@ -72,6 +103,7 @@ pub(crate) struct LoadContext {
     pub addresses: Vec<String>,
     /// The addresses from this index on are those of replacements.
     pub home_count: usize,
+    pub plan: SenderPlan,
     pub layout: StateLayout,
     pub start_time: Instant,
     pub duration_us: u64,
@@ -94,8 +126,7 @@ pub(crate) struct LoadRecord {
     pub validators: Vec<ValidatorRecord>,
 }
 
-/// Sends the schedule of each of `records` from its own thread. Schedule `i` holds the wallets whose home endpoint is `i`
-/// modulo the number of schedules.
+/// Sends the schedule of each of `records` from its own thread. They are in the order of the [`SenderPlan`]'s threads.
 pub(crate) fn run_load(
     runtime: &Handle,
     context: Arc<LoadContext>,
@@ -112,12 +143,11 @@ pub(crate) fn run_load(
     let readers: Vec<_> = (endpoints.take(context.home_count).filter(|_| context.settings.read_rate > 0))
         .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
         .collect();
-    let thread_count = records.len();
     let spawn_sender = |(thread_index, record)| {
         let (context, ticks) = (context.clone(), ticks.clone());
-        std::thread::Builder::new().name(format!("sender-{thread_index}")).spawn(move || {
-            sender::run_sender(context, record, |endpoint| endpoint % thread_count == thread_index, ticks)
-        })
+        std::thread::Builder::new()
+            .name(format!("sender-{thread_index}"))
+            .spawn(move || sender::run_sender(context, record, thread_index, ticks))
     };
     let senders = records.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
     drop(ticks);

@@ -59,7 +59,7 @@ pub(super) async fn run_reader(
     let read_count = (context.duration_us * rate).div_ceil(SECOND_US);
     let reader = Reader {
         context: &context,
-        address: &context.addresses[endpoint],
+        address: &context.plan.addresses[context.plan.thread_indexes[endpoint]][endpoint],
         measured_indexes: (context.settings.warmup_seconds * rate).min(read_count)..read_count,
         state: Mutex::default(),
     };

@@ -23,18 +23,19 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
 struct Sender {
     context: Arc<LoadContext>,
+    thread_index: usize,
     schedule: Arc<Schedule>,
     dispatcher: RefCell<Dispatcher>,
     /// Per endpoint, signals that its outbox is not empty.
     outbox_signals: Vec<Notify>,
 }
 
-/// Sends the schedule of `record` and returns once it has finished. Endpoints for which `is_home` is false are connected
+/// Sends the schedule of `record` and returns once it has finished. The endpoints of other threads are connected
 /// only after a failover.
 pub(super) fn run_sender(
     context: Arc<LoadContext>,
     record: SenderRecord,
-    is_home: impl Fn(usize) -> bool,
+    thread_index: usize,
     mut ticks: watch::Receiver<()>,
 ) -> std::io::Result<SenderRecord> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -42,10 +43,15 @@ pub(super) fn run_sender(
     let endpoint_count = context.addresses.len();
     let dispatcher = Dispatcher::new(record, context.home_count, context.timeouts, context.progress.clone());
     let outbox_signals = (0..endpoint_count).map(|_| Notify::new()).collect();
-    let sender = Rc::new(Sender { context, schedule, dispatcher: dispatcher.into(), outbox_signals });
+    let sender =
+        Rc::new(Sender { context, thread_index, schedule, dispatcher: dispatcher.into(), outbox_signals });
     let tasks = LocalSet::new();
     for endpoint in 0..endpoint_count {
-        tasks.spawn_local(sender.clone().maintain_connection(endpoint, is_home(endpoint)));
+        tasks.spawn_local(
+            sender
+                .clone()
+                .maintain_connection(endpoint, sender.context.plan.thread_indexes[endpoint] == thread_index),
+        );
     }
     runtime
         .block_on(tasks.run_until(async { while ticks.changed().await.is_ok() && sender.handle_tick() {} }));
@@ -75,14 +81,15 @@ impl Sender {
             let Err(error) = self.run_connection(endpoint).await;
             let now_us = self.context.get_time_us();
             if self.dispatcher.borrow_mut().handle_failure(endpoint, now_us) && is_home {
-                eprintln!("{:.3} s: {error}", now_us as f64 / 1e6);
+                eprintln!("{:.3} s: validator {endpoint}: {error}", now_us as f64 / 1e6);
             }
             tokio::time::sleep(RECONNECT_DELAY).await;
         }
     }
 
     async fn run_connection(&self, endpoint: usize) -> anyhow::Result<Infallible> {
-        let (mut writer, mut reader) = open_stream(&self.context.addresses[endpoint]).await?;
+        let (mut writer, mut reader) =
+            open_stream(&self.context.plan.addresses[self.thread_index][endpoint]).await?;
         writer.set_early_outcomes(self.context.settings.early_outcomes);
         let sequences = RefCell::new(SequenceTable::default());
         let write_batches = async {

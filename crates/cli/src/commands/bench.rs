@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use mesa_bench::{
-    Benchmark, CheckMode, HeavyClient, LoadSettings, Operation, Report, Shard, Target, Workload, WorkloadName,
+    Benchmark, CheckMode, HeavyClient, LoadSettings, Operation, Report, Shard, SiteMap, Target, Workload,
+    WorkloadName,
 };
 use mesa_testnet::{InitialState, StateLayout};
 
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// addresses, in the same order.
     #[arg(long, value_name = "URL", num_args = 1.., value_delimiter = ',', conflicts_with = "local")]
     replacement_rpc: Vec<String>,
+    /// The monitoring addresses of the --rpc validators, in the same order. The report then shows where the time went.
+    #[arg(long, value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',', conflicts_with_all = ["local", "write_trace"])]
+    monitoring: Vec<String>,
     /// Writes the workload as a trace and sends nothing.
     #[arg(long, value_name = "FILE", conflicts_with = "trace")]
     write_trace: Option<PathBuf>,
@@ -101,12 +105,20 @@ pub struct Arguments {
 
     #[command(flatten, next_help_heading = "Local cluster")]
     overrides: OverrideArguments,
+    /// Divides the validators and their clients among the sites of this JSON file, and delays their traffic by its round
+    /// trips. Example: {"sites": ["paris", "milan"], "round_trip_ms": [[2, 21], [21, 2]]}
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rpc", "write_trace", "sender_threads"])]
+    sites: Option<PathBuf>,
+    /// The mesa binary that the validators run, such as an earlier release [default: this one].
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rpc", "write_trace"])]
+    validator_program: Option<PathBuf>,
     /// Saves the validators' logs in this directory.
     #[arg(long = "log-dir", value_name = "DIR", conflicts_with = "rpc")]
     log_directory: Option<PathBuf>,
     /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
     /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT, invalid-proofs:COUNT,
-    /// withhold-lane:COUNT, equivocate-lane:COUNT, flood-lane:COUNT or replace-validator:COUNT. May be repeated.
+    /// withhold-lane:COUNT, equivocate-lane:COUNT, flood-lane:COUNT, replace-validator:COUNT, starve:COUNT,
+    /// slow-fsync:MS, or with --sites, site-loss:INDEX and packet-loss:PERCENT. May be repeated.
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
     fault: Vec<mesa_bench::faults::Fault>,
@@ -114,6 +126,10 @@ pub struct Arguments {
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "MS", requires = "fault")]
     fault_at_ms: Option<u64>,
+    /// How long site-loss, packet-loss, starve and slow-fsync last [default: the rest of the load].
+    #[cfg(feature = "fault-injection")]
+    #[arg(long, value_name = "MS", requires = "fault")]
+    fault_duration_ms: Option<u64>,
     /// Repeats an in-process fault after this many transactions.
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "COUNT", requires = "fault")]
@@ -216,23 +232,35 @@ fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
             actual <= limit,
             "--replacement-rpc has {actual} addresses, expected at most the {limit} of --rpc"
         );
+        let actual = arguments.monitoring.len();
+        ensure!(
+            [0, limit].contains(&actual),
+            "--monitoring has {actual} addresses, expected the {limit} of --rpc"
+        );
         return Ok(Target::Remote {
+            monitoring_addresses: arguments.monitoring.clone(),
             replacement_addresses: arguments.replacement_rpc.clone(),
             addresses: arguments.rpc.clone(),
             snapshot_path: arguments.genesis_snapshot.clone(),
         });
     };
+    let sites = arguments.sites.as_ref().map(|path| SiteMap::read_file(path, validator_count)).transpose()?;
     #[cfg(feature = "fault-injection")]
     let faults = mesa_bench::faults::FaultPlan {
         faults: arguments.fault.clone(),
         start_offset: arguments.fault_at_ms.map(Duration::from_millis),
+        duration: arguments.fault_duration_ms.map(Duration::from_millis),
         repeat_interval_transactions: arguments.fault_repeat,
     };
     #[cfg(feature = "fault-injection")]
-    faults.validate_counts(validator_count)?;
+    faults.validate_faults(validator_count, sites.as_ref())?;
     mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
-        program: std::env::current_exe()?,
+        program: arguments
+            .validator_program
+            .as_ref()
+            .map_or_else(std::env::current_exe, std::path::absolute)?,
+        sites,
         network: Box::new(arguments.overrides.build_network(validator_count)?),
         log_directory: arguments.log_directory.clone(),
         #[cfg(feature = "fault-injection")]

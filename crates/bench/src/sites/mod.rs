@@ -1,0 +1,172 @@
+//! Emulates the network between sites on the loopback interface.
+//!
+//! Each site reaches each target through a port of its own, behind which a relay thread delays the bytes. Validators and
+//! clients only get other addresses, so any build of the validator runs unchanged.
+
+mod relay;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+
+use anyhow::Context;
+use mesa_emulation::SiteMap;
+use mesa_testnet::LocalCluster;
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use self::relay::{Relay, RelayControl, Route};
+use crate::histogram::LatencyHistogram;
+
+const CORES_PER_RELAY_THREAD: usize = 4;
+
+struct RelayThread {
+    handle: JoinHandle<io::Result<()>>,
+    lag: Arc<Mutex<LatencyHistogram>>,
+}
+
+/// Dropping it closes every connection.
+pub(crate) struct SiteNetwork {
+    pub sites: SiteMap,
+    /// Per site, the address of each target. For a cluster, the RPC ports precede the peer ports.
+    addresses: Vec<Vec<String>>,
+    control: Arc<RelayControl>,
+    threads: Vec<RelayThread>,
+}
+
+impl SiteNetwork {
+    /// Starts the relay threads, and configures the stopped validators of `cluster` to reach each other through them.
+    pub fn connect_cluster(sites: SiteMap, cluster: &mut LocalCluster) -> anyhow::Result<Self> {
+        let count = cluster.get_validator_count();
+        let configs = (0..count).map(|index| cluster.get_config(index));
+        let rpc_addresses = configs.clone().map(|config| config.rpc_listen);
+        let targets = Vec::from_iter(rpc_addresses.chain(configs.map(|config| config.peer_listen)));
+        let network = Self::start_relays(sites, &targets).context("cannot start the emulated network")?;
+        for index in 0..count {
+            cluster.set_peer_addresses(
+                index,
+                &network.addresses[network.sites.get_site(index, count)][count..],
+            )?;
+        }
+        Ok(network)
+    }
+
+    fn start_relays(sites: SiteMap, targets: &[SocketAddr]) -> io::Result<Self> {
+        // A pair of validators takes up to four descriptors, so 40 exceed the usual soft limit of 1,024.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_RELAY_THREAD);
+        let mut routes = Vec::from_iter((0..thread_count.min(targets.len())).map(|_| Vec::new()));
+        let mut addresses = vec![Vec::new(); sites.list_names().len()];
+        for (site, addresses) in addresses.iter_mut().enumerate() {
+            for (index, target) in targets.iter().enumerate() {
+                let listener = mio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+                addresses.push(listener.local_addr()?.to_string());
+                let (validator_count, thread_index) = (targets.len() / 2, (site + index) % routes.len());
+                let round_trip =
+                    sites.get_round_trip(site, sites.get_site(index % validator_count, validator_count));
+                routes[thread_index].push(Route { listener, target: *target, round_trip });
+            }
+        }
+        let mut network = Self { sites, addresses, control: Arc::default(), threads: Vec::new() };
+        for (index, routes) in routes.into_iter().enumerate() {
+            let (relay, control, lag) = (Relay::new(routes)?, network.control.clone(), Arc::default());
+            let thread_lag = Arc::clone(&lag);
+            let handle = std::thread::Builder::new().name(format!("relay-{index}")).spawn(|| {
+                relay.run_event_loop(control, thread_lag).inspect_err(|error| {
+                    eprintln!("the run will fail, because the emulated network has failed: {error}")
+                })
+            })?;
+            network.threads.push(RelayThread { handle, lag });
+        }
+        Ok(network)
+    }
+
+    /// Lists the addresses at which the clients of `site` reach each validator.
+    pub fn list_rpc_addresses(&self, site: usize) -> &[String] {
+        &self.addresses[site][..self.addresses[site].len() / 2]
+    }
+
+    /// Makes every connection lose each packet with `probability`.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn set_packet_loss(&self, probability: f64) {
+        self.control.loss_probability.store(probability.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Returns the largest possible error of each delay since the previous call.
+    pub fn take_lag(&self) -> LatencyHistogram {
+        let mut total = LatencyHistogram::default();
+        for thread in &self.threads {
+            let lag = std::mem::take(&mut *thread.lag.lock());
+            total.merge_histogram(&lag);
+        }
+        total
+    }
+
+    /// Closes every connection, and returns the first error of a relay thread.
+    pub fn stop_relays(&mut self) -> anyhow::Result<()> {
+        self.control.is_stopped.store(true, Ordering::Relaxed);
+        let join_thread = |thread: RelayThread| thread.handle.join().expect("a relay thread does not panic");
+        self.threads.drain(..).try_for_each(join_thread).context("the emulated network failed")
+    }
+}
+
+impl Drop for SiteNetwork {
+    fn drop(&mut self) {
+        self.control.is_stopped.store(true, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+
+    /// Returns the two ends of a connection from the first of two sites to the second.
+    fn open_connection() -> (SiteNetwork, TcpStream, TcpStream) {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let sites = SiteMap::new_uniform(2, Duration::ZERO, ROUND_TRIP);
+        let network = SiteNetwork::start_relays(sites, &[listener.local_addr().unwrap(); 4]).unwrap();
+        let client = TcpStream::connect(&network.list_rpc_addresses(0)[1]).unwrap();
+        (network, client, listener.accept().unwrap().0)
+    }
+
+    #[test]
+    fn a_reply_takes_the_round_trip_less_the_reported_lag() {
+        let (network, mut client, mut server) = open_connection();
+        let start_time = Instant::now();
+        for _ in 0..10 {
+            client.write_all(&[1]).and_then(|()| server.read_exact(&mut [0])).unwrap();
+            server.write_all(&[2]).and_then(|()| client.read_exact(&mut [0])).unwrap();
+        }
+        let (elapsed, lags) = (start_time.elapsed(), Vec::<(u64, u64)>::from(network.take_lag()));
+        assert_eq!(lags.iter().map(|(_, count)| count).sum::<u64>(), 20);
+        let total_lag = Duration::from_micros(lags.iter().map(|(lag_us, count)| lag_us * count).sum());
+        assert!(elapsed + total_lag >= 10 * ROUND_TRIP, "{elapsed:?} with a lag of {total_lag:?}");
+    }
+
+    #[test]
+    fn a_stream_beyond_the_queue_limit_arrives_whole_under_loss_and_then_ends() {
+        let (mut network, mut client, mut server) = open_connection();
+        network.set_packet_loss(0.000_5);
+        let expected = Vec::from_iter((0..3_000_000_u32).flat_map(u32::to_le_bytes));
+        let mut actual = Vec::new();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                client.write_all(&expected).and_then(|()| client.shutdown(Shutdown::Write)).unwrap()
+            });
+            server.read_to_end(&mut actual).unwrap();
+        });
+        assert!(actual == expected);
+        drop(server);
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        network.stop_relays().unwrap();
+    }
+}
