@@ -1,6 +1,6 @@
 //! When the writes to one direction of a TCP connection reach the receiving program.
 //!
-//! The model follows Linux's defaults: RACK and tail loss probes (RFC 8985) detect a loss, and the congestion window
+//! The model follows Linux with CUBIC: RACK and tail loss probes (RFC 8985) detect a loss, and the congestion window
 //! behaves as in CUBIC's Reno-friendly region (RFC 9438). No acknowledgement is lost, and bandwidth is unlimited.
 
 use std::collections::VecDeque;
@@ -64,6 +64,10 @@ pub struct TcpLink<T> {
     send_times: VecDeque<Duration>,
     /// Infinite until the first loss.
     window_segments: f64,
+    /// The window grows until then, because it has been full.
+    growth_end_time: Duration,
+    /// The unused length of the last segment, which later writes fill while it waits for the window.
+    unused_segment_bytes: usize,
     /// A loss before this time does not reduce the window again.
     recovery_end_time: Duration,
 }
@@ -78,6 +82,8 @@ impl<T> TcpLink<T> {
             undetected_losses: VecDeque::new(),
             send_times: VecDeque::new(),
             window_segments: f64::INFINITY,
+            growth_end_time: Duration::ZERO,
+            unused_segment_bytes: 0,
             recovery_end_time: Duration::ZERO,
         }
     }
@@ -96,9 +102,13 @@ impl<T> TcpLink<T> {
             self.window_segments = f64::INFINITY;
             return self.detect_losses(now);
         }
-        for _ in 0..byte_count.div_ceil(loss.segment_bytes) {
+        let is_waiting = self.send_times.back().is_some_and(|time| *time > now);
+        let mut capacity_bytes = if is_waiting { self.unused_segment_bytes } else { 0 };
+        while capacity_bytes < byte_count {
+            capacity_bytes += loss.segment_bytes;
             self.send_segment(now, || random.random_bool(loss.probability));
         }
+        self.unused_segment_bytes = capacity_bytes - byte_count;
     }
 
     /// Sends a segment of the last write. `draw_loss` decides whether a transmission is lost.
@@ -151,6 +161,9 @@ impl<T> TcpLink<T> {
         }
         self.send_times.push_back(send_time);
         if self.send_times.len() as f64 >= self.window_segments {
+            self.growth_end_time = send_time + self.round_trip;
+        }
+        if send_time <= self.growth_end_time {
             self.window_segments += WINDOW_INCREASE_SEGMENTS / self.window_segments;
         }
         send_time
