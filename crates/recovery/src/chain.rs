@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_consensus::EvidenceVerifier;
-use mesa_storage::salvage::{SalvagedItem, lock_for_reading, salvage_snapshots};
+use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
 use mesa_types::{BlockId, Genesis, ScheduledSet, Slot};
 
@@ -79,7 +79,14 @@ pub(crate) fn lock_source(path: &Path) -> Result<Option<File>> {
         "source {} is not a data directory: it has no log/, history/ or snapshots/",
         path.display()
     );
-    lock_for_reading(path).context("stop every node whose data directory is a source")
+    let lock = match File::open(path.join("lock")) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        result => result.with_context(|| format!("cannot open the lock of source {}", path.display()))?,
+    };
+    lock.try_lock_shared().with_context(|| {
+        format!("cannot lock {}; stop every node whose data directory is a source", path.display())
+    })?;
+    Ok(Some(lock))
 }
 
 pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>) -> Result<RecoveredChain> {

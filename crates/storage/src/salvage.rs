@@ -1,13 +1,12 @@
 //! Reads whatever a data directory still holds, and writes nothing. No item is verified beyond its checksum, and a
 //! damaged payload can imitate a record, so the caller must link the items by their hashes.
 
-use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use mesa_types::{BlockHeader, BlockResult, ChainId, Confirmation};
 
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata, NamedFile};
 use crate::{ChainPosition, SnapshotHeader, SnapshotSidecar};
 
@@ -73,16 +72,6 @@ pub(crate) fn skip_damage<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_damage() => Ok(None),
         result => result.map(Some),
-    }
-}
-
-/// Keeps any node from opening the data directory at `path` while the result exists. Other readers are not excluded.
-pub fn lock_for_reading(path: &Path) -> Result<Option<File>> {
-    let Some(lock) = skip_damage(NamedFile::open(&path.join("lock")))? else { return Ok(None) };
-    match lock.file.try_lock_shared() {
-        Ok(()) => Ok(Some(lock.file)),
-        Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.to_owned() }),
-        Err(TryLockError::Error(error)) => Err(error).add_context("lock", &lock.path),
     }
 }
 
