@@ -11,6 +11,6 @@
 
 ## Open
 
-- **Replays.** A lane is credited for each entry whose nonce the chain consumes, whichever lane carried it. The chain's rate bounds the gain. Test: `known_issue_a_replay_raises_the_limit_of_its_lane`.
+- **Replays.** A lane is credited for each entry whose nonce the chain consumes, whichever lane carried it. The chain's rate bounds the gain. Test: `replays_raise_the_limit_of_a_lane_by_no_more_than_the_blocks_hold`.
   Not crediting a copy that arrives after its block would pass that test and gain nothing, because a copier that forwards at once earns the same. Crediting only the first or the packed copy lets it take an honest lane's credit, and so have that lane's batches dropped.
-- **Holds.** A wallet's first 32 holds cost `min_fee` each, so about 57,000 wallets fill half of the table. No rule tells them from users. Test: `known_issue_many_wallets_fill_half_of_the_table_at_the_minimum_fee`.
+- **Holds.** A wallet's first 32 holds cost `min_fee` each, so about 57,000 wallets fill half of the table. No rule tells them from users. Test: `min_fee_buys_32_holds_of_the_longest_lifetime_and_a_half_full_table_leaves_16_per_account`.

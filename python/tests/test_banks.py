@@ -129,3 +129,21 @@ async def test_capture_copies_a_reference_that_is_not_text(
         reference
         in require_applied(await bob.execute_instruction(await client.build_capture(hold, 70))).transaction
     )
+
+
+async def test_one_transaction_freezes_an_account_and_its_deposits(cluster: Cluster, client: Client) -> None:
+    operator, asset, account = await Wallet.open(client, cluster.read_key("operator")), 3, 12
+    setup = [
+        instructions.create_freezable_asset(0, 2, "CHF"),
+        instructions.open_account(0, asset),
+        instructions.mint(asset, account, 10),
+    ]
+    for market in (1, 2):
+        setup += [
+            instructions.create_market(asset, 0, 1, 1),
+            instructions.deposit(market, account, 4),
+            instructions.place_order(market, instructions.Quote(1, "sell", 5, 4)),
+        ]
+    outcomes = await operator.execute_instructions([*setup, instructions.freeze_wallet(asset, account)])
+    names = [type(event).__name__ for event in require_applied(outcomes[-1]).receipt.events]
+    assert names == ["Fee", "AccountFrozen", *["SeatFrozen", "OrderCancelled"] * 2]

@@ -43,7 +43,16 @@ def test_vector_is_reproduced(vector: dict[str, Any]) -> None:
     cosigners = [*vector["cosigners"]]
     sponsor = cosigners.pop(0) if vector["is_sponsored"] else None
     body = TransactionBody(
-        wallet, nonce, expiry_slot, fee, fee_account, instruction, cosigners, sponsor=sponsor
+        wallet,
+        nonce,
+        expiry_slot,
+        fee,
+        fee_account,
+        instruction,
+        cosigners,
+        vector["salt"],
+        sponsor,
+        vector["salt"] is not None,
     )
     assert (body.encode().hex(), body.compute_id(chain_id)) == (vector["body"], vector["id"])
     transaction = body.attach_authorizations(

@@ -14,7 +14,7 @@ from mesa_client import InvalidResponseError, SignedTransaction, models
 from mesa_client.connection import decode_json
 from mesa_client.receipts import FINAL_CODE_NAMES, decode_receipt
 from mesa_client.record_checks import check_record, read_instruction
-from mesa_client.transactions import SPONSORED_VERSION
+from mesa_client.transactions import SPONSORED_VERSIONS
 
 CHAIN_ID = "07" * 32
 RECEIPT_HEADER_BYTES = 40
@@ -87,7 +87,7 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
                 signed, reference = SignedTransaction.decode(CHAIN_ID, entry), read_instruction(entry)[2]
                 decoded = decode_receipt(receipt)
                 assert b"".join(map(encode_event, decoded.events)) == receipt[RECEIPT_HEADER_BYTES:]
-                is_sponsored = entry[0] == SPONSORED_VERSION
+                is_sponsored = entry[0] in SPONSORED_VERSIONS
                 yield models.TransactionRecord(
                     0,
                     0,
@@ -106,7 +106,7 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
 
 
 @pytest.mark.parametrize(
-    "file_name", [f"execution-vectors{suffix}.json" for suffix in ("", "-2", "-3", "-4")]
+    "file_name", [f"execution-vectors{suffix}.json" for suffix in ("", "-2", "-3", "-4", "-5")]
 )
 def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
     alteration_count = 0

@@ -1,4 +1,4 @@
-"""Admission before and after the approval of rules version 4."""
+"""Admission before and after the approval of rules versions 4 and 5."""
 
 import asyncio
 import subprocess
@@ -17,19 +17,18 @@ MARKET = 0
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    name = "name=test under rules version 3"
-    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", name) as cluster:
+    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", "rules_version=3") as cluster:
         yield cluster
 
 
-async def activate_version_4(cluster: Cluster, wallet: Wallet) -> None:
+async def activate_version(version: int, cluster: Cluster, wallet: Wallet) -> None:
     def run_command(*arguments: str | Path) -> str:
         return subprocess.run([PROGRAM, *arguments], check=True, capture_output=True, text=True).stdout
 
     config = cluster.directory / "validator-0/config.toml"
-    await asyncio.to_thread(run_command, "admin", "--config", config, "approve-rules", "4")
+    await asyncio.to_thread(run_command, "admin", "--config", config, "approve-rules", str(version))
     async with asyncio.timeout(120):
-        while "version 4 is active" not in await asyncio.to_thread(
+        while f"version {version} is active" not in await asyncio.to_thread(
             run_command, "status", "--rpc", cluster.addresses[0]
         ):
             require_applied(await wallet.execute_instruction(instructions.noop()))
@@ -74,7 +73,7 @@ async def test_four_guardians_exit_without_fee_funds_from_version_4(
     require_applied(await alice.execute_instruction(instructions.deposit(MARKET, ALICE_USD, amount)))
     withdrawal = instructions.withdraw(MARKET, ALICE_USD, amount)
     assert get_refusal_name(await alice.execute_instruction(withdrawal)) == "fee_unaffordable"
-    await activate_version_4(cluster, bob)
+    await activate_version(4, cluster, bob)
     require_applied(await alice.execute_instruction(withdrawal))
 
 
@@ -86,5 +85,18 @@ async def test_a_trade_key_pays_two_fee_units_from_version_4(
     await trader.set_sponsor(cluster.read_key("carol"))
     quotes = instructions.replace_quotes(MARKET, [Quote(index, "buy", 100, 1) for index in range(32)])
     assert get_refusal_name(await trader.execute_instruction(quotes)) == "unauthorized_key"
-    await activate_version_4(cluster, alice)
+    await activate_version(4, cluster, alice)
     require_applied(await trader.execute_instruction(quotes))
+
+
+async def test_a_trade_key_is_revoked_before_and_after_version_5(
+    cluster: Cluster, client: Client, alice: Wallet, bob: Wallet
+) -> None:
+    for wallet in (alice, bob):
+        await open_trader(client, wallet)
+    grant = instructions.grant_trade_key(SigningKey.generate().public_key)
+    assert get_refusal_name(await alice.execute_instruction(grant)) == "malformed"
+    assert require_applied(await alice.revoke_trade_key()).nonce == 1
+    await activate_version(5, cluster, alice)
+    assert require_applied(await bob.revoke_trade_key()).nonce == models.FIRST_TRADE_NONCE
+    require_applied(await alice.execute_instruction(grant))

@@ -46,6 +46,9 @@ define_objects! {
         /// Only for account 0.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub catalog: Option<EncodedCatalog>,
+        /// Present if the account's wallet has a trade sequence.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub trade_sequence: Option<EncodedTradeSequence>,
     }
 
     /// A wallet record with its path in the wallet table.
@@ -72,6 +75,9 @@ define_objects! {
 
     /// Every asset and market, as the preimage of their roots in a proof's `state`.
     pub struct EncodedCatalog(#[serde(with = "Canonical")] pub CatalogOpening);
+
+    /// A trade sequence, its `u32` index, its path, its table's `u32` length, and the root of the holds' leaves.
+    pub struct EncodedTradeSequence(#[serde(with = "Canonical")] pub mesa_types::sequence::TradeSequenceProof);
 
     /// A receipt with its inclusion proof.
     pub struct ReceiptProofInfo {

@@ -2,7 +2,7 @@
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
 use mesa_types::state::{Account, Asset, Hold, Market, Order, Policy, Seat};
-use mesa_types::{AccountId, AssetId, ChainId, MarketId, PublicKey, Side, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, ChainId, FIRST_TRADE_NONCE, MarketId, PublicKey, Side, Slot, WalletId};
 
 use crate::encoding::{Decimal, decode_symbol};
 
@@ -41,8 +41,14 @@ define_objects! {
         pub id: WalletId,
         pub key: PublicKey,
         pub trade_key: Option<PublicKey>,
+        /// Whether the trade key signs trade nonces. Otherwise it shares `nonce`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_trade_key_granted: bool,
         /// The nonce of the wallet's next transaction.
         pub nonce: u64,
+        /// The next trade nonce. It is omitted while it is the first one, 2^52.
+        #[serde(default = "get_first_trade_nonce", skip_serializing_if = "is_first_trade_nonce")]
+        pub trade_nonce: u64,
         /// Ordered by asset.
         pub accounts: Vec<AccountInfo>,
         /// Present if the wallet has guardians.
@@ -170,7 +176,20 @@ impl AccountInfo {
     }
 }
 
+fn get_first_trade_nonce() -> u64 {
+    FIRST_TRADE_NONCE
+}
+
+fn is_first_trade_nonce(nonce: &u64) -> bool {
+    *nonce == FIRST_TRADE_NONCE
+}
+
 impl WalletInfo {
+    /// Returns the next trade nonce if `is_trade`, and otherwise the next wallet nonce.
+    pub fn get_nonce(&self, is_trade: bool) -> u64 {
+        if is_trade { self.trade_nonce } else { self.nonce }
+    }
+
     /// Returns the wallet's account in `asset`.
     pub fn find_account(&self, asset: AssetId) -> Option<&AccountInfo> {
         self.accounts.iter().find(|account| account.asset == asset)

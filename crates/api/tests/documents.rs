@@ -212,6 +212,12 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
             },
             json!({ "name": "place_expiring_order", "market": 5, "quote": bid_fields, "time_in_force": "post_only", "self_trade": "cancel_taking", "expiry_slot": 800 }),
         ),
+        (Instruction::GrantTradeKey { key }, json!({ "name": "grant_trade_key", "key": key })),
+        (Instruction::RevokeTradeKey { key }, json!({ "name": "revoke_trade_key", "key": key })),
+        (
+            Instruction::FreezeWallet { asset, account: to, is_frozen: true },
+            json!({ "name": "freeze_wallet", "asset": 2, "account": 7, "is_frozen": true }),
+        ),
     ]
 }
 
@@ -223,7 +229,9 @@ fn signing_vectors_match_the_encoder() {
         let envelope = Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(1500), fee: 1, fee_account: AccountId(3) };
         let cosigners = matches!(instruction, Instruction::Settle { .. }).then_some(WalletId(2));
         let mut body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
-        if matches!(body.instruction, Instruction::RecoverWallet { .. }) {
+        let client_fields = mesa_types::transaction::ClientFields { salt: 70_000, reserved_nonce_count: 0 };
+        body.client_fields = (body.get_min_rules_version() >= 5).then_some(client_fields);
+        if matches!(body.instruction, Instruction::RecoverWallet { .. } | Instruction::RevokeTradeKey { .. }) {
             body.envelope.fee_account = AccountId(6);
             body.add_sponsor(WalletId(2)).unwrap();
         }
@@ -231,6 +239,7 @@ fn signing_vectors_match_the_encoder() {
         json!({
             "wallet": 1, "nonce": nonce, "expiry_slot": 1500, "fee": "1", "fee_account": body.envelope.fee_account,
             "cosigners": body.cosigners.to_vec(), "is_sponsored": body.is_sponsored,
+            "salt": body.client_fields.map(|fields| fields.salt),
             "instruction": fields,
             "body": hex::encode(body.encode()),
             "id": id,

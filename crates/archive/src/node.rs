@@ -9,7 +9,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, SetProof, TransactionId, WalletId};
+use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
 use mesa_validator::node_parts::{collect_process_status, request_proof};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -53,8 +53,8 @@ impl Node for ArchiveNode {
         self.genesis_snapshot.read_balance(account)
     }
 
-    fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
-        self.genesis_snapshot.read_nonce(wallet)
+    fn read_genesis_nonce(&self, sequence: SequenceId) -> mesa_storage::Result<u64> {
+        self.genesis_snapshot.read_nonce(sequence)
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

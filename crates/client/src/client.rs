@@ -44,6 +44,11 @@ pub struct ClientOptions {
     pub outcome_timeout: Duration,
     /// The approximate time from signing a transaction to its expiry slot.
     pub transaction_lifetime: Duration,
+    /// Whether every transaction has version 3 or 4, whose salt and nonce reservation are fields. It is off because
+    /// clients from before rules version 5 cannot decode those: they cannot capture such a hold, show no counterparty,
+    /// and miss a reservation. Turn it on once the network runs that version and every reader is upgraded
+    /// (`journal/rules-version-5.md`). A transaction that needs that version anyway always has the fields.
+    pub uses_transaction_version_3: bool,
 }
 
 impl Default for ClientOptions {
@@ -56,6 +61,7 @@ impl Default for ClientOptions {
             retry_timeout: Duration::from_secs(15),
             outcome_timeout: Duration::from_secs(120),
             transaction_lifetime: Duration::from_secs(30),
+            uses_transaction_version_3: false,
         }
     }
 }

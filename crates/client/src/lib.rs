@@ -54,4 +54,4 @@ pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;
 pub use validator_change::{build_approval, check_change};
-pub use wallet::{Resolution, Wallet, add_salt};
+pub use wallet::{Resolution, Revocation, Wallet, add_salt};

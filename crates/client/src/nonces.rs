@@ -35,7 +35,7 @@ impl LiveTransaction {
     }
 }
 
-/// The nonces of one wallet, as this process knows them.
+/// The nonces of one sequence, as this process knows them.
 #[derive(Debug)]
 pub(crate) struct NonceTracker {
     /// Every nonce below this is reported as consumed.
@@ -71,18 +71,6 @@ impl NonceTracker {
 
     fn get_next_nonce(&self) -> u64 {
         self.live.last_key_value().map_or(self.first_unconsumed, |(nonce, _)| nonce.saturating_add(1))
-    }
-
-    /// Assigns one nonce, and leaves a gap of `skipped_count` below it. Pass the transaction to [`Self::record_id`].
-    pub(crate) fn assign_nonce_ahead(
-        &mut self,
-        skipped_count: u64,
-        expiry_slot: Slot,
-        storage_deadline: Instant,
-    ) -> u64 {
-        let nonce = self.get_next_nonce().saturating_add(skipped_count);
-        self.insert_unsigned(nonce, expiry_slot, storage_deadline);
-        nonce
     }
 
     /// Assigns the `count` nonces above every live transaction. Pass each transaction to [`Self::record_id`].

@@ -94,6 +94,7 @@ pub fn verify_account_proof(
         owner: None,
         policy: None,
         catalog: None,
+        trade_sequence: None,
     };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;
     let value = AccountInfo::new(account_id, &account);
@@ -183,21 +184,6 @@ impl Client {
                 "the account has another wallet or asset",
             )?;
             Ok(proven)
-        })
-        .await
-    }
-
-    /// Returns the next nonce of `wallet`, which owns `account`, and checks its proof.
-    pub(crate) async fn read_verified_nonce(
-        &self,
-        wallet: WalletId,
-        account: AccountId,
-        options: ReadOptions,
-    ) -> Result<Response<u64>, ClientError> {
-        self.retry_call(|connection| async move {
-            let Response { context, value } =
-                self.read_proven_wallet(&connection, wallet, account, options).await?;
-            Ok(Response { context, value: value.record.nonce })
         })
         .await
     }

@@ -1,8 +1,9 @@
 //! Signs and submits one wallet's transactions.
 
-mod key_change;
+mod client_fields;
 mod reservation;
 mod resolution;
+mod revocation;
 mod signing;
 
 use std::ops::Range;
@@ -14,36 +15,23 @@ use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, TransactionStatus, WalletInfo};
 use mesa_crypto::SigningKey;
-use mesa_types::{
-    AccountId, AssetId, Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId,
-};
+use mesa_types::{AccountId, AssetId, Envelope, Instruction, SequenceId, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::reservation::{BATCH_LIFETIME, build_marker};
+pub use self::client_fields::add_salt;
+use self::reservation::BATCH_LIFETIME;
 pub use self::resolution::Resolution;
+pub use self::revocation::Revocation;
 use self::signing::Cosigner;
 use crate::nonces::NonceTracker;
 use crate::refusal::RefusalKind;
 use crate::submission::{Gap, Submission};
 use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
 
-/// No asset has an id from here on.
-const FIRST_SALT: u32 = 1 << 16;
 /// The longest time from signing to the first submission in which no `noop` takes a transaction's nonce.
 const MAX_STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const GAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-/// Declares a read of a random asset that cannot exist. Two processes that sign the same payment with the same nonce
-/// then get different ids, so that they cannot both take one execution for their own.
-pub fn add_salt(body: &mut TransactionBody) {
-    add_read(body, Resource::Asset(AssetId(rand::random_range(FIRST_SALT..=u32::MAX))));
-}
-
-fn add_read(body: &mut TransactionBody, resource: Resource) {
-    body.reads = ShortList::try_from_iter(body.reads.iter().copied().chain([resource]))
-        .expect("an instruction requires at most one read");
-}
 
 fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
     wallet.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
@@ -60,6 +48,8 @@ pub struct Wallet {
     id: WalletId,
     key: SigningKey,
     is_trade_key: bool,
+    /// The sequence of `nonces`.
+    sequence: SequenceId,
     fee_account: AccountId,
     hold_fee: u64,
     /// Whether the fee account could not pay a scheduled higher fee when the last exit was signed.
@@ -101,7 +91,7 @@ impl Drop for OpenSubmissions<'_> {
 }
 
 impl Wallet {
-    /// Reads the wallet's nonce and checks that `key` is its key or its trade key.
+    /// Reads the wallet's nonce and checks that `key` is its key or its trade key. A granted trade key signs trade nonces.
     pub async fn open(client: Client, id: WalletId, key: SigningKey) -> Result<Self, ClientError> {
         let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
         let public_key = key.get_public_key();
@@ -117,19 +107,42 @@ impl Wallet {
             .into());
         }
         let fee_account = find_fee_account(&info)?;
+        let is_trade_key = public_key != info.key;
+        let is_trade = is_trade_key && info.is_trade_key_granted;
         Ok(Self {
             client,
             id,
             key,
-            is_trade_key: public_key != info.key,
+            is_trade_key,
+            sequence: SequenceId { wallet: id, is_trade },
             fee_account,
             hold_fee: 0,
             lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
-            nonces: NonceTracker::new(info.nonce).into(),
+            nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
             assignment_lock: ().into(),
         })
+    }
+
+    /// Returns a wallet with the same signers that uses the trade nonces or the wallet nonces of `info`.
+    fn copy_for_sequence(&self, is_trade: bool, info: &WalletInfo) -> Self {
+        Self {
+            client: self.client.clone(),
+            key: self.key.clone(),
+            sequence: SequenceId { wallet: self.id, is_trade },
+            lacks_increased_fee: false.into(),
+            sponsor: self.sponsor.clone(),
+            cosigners: self.cosigners.clone(),
+            nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
+            assignment_lock: ().into(),
+            ..*self
+        }
+    }
+
+    /// Returns the sequence of the nonces that this wallet assigns.
+    pub fn get_sequence(&self) -> SequenceId {
+        self.sequence
     }
 
     /// Makes each later `place_hold` pay at least `fee`. A wallet with many long holds needs more than the required fee.
@@ -147,19 +160,28 @@ impl Wallet {
         &self.client
     }
 
-    /// Signs `instruction`, submits it and waits for its outcome at `commitment`. A superseded key change is
-    /// repeated with [`Self::sign_key_change_retry`]. If that may have revoked the trade key without setting the new
-    /// key, the result is [`ClientError::KeyChangeIncomplete`].
+    /// Signs `instruction`, submits it and waits for its outcome at `commitment`. If a key change is superseded while
+    /// a trade key shares the wallet nonces, this revokes that key and signs the change once more. If the new key is
+    /// then not set, the result is [`ClientError::KeyChangeIncomplete`].
     pub async fn execute_instruction(
         &self,
         instruction: Instruction,
         commitment: Commitment,
     ) -> Result<Outcome, ClientError> {
-        let transactions = self.sign_instructions([instruction]).await?;
-        match self.submit_transactions(&transactions, commitment).await?.remove(0) {
-            Outcome::Superseded => self.retry_key_change(&transactions[0], commitment).await,
-            outcome => Ok(outcome),
+        let key_change = instruction.is_key_change().then(|| instruction.clone());
+        match (self.execute_once(instruction, commitment).await?, key_change) {
+            (Outcome::Superseded, Some(key_change)) => self.repeat_key_change(key_change, commitment).await,
+            (outcome, _) => Ok(outcome),
         }
+    }
+
+    async fn execute_once(
+        &self,
+        instruction: Instruction,
+        commitment: Commitment,
+    ) -> Result<Outcome, ClientError> {
+        let transactions = self.sign_instructions([instruction]).await?;
+        Ok(self.submit_transactions(&transactions, commitment).await?.remove(0))
     }
 
     /// Signs `instructions` with consecutive nonces and the required fee. Pass the result to
@@ -169,7 +191,7 @@ impl Wallet {
         instructions: impl IntoIterator<Item = Instruction>,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
         let lifetime = self.client.get_options().transaction_lifetime;
-        self.sign_consecutively(instructions.into_iter().collect(), lifetime, None).await
+        self.sign_consecutively(instructions.into_iter().collect(), lifetime, 0).await
     }
 
     /// Like [`Self::sign_instructions`] for up to 2,048 `transfers`, of which the first reserves the nonces of the
@@ -184,21 +206,22 @@ impl Wallet {
             let message = format!("transfers has {count} items, expected at most {MAX_BATCH_TRANSACTIONS}");
             return Err(ClientError::InvalidInput(message));
         }
-        self.sign_consecutively(transfers, BATCH_LIFETIME, (count > 1).then(|| build_marker(count - 1))).await
+        self.sign_consecutively(transfers, BATCH_LIFETIME, count.saturating_sub(1) as u16).await
     }
 
     async fn sign_consecutively(
         &self,
         instructions: Vec<Instruction>,
         lifetime: Duration,
-        mut first_marker: Option<Resource>,
+        mut reserved_count: u16,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
         self.check_keys()?;
         let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
         self.check_exit_funds(&instructions, expiry_slot).await?;
         let nonces = self.assign_nonces(instructions.len(), expiry_slot, lifetime).await?;
         let sign_pair = |(nonce, instruction)| {
-            let transaction = self.sign_instruction(nonce, expiry_slot, instruction, first_marker.take());
+            let transaction =
+                self.sign_instruction(nonce, expiry_slot, instruction, std::mem::take(&mut reserved_count));
             self.nonces.lock().record_id(&transaction);
             transaction
         };
@@ -300,7 +323,9 @@ impl Wallet {
         let mut tracker = self.nonces.lock();
         let (transactions, was_sent) = transactions
             .iter()
-            .map(|transaction| Some(transaction).filter(|_| transaction.envelope.wallet == self.id))
+            .map(|transaction| {
+                Some(transaction).filter(|_| transaction.envelope.get_sequence() == self.sequence)
+            })
             .map(|own| (own, own.is_some_and(|transaction| tracker.start_submission(transaction))))
             .unzip();
         (OpenSubmissions { tracker: &self.nonces, transactions }, was_sent)
@@ -329,8 +354,10 @@ impl Wallet {
             }
             let gaps = submission.run_attempt().await;
             open.record_outcomes(submission.get_outcomes());
-            if let Some(gap) =
-                gaps.into_iter().filter(|gap| gap.wallet == self.id).min_by_key(|gap| gap.nonce)
+            if let Some(gap) = gaps
+                .into_iter()
+                .filter(|gap| SequenceId::from_nonce(gap.wallet, gap.nonce) == self.sequence)
+                .min_by_key(|gap| gap.nonce)
             {
                 // The next attempt reports the gap again if this fails.
                 self.fill_gaps(gap).await.ok();
@@ -338,11 +365,12 @@ impl Wallet {
         }
     }
 
-    /// Returns the wallet's nonce.
-    async fn refresh_nonce(&self, options: ReadOptions) -> Result<Response<u64>, ClientError> {
+    /// Reads, adopts and returns the chain's next nonce in this wallet's sequence.
+    pub async fn refresh_nonce(&self, options: ReadOptions) -> Result<Response<u64>, ClientError> {
         let Response { context, value } = self.client.read(&GetWallet { wallet: self.id }, options).await?;
-        self.nonces.lock().observe_state(value.nonce, context.slot);
-        Ok(Response { context, value: value.nonce })
+        let value = value.get_nonce(self.sequence.is_trade);
+        self.nonces.lock().observe_state(value, context.slot);
+        Ok(Response { context, value })
     }
 
     /// Adopts the wallet's nonce at `min_slot` or later.
@@ -350,7 +378,11 @@ impl Wallet {
         let previous_nonce = self.nonces.lock().get_first_unconsumed();
         let options = ReadOptions::CONFIRMED.with_min_slot(min_slot);
         let state = self.client.read_once(&GetWallet { wallet: self.id }, options).await?;
-        self.nonces.lock().replace_state(previous_nonce, state.value.nonce, state.context.slot);
+        self.nonces.lock().replace_state(
+            previous_nonce,
+            state.value.get_nonce(self.sequence.is_trade),
+            state.context.slot,
+        );
         Ok(())
     }
 

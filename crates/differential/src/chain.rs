@@ -187,10 +187,11 @@ impl Chain {
             bytes.extend_from_slice(bytemuck::cast_slice(records));
         }
         let (tables, result) = (&self.tables, &self.result);
-        let is_extended = !tables.policies.is_empty() || tables.governance.is_some();
+        let has_trade_sequence = !tables.trade_sequences.is_empty();
+        let is_extended = has_trade_sequence || !tables.policies.is_empty() || tables.governance.is_some();
         let mut bytes = [
             &b"MESASNAP"[..],
-            &(1 + u32::from(is_extended)).to_le_bytes(),
+            &(1 + u32::from(is_extended) + u32::from(has_trade_sequence)).to_le_bytes(),
             &CHAIN_ID.0,
             &self.slot.0.to_le_bytes(),
             &self.height.to_le_bytes(),
@@ -217,6 +218,9 @@ impl Chain {
                 .as_deref()
                 .map(|record| borsh::to_vec(record).expect("writing to a Vec cannot fail"));
             append_table(&mut bytes, &governance.unwrap_or_default());
+        }
+        if has_trade_sequence {
+            append_table(&mut bytes, &tables.trade_sequences);
         }
         bytes
     }

@@ -1,4 +1,4 @@
-//! Which cases of rules versions 3 and 4 a history has reached.
+//! Which cases of rules versions 3 to 5 a history has reached.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fmt::Debug;
@@ -6,8 +6,8 @@ use std::mem::{Discriminant, discriminant};
 
 use mesa_types::{Code, Event, ExecutedBlock, Instruction, TimeInForce, Transaction, TransactionBody};
 
-/// Each instruction or flag, with the codes and events that versions 3 and 4 give it.
-const CASES: [(&str, &str); 26] = [
+/// Each instruction or flag, with the codes and events that versions 3 to 5 give it.
+const CASES: [(&str, &str); 32] = [
     (
         "ApproveChange",
         "Malformed Applied ChangePending InvalidParameter NotAuthorized InvalidKey SetScheduled",
@@ -42,12 +42,23 @@ const CASES: [(&str, &str); 26] = [
     ("ScheduleCancel", "SeatSuspended"),
     ("PostOnly", "ExpiredAndPlaced"),
     ("RotateKey", "ApprovalRequired"),
+    ("GrantTradeKey", "Malformed Applied InvalidKey UndeclaredResource ApprovalRequired"),
+    ("RevokeTradeKey", "Malformed Applied InvalidKey UndeclaredResource"),
+    (
+        "FreezeWallet",
+        "Malformed UndeclaredResource UnknownAsset NotAuthorized UnknownAccount AssetMismatch AccountFrozen SeatFrozen OrderCancelled",
+    ),
+    ("ClientFields", "Malformed Applied FeeTooLow"),
+    ("TradeNonce", "Applied UnauthorizedKey WrongNonce InvalidFeeAccount ApprovalRequired OrderPlaced Fill"),
+    ("TradeNonceRevocation", "Applied InvalidKey UnauthorizedKey ApprovalRequired"),
     ("BlockEnd", "OrderExpired"),
 ];
-const FLAG_NAMES: [&str; 3] = ["Sponsored", "FillOrKill", "LongReference"];
+const FLAG_NAMES: [&str; 6] =
+    ["Sponsored", "FillOrKill", "LongReference", "ClientFields", "TradeNonce", "TradeNonceRevocation"];
 
 /// An instruction, its flags, a code and an event.
-type CaseKey = (Option<Discriminant<Instruction>>, [bool; 3], Code, Option<Discriminant<Event>>);
+type CaseKey =
+    (Option<Discriminant<Instruction>>, [bool; FLAG_NAMES.len()], Code, Option<Discriminant<Event>>);
 
 /// The cases that some blocks have reached.
 #[derive(Clone, Default)]
@@ -61,10 +72,21 @@ fn format_variant(value: &dyn Debug) -> String {
     format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
-fn list_flags(body: &TransactionBody) -> [bool; 3] {
+fn list_flags(body: &TransactionBody) -> [bool; FLAG_NAMES.len()] {
     let is_fill_or_kill =
         matches!(body.instruction, Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. });
-    [body.is_sponsored, is_fill_or_kill, body.instruction.get_reference().len() > 35]
+    let (is_trade, is_revocation) = (
+        body.envelope.get_sequence().is_trade,
+        matches!(body.instruction, Instruction::RevokeTradeKey { .. }),
+    );
+    [
+        body.is_sponsored,
+        is_fill_or_kill,
+        body.instruction.get_reference().len() > 35,
+        body.client_fields.is_some(),
+        is_trade && !is_revocation,
+        is_trade && is_revocation,
+    ]
 }
 
 /// Names the removal of a stale order by a quote that cannot take, which no code or kind of event shows.
@@ -94,7 +116,7 @@ impl Coverage {
             let (body, code) =
                 (transaction.as_ref().map(|transaction| &transaction.body), receipt.get_code());
             let (instruction, flags) =
-                (body.map(|body| &body.instruction), body.map_or([false; 3], list_flags));
+                (body.map(|body| &body.instruction), body.map_or([false; _], list_flags));
             self.names.extend(
                 body.and_then(|body| find_stale_removal(body, receipt.iter_events())).map(String::from),
             );

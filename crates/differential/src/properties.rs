@@ -17,6 +17,7 @@ pub(crate) fn assert_minimal_delta(parent: &StateTables, delta: &StateDelta) {
     assert_all_changed(&parent.assets, &delta.assets);
     assert_all_changed(&parent.holds, &delta.holds);
     assert_all_changed(&parent.policies, &delta.policies);
+    assert_all_changed(&parent.trade_sequences, &delta.trade_sequences);
     assert!(
         delta.governance.is_none() || delta.governance != parent.governance,
         "the delta lists an unchanged governance record"

@@ -20,7 +20,7 @@ pub struct Scenario {
     pub profile: Profile,
     /// The number of executed blocks, abandoned ones included.
     pub block_count: usize,
-    /// Blocks below this height have rules version 1. Versions 2 and 3 follow, and then the latest one.
+    /// Blocks below this height have rules version 1. Versions 2 to 4 follow, and then the latest one.
     pub activation_height: u64,
     /// Changes the genesis of [`Chain::new`].
     pub configure_genesis: fn(&mut StateTables),
@@ -53,6 +53,7 @@ impl Scenario {
                 None => FIRST_RULES_VERSION,
                 Some(age) if age < block_count as u64 / 8 => 2,
                 Some(age) if age < block_count as u64 / 4 => 3,
+                Some(age) if age < block_count as u64 / 3 => 4,
                 Some(_) => LATEST_RULES_VERSION,
             };
             let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);

@@ -4,8 +4,8 @@ use mesa_differential::{
     Chain, CodeCounts, Coverage, ExecutorPair, Generator, Profile, Scenario, Signing, maximize_balances,
 };
 use mesa_executor::Strategy;
-use mesa_types::Code;
 use mesa_types::state::StateTables;
+use mesa_types::{Code, FIRST_TRADE_NONCE};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -85,7 +85,7 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
 }
 
 #[test]
-fn executors_agree_on_every_case_of_version_3() {
+fn executors_agree_on_every_case_of_versions_3_to_5() {
     let profile = Profile { wallet_count: 12, max_entry_count: 400, error_rate: 12, ..BASE };
     let scenario = Scenario { profile, block_count: 1_500, activation_height: 40, configure_genesis: |_| {} };
     let (mut coverage, mut min_fee_change_count) = (Coverage::default(), 0);
@@ -154,6 +154,8 @@ fn a_consumed_nonce_is_never_consumed_again() {
         }
     }
     let nonce_total: u64 = pair.chain.tables.wallets.iter().map(|wallet| wallet.nonce).sum();
-    assert_eq!(nonce_total, consumed_ids.len() as u64);
-    assert!(nonce_total > 1_000);
+    let trade_total: u64 =
+        pair.chain.tables.trade_sequences.iter().map(|sequence| sequence.nonce - FIRST_TRADE_NONCE).sum();
+    assert_eq!(nonce_total + trade_total, consumed_ids.len() as u64);
+    assert!(nonce_total > 1_000 && trade_total > 100);
 }

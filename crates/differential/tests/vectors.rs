@@ -41,6 +41,14 @@ fn both_executors_reproduce_the_vectors_of_version_4() {
     );
 }
 
+#[test]
+fn both_executors_reproduce_the_vectors_of_version_5() {
+    assert_eq!(
+        replay_vectors(5, include_str!("../../../docs/execution-vectors-5.json")),
+        [Code::LimitExceeded]
+    );
+}
+
 /// Returns the codes of `rules_version` that no receipt has.
 fn replay_vectors(rules_version: u8, json: &str) -> Vec<Code> {
     let vectors: Value = serde_json::from_str(json).unwrap();

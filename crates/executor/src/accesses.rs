@@ -32,6 +32,8 @@ const TABLE_COUNT: usize = TableKind::Registry as usize + 1;
 pub(crate) struct AccessList {
     by_table: [Vec<RecordAccess>; TABLE_COUNT],
     pub(crate) durations_ns: Vec<u32>,
+    /// The index of a `freeze_wallet`, which accesses every market. The registry puts the others in its task.
+    freeze_entry_index: Option<u32>,
 }
 
 impl AccessList {
@@ -42,6 +44,11 @@ impl AccessList {
         for (entry_index, entry) in (0..).zip(entries) {
             list.durations_ns.push(estimate_duration_ns(entry));
             let Some(transaction) = entry.as_transaction() else { continue };
+            if let Instruction::FreezeWallet { .. } = transaction.body.instruction
+                && transaction.body.declares_required_resources()
+            {
+                list.freeze_entry_index = Some(entry_index);
+            }
             transaction.visit_accesses(|resource, _| {
                 let (table, record_index) = match resource {
                     Resource::Wallet(id) => (TableKind::Wallets, id.0),
@@ -63,7 +70,7 @@ impl AccessList {
 
     /// Concatenates the lists of consecutive batches, and sorts each table's accesses by record and then by entry.
     pub(crate) fn merge_lists(lists: &[Self]) -> Self {
-        let by_table = std::array::from_fn(|table| {
+        let mut by_table = std::array::from_fn(|table| {
             let mut accesses = Vec::with_capacity(lists.iter().map(|list| list.by_table[table].len()).sum());
             let mut first_index = 0;
             for list in lists {
@@ -78,8 +85,18 @@ impl AccessList {
             sort_by_record(&mut accesses);
             accesses
         });
+        let (mut freeze_entry_index, mut first_index) = (None, 0);
+        for list in lists {
+            freeze_entry_index =
+                freeze_entry_index.or(list.freeze_entry_index.map(|index| first_index + index));
+            first_index += list.durations_ns.len() as u32;
+        }
+        if let Some(entry_index) = freeze_entry_index {
+            add_to_each_record(&mut by_table[TableKind::Markets as usize], entry_index);
+        }
         Self {
             by_table,
+            freeze_entry_index,
             durations_ns: Vec::from_iter(lists.iter().map(|list| &list.durations_ns[..])).concat(),
         }
     }
@@ -109,6 +126,13 @@ impl AccessList {
     }
 }
 
+/// Adds an access of `entry_index` to each record in the sorted `accesses`.
+fn add_to_each_record(accesses: &mut Vec<RecordAccess>, entry_index: u32) {
+    accesses.extend(accesses.clone().into_iter().map(|access| RecordAccess { entry_index, ..access }));
+    accesses.sort_unstable_by_key(|access| (access.record_index, access.entry_index));
+    accesses.dedup();
+}
+
 /// Estimates the serial execution time of `entry`. It is never 0. The figures come from the executor benchmark.
 fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
@@ -119,6 +143,7 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         | Instruction::ReduceOrder { .. }
         | Instruction::FreezeSeat { .. }
         | Instruction::CancelOrder { .. } => 600,
+        Instruction::FreezeWallet { .. } => 2_000,
         Instruction::ApproveChange(_) => 60_000,
         Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
         Instruction::Noop
@@ -137,6 +162,8 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         | Instruction::VoidHold { .. }
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
+        | Instruction::GrantTradeKey { .. }
+        | Instruction::RevokeTradeKey { .. }
         | Instruction::CaptureHoldWithReference { .. }
         | Instruction::CreateFreezableAsset { .. }
         | Instruction::FreezeAccount { .. }

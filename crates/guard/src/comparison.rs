@@ -87,6 +87,7 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     tables.compare_table(Table::Accounts, &delta.accounts)?;
     tables.compare_table(Table::Assets, &delta.assets)?;
     tables.compare_table(Table::Policies, &delta.policies)?;
+    tables.compare_table(Table::TradeSequences, &delta.trade_sequences)?;
     tables.compare_table(Table::Holds, &delta.holds)?;
     for (id, _) in tables.take_table(Table::Markets).into_iter().flat_map(TableChanges::iter_changed_records)
     {

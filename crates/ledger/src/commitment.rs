@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytemuck::Pod;
 use mesa_types::catalog::{MarketOpening, wrap_markets_root};
 use mesa_types::merkle::{ARITY, DEPTH};
+use mesa_types::sequence::wrap_holds_root;
 use mesa_types::state::{StateCommitment, StateTables, TableCommitment};
 use mesa_types::validator_set::wrap_assets_root;
 use mesa_types::{Governance, Hash, ReceiptList};
@@ -35,7 +36,8 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
     };
     let policies = commit_leaves(bytemuck::cast_slice(&tables.policies));
     let governance = tables.governance.clone().map(HashedGovernance::new);
-    extend_commitment(commitment, policies, governance.as_ref()).compute_hash()
+    let trade_sequences = commit_leaves(bytemuck::cast_slice(&tables.trade_sequences));
+    extend_commitment(commitment, policies, trade_sequences, governance.as_ref()).compute_hash()
 }
 
 /// The governance record with its hashes, which are computed once per change.
@@ -52,13 +54,15 @@ impl HashedGovernance {
     }
 }
 
-/// Hashes the policies and the governance record into the roots of `commitment`, if the state has them.
+/// Hashes the tables that later rules versions added into the roots of `commitment`, if the state has them.
 pub(crate) fn extend_commitment(
     mut commitment: StateCommitment,
     policies: TableCommitment,
+    trade_sequences: TableCommitment,
     governance: Option<&HashedGovernance>,
 ) -> StateCommitment {
-    let StateCommitment { assets, markets, .. } = &mut commitment;
+    let StateCommitment { assets, holds, markets, .. } = &mut commitment;
+    holds.root = wrap_holds_root(holds.root, trade_sequences);
     markets.root = wrap_markets_root(markets.root, policies);
     if let Some(governance) = governance {
         assets.root = wrap_assets_root(&assets.root, &governance.approvals_hash, &governance.set_hash);

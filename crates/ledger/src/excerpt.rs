@@ -16,6 +16,9 @@ impl State {
             if let Instruction::OpenAccount { wallet, .. } = transaction.body.instruction {
                 accounts.extend(self.iter_wallet_accounts(wallet).map(|(id, _)| id.0));
             }
+            if let Instruction::FreezeWallet { .. } = transaction.body.instruction {
+                is_market_used.fill(true);
+            }
             transaction.visit_accesses(|resource, _| match resource {
                 Resource::Wallet(id) => wallets.push(id.0),
                 Resource::Account(id) => accounts.push(id.0),
@@ -51,6 +54,7 @@ impl State {
             delta
         });
         StateDelta {
+            trade_sequences: self.trade_sequences.lock().copy_records(&wallets),
             wallets: self.wallets.copy_records(wallets),
             accounts: self.accounts.copy_records(accounts),
             assets: self.assets.copy_records(0..self.assets.len()),

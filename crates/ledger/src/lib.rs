@@ -11,14 +11,15 @@ mod excerpt;
 mod fault;
 mod hashing;
 mod holds;
+mod leaf_table;
 mod memory;
 mod merkle;
 mod order_queues;
-mod policies;
 mod programs;
 mod receipt_proof;
 mod state;
 mod table;
+mod trade_sequences;
 mod undo;
 mod vacancy;
 

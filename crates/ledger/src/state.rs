@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
 use mesa_types::state::{
-    Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, StateCommitment, StateTables,
-    TableDelta, Wallet,
+    Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof, StateCommitment,
+    StateTables, TableDelta, TradeSequence, Wallet,
 };
 use mesa_types::{
     AccountId, BlockResult, GenesisValidators, Governance, Hash, MarketId, ScheduledSet, SetOpening,
@@ -20,9 +20,10 @@ use crate::commitment::{HashedGovernance, extend_commitment};
 use crate::entry::WriteSet;
 use crate::fault::{FaultTrigger, LedgerFault};
 use crate::holds::Holds;
+use crate::leaf_table::LeafTable;
 use crate::merkle::{HashedTree, MerkleTree};
-use crate::policies::Policies;
 use crate::table::Table;
+use crate::trade_sequences::TradeSequences;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
 /// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 2 ms at most.
@@ -61,6 +62,7 @@ struct BlockUndo {
     checkpoint: BlockCheckpoint,
     holds: Journal<Hold>,
     policies: Journal<Policy>,
+    trade_sequences: Journal<TradeSequence>,
     books: Vec<(MarketId, BookUndo)>,
 }
 
@@ -70,7 +72,10 @@ pub struct State {
     pub(crate) wallets: Table<Wallet>,
     pub(crate) accounts: Table<Account>,
     pub(crate) assets: Table<Asset>,
-    pub(crate) policies: Policies,
+    /// A policy is read under its wallet's lock, and written only with exclusive access.
+    pub(crate) policies: LeafTable<Policy>,
+    /// Only trade keys and key changes take this mutex, for one record at a time.
+    pub(crate) trade_sequences: Mutex<TradeSequences>,
     pub(crate) governance: Option<HashedGovernance>,
     pub(crate) genesis: GenesisValidators,
     // The scheduler keeps these mutexes uncontended.
@@ -110,7 +115,8 @@ impl State {
             wallets,
             accounts,
             assets,
-            policies: Policies::new(&tables.policies),
+            policies: LeafTable::new(&tables.policies),
+            trade_sequences: Mutex::new(TradeSequences::new(&tables.trade_sequences)),
             governance: tables.governance.clone().map(HashedGovernance::new),
             genesis,
             holds: Mutex::new(Holds::new(&tables.holds, &tables.accounts)),
@@ -165,7 +171,13 @@ impl State {
             holds: self.holds.lock().get_commitment(),
             markets: self.market_tree.get_commitment(),
         };
-        extend_commitment(commitment, self.policies.get_commitment(), self.governance.as_ref())
+        let trade_sequences = self.trade_sequences.lock().get_commitment();
+        extend_commitment(
+            commitment,
+            self.policies.get_commitment(),
+            trade_sequences,
+            self.governance.as_ref(),
+        )
     }
 
     /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
@@ -175,9 +187,17 @@ impl State {
             self.account_tree.get_path(account_id.0, |index| bytemuck::cast(self.accounts.read(index)));
         let wallet = self.wallets.read(account.wallet.0);
         let owner = Some(Box::new((wallet, self.wallet_tree.get_path(account.wallet.0))));
-        let prove_policy = |index| self.policies.prove_policy(index, self.market_tree.get_commitment().root);
+        let prove_policy = |index| PolicyProof {
+            policy: self.policies.as_table().read(index),
+            path: self.policies.get_path(index),
+            policy_count: self.policies.as_table().len(),
+            markets_root: self.market_tree.get_commitment().root,
+        };
         let policy = wallet.get_policy_index().map(prove_policy).map(Box::new);
         let catalog = (account_id == CATALOG_ACCOUNT).then(|| Box::new(self.open_catalog()));
+        let holds_root = self.holds.lock().get_commitment().root;
+        let trade_sequence =
+            self.trade_sequences.lock().prove_sequence(account.wallet, holds_root).map(Box::new);
         Some(AccountProof {
             account_id,
             account,
@@ -187,6 +207,7 @@ impl State {
             owner,
             policy,
             catalog,
+            trade_sequence,
         })
     }
 
@@ -297,12 +318,30 @@ impl State {
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
         let (policies, policy_undo) = self.policies.commit_changes();
+        let (trade_sequences, sequence_undo) = self.trade_sequences.get_mut().commit_changes();
         let min_fee = Some(self.global.min_fee).filter(|min_fee| *min_fee != checkpoint.min_fee);
         let governance = self.get_governance().filter(|_| self.governance != checkpoint.governance).cloned();
         let scheduled_set = self
             .open_scheduled_set(checkpoint.governance.as_ref().map_or(0, |prior| prior.record.set.number));
-        self.undo_log.push_back(BlockUndo { checkpoint, holds: hold_undo, policies: policy_undo, books });
-        StateDelta { wallets, accounts, assets, holds, markets, policies, governance, min_fee, scheduled_set }
+        self.undo_log.push_back(BlockUndo {
+            checkpoint,
+            holds: hold_undo,
+            policies: policy_undo,
+            trade_sequences: sequence_undo,
+            books,
+        });
+        StateDelta {
+            wallets,
+            accounts,
+            assets,
+            holds,
+            markets,
+            policies,
+            trade_sequences,
+            governance,
+            min_fee,
+            scheduled_set,
+        }
     }
 
     /// Returns the validator set with the rest of the state's preimage, unless its number is `prior_number`.
@@ -327,6 +366,7 @@ impl State {
             undo.checkpoint;
         (self.global.min_fee, self.governance) = (min_fee, governance);
         self.policies.roll_back(&undo.policies);
+        self.trade_sequences.get_mut().roll_back(&undo.trade_sequences);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
         self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));

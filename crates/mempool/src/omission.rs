@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use mesa_consensus::window::{get_next_slot, is_last_slot};
-use mesa_types::{Block, BlockHeader, BlockId, Envelope, Slot, Transaction};
+use mesa_types::{Block, BlockHeader, BlockId, Envelope, SequenceId, Slot, Transaction};
 
 use crate::exchange::Exchange;
 use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
@@ -43,9 +43,10 @@ pub(crate) struct OmissionDetector {
 /// Whether every leader that has `entry` may pack it after `tip`.
 fn is_packable(entry: &[u8], wallets: &WalletTable, tip: &BlockHeader) -> bool {
     Envelope::peek(entry).is_some_and(|Envelope { wallet, nonce, .. }| {
-        nonce == wallets.predict_nonce(wallet)
-            && nonce < wallets.get_nonce_limit(wallet)
-            && !wallets.has_unpaid_fee(wallet)
+        let sequence = SequenceId::from_nonce(wallet, nonce);
+        nonce == wallets.predict_nonce(sequence)
+            && nonce < wallets.get_nonce_limit(sequence)
+            && !wallets.has_unpaid_fee(sequence)
     }) && Transaction::decode(entry).is_ok_and(|transaction| {
         wallets.check_transaction(&transaction, tip.slot, tip.rules_version) == Validity::Executed
     })
@@ -57,7 +58,8 @@ fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig) -> b
     for entry in tip.iter_entries() {
         let Ok(transaction) = Transaction::decode(entry) else { continue };
         let Envelope { wallet, nonce, .. } = transaction.body.envelope;
-        if (wallets.get_nonce(wallet)..wallets.predict_nonce(wallet)).contains(&nonce)
+        let sequence = SequenceId::from_nonce(wallet, nonce);
+        if (wallets.get_nonce(sequence)..wallets.predict_nonce(sequence)).contains(&nonce)
             && nonces.insert((wallet, nonce))
         {
             cost += transaction.compute_cost_bound();

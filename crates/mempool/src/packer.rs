@@ -49,8 +49,6 @@ struct Packer<'a> {
     wallets: &'a mut WalletTable,
     /// The entries that were reached before their predecessor.
     waiting: HashMap<(WalletId, u64), Candidate<'a>>,
-    /// Each takes its nonce before any other entry, so that a trade key cannot prevent its revocation.
-    key_changes: HashMap<(WalletId, u64), Vec<Candidate<'a>>>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
     segments: Vec<Segment>,
     byte_count: usize,
@@ -71,16 +69,6 @@ pub(crate) fn select_entries(
     let get_skippable_count = |origin| {
         pool.get_receive_limit(origin).min(request.cost_target as usize / 4).div_ceil(MIN_ENTRY_BYTES)
     };
-    let mut key_changes = HashMap::<_, Vec<_>>::default();
-    for (origin, lane) in pool.iter_lanes() {
-        let entries =
-            lane.iter_batches().flat_map(|batch| batch.iter_key_changes().map(move |entry| (batch, entry)));
-        for (batch, entry) in entries.take(get_skippable_count(origin)) {
-            if batch.id.is_none_or(is_available) {
-                key_changes.entry((entry.wallet, entry.nonce)).or_default().push((origin, batch, entry));
-            }
-        }
-    }
     let start_scan = |origin, first_slot: Slot| {
         let batches = pool
             .iter_batches(origin)
@@ -95,18 +83,8 @@ pub(crate) fn select_entries(
     // A hash, because the slot's remainder would favor the same lane in every window of this leader.
     lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
     let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
-    let mut packer = Packer {
-        request,
-        wallets,
-        waiting,
-        key_changes,
-        unpaid_bytes,
-        segments,
-        byte_count,
-        entry_count,
-        cost,
-        is_full,
-    };
+    let mut packer =
+        Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
     while !packer.is_full
         && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
     {
@@ -131,44 +109,33 @@ pub(crate) fn select_entries(
 }
 
 impl<'a> Packer<'a> {
-    /// Packs `candidate` if it has its wallet's next nonce, followed by the waiting entries that it unblocks. Returns
+    /// Packs `candidate` if it has its sequence's next nonce, followed by the waiting entries that it unblocks. Returns
     /// whether the block or its ancestors have its nonce.
     fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
         let &PooledEntry { wallet, mut nonce, .. } = candidate.2;
-        let expected_nonce = self.wallets.predict_nonce(wallet);
+        let expected_nonce = self.wallets.predict_nonce(candidate.2.get_sequence());
         if nonce > expected_nonce {
             self.waiting.entry((wallet, nonce)).or_insert(candidate);
         }
-        let mut is_packed = nonce == expected_nonce && self.append_preferred(candidate);
+        let mut is_packed = nonce == expected_nonce && !self.is_full && self.append_entry(candidate);
         while is_packed && !self.waiting.is_empty() && !self.is_full {
             nonce += 1;
-            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_preferred(next));
+            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_entry(next));
         }
-        candidate.2.nonce < self.wallets.predict_nonce(wallet)
+        candidate.2.nonce < self.wallets.predict_nonce(candidate.2.get_sequence())
     }
 
-    /// Appends a key change with the nonce of `candidate`, or else `candidate`.
-    fn append_preferred(&mut self, candidate: Candidate<'a>) -> bool {
-        let key = (candidate.2.wallet, candidate.2.nonce);
-        let key_changes = if self.key_changes.is_empty() { None } else { self.key_changes.remove(&key) };
-        key_changes
-            .into_iter()
-            .flatten()
-            .chain([candidate])
-            .any(|next| !self.is_full && self.append_entry(next))
-    }
-
-    /// Appends the entry if it fits, will consume its nonce, and is within its wallet's allowance.
+    /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance.
     fn append_entry(&mut self, (origin, batch, entry): Candidate<'a>) -> bool {
         let &PackingRequest { slot, rules_version, max_byte_count, cost_target } = self.request;
         let bytes = batch.get_entry_bytes(entry);
         let Ok(transaction) = Transaction::decode(bytes) else { return false };
-        if entry.nonce >= self.wallets.get_nonce_limit(entry.wallet)
+        if entry.nonce >= self.wallets.get_nonce_limit(entry.get_sequence())
             || self.wallets.check_transaction(&transaction, slot, rules_version) != Validity::Executed
         {
             return false;
         }
-        if self.wallets.has_unpaid_fee(entry.wallet) {
+        if self.wallets.has_unpaid_fee(entry.get_sequence()) {
             let unpaid_bytes = self.unpaid_bytes.entry(origin).or_default();
             if *unpaid_bytes >= UNPAID_BYTES_PER_SLOT {
                 return false;

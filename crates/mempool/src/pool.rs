@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mesa_types::block::Entries;
-use mesa_types::{Envelope, PayloadBuilder, Slot, Transaction, ValidatorId, WalletId};
+use mesa_types::{Envelope, PayloadBuilder, SequenceId, Slot, ValidatorId, WalletId};
 
 use crate::exchange::MAX_RELAY_GROUP_SIZE;
 use crate::exchange::wire::BatchId;
@@ -43,7 +43,13 @@ pub(crate) struct PooledEntry {
     /// Its frame within the batch.
     pub range: Range<u32>,
     state: EntryState,
-    is_key_change: bool,
+}
+
+impl PooledEntry {
+    #[inline]
+    pub fn get_sequence(&self) -> SequenceId {
+        SequenceId::from_nonce(self.wallet, self.nonce)
+    }
 }
 
 pub(crate) struct PooledBatch {
@@ -52,7 +58,6 @@ pub(crate) struct PooledBatch {
     /// The framed entries.
     pub frames: Bytes,
     entries: Vec<PooledEntry>,
-    has_key_change: bool,
     pub arrival_slot: Slot,
     /// The tip's slot when the last pending entry ended.
     end_slot: Option<Slot>,
@@ -61,11 +66,6 @@ pub(crate) struct PooledBatch {
 impl PooledBatch {
     pub fn iter_pending(&self) -> impl DoubleEndedIterator<Item = &PooledEntry> {
         self.entries.iter().filter(|entry| entry.state == EntryState::Pending)
-    }
-
-    pub fn iter_key_changes(&self) -> impl Iterator<Item = &PooledEntry> {
-        let entries = self.has_key_change.then(|| self.iter_pending());
-        entries.into_iter().flatten().filter(|entry| entry.is_key_change)
     }
 
     pub fn get_entry_bytes(&self, entry: &PooledEntry) -> &[u8] {
@@ -80,7 +80,7 @@ impl PooledBatch {
         [entries.next(), entries.next_back()]
             .into_iter()
             .flatten()
-            .any(|entry| entry.nonce < wallets.predict_nonce(entry.wallet))
+            .any(|entry| entry.nonce < wallets.predict_nonce(entry.get_sequence()))
     }
 
     pub fn preload_wallets(&self, wallets: &WalletTable) {
@@ -92,7 +92,7 @@ impl PooledBatch {
         let mut ordered_bytes = 0;
         self.preload_wallets(wallets);
         for entry in self.entries.iter_mut().filter(|entry| entry.state != EntryState::Discarded) {
-            let is_ordered = entry.nonce < wallets.predict_nonce(entry.wallet);
+            let is_ordered = entry.nonce < wallets.predict_nonce(entry.get_sequence());
             if is_ordered && entry.state == EntryState::Pending {
                 ordered_bytes += entry.range.len();
             }
@@ -211,18 +211,9 @@ impl Pool {
             let start = end;
             end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return false };
-            let is_key_change = Transaction::peek_key_change(entry).is_some();
-            entries.push(PooledEntry {
-                wallet,
-                nonce,
-                range: start..end,
-                state: EntryState::Pending,
-                is_key_change,
-            });
+            entries.push(PooledEntry { wallet, nonce, range: start..end, state: EntryState::Pending });
         }
-        let has_key_change = entries.iter().any(|entry| entry.is_key_change);
-        let batch =
-            PooledBatch { id, frames, entries, has_key_change, arrival_slot: self.next_slot, end_slot: None };
+        let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
         let is_new = !batch.is_reached(wallets);
         // A validator that has missed earlier batches underestimates the lane's rate, which is at most the chain's.
         let margin = self.recent_bytes.min(SOFT_LIMIT_BYTES.saturating_sub(self.byte_count));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 use mesa_types::block::Entries;
-use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, WalletId};
+use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, SequenceId};
 
 use crate::WalletTable;
 
@@ -33,8 +33,8 @@ pub(crate) struct Prediction {
     change: TipChange,
 }
 
-fn list_senders(payload: &Bytes) -> impl Iterator<Item = WalletId> {
-    Entries::new(payload).filter_map(Envelope::peek).map(|envelope| envelope.wallet)
+fn list_sequences(payload: &Bytes) -> impl Iterator<Item = SequenceId> {
+    Entries::new(payload).filter_map(Envelope::peek).map(|envelope| envelope.get_sequence())
 }
 
 impl Prediction {
@@ -71,7 +71,10 @@ impl Prediction {
             self.revert_blocks(&Bytes::new());
         }
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
-            self.wallets.preload_wallets(Vec::from_iter(list_senders(block.get_payload())).into_iter());
+            self.wallets.preload_wallets(
+                Vec::from_iter(list_sequences(block.get_payload()).map(|sequence| sequence.wallet))
+                    .into_iter(),
+            );
             block
                 .iter_entries()
                 .for_each(|entry| self.wallets.record_ordered(entry, block.get_header().slot));
@@ -92,7 +95,7 @@ impl Prediction {
     /// Returns to the confirmed state. The table may also have recorded the entries of `draft_payload`.
     pub fn revert_blocks(&mut self, draft_payload: &Bytes) {
         let payloads = self.applied_blocks.iter().map(Block::get_payload).chain([draft_payload]);
-        self.wallets.clear_ordered(payloads.flat_map(list_senders));
+        self.wallets.clear_ordered(payloads.flat_map(list_sequences));
         self.applied_blocks.clear();
         self.change.is_rebuilt = true;
     }

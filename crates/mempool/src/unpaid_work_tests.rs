@@ -21,8 +21,9 @@ fn restart_counts_no_earlier_nonce_as_paid() {
     let (mut running, record) =
         (build_table(&Wallet::default()), Wallet { nonce: 1_000, ..Wallet::default() });
     running.set_wallet(WALLET, &record);
-    running.revoke_allowance(WALLET);
-    let (expected, actual) = (running.get_nonce_limit(WALLET), build_table(&record).get_nonce_limit(WALLET));
+    running.revoke_allowance(WALLET.into());
+    let (expected, actual) =
+        (running.get_nonce_limit(WALLET.into()), build_table(&record).get_nonce_limit(WALLET.into()));
     assert_eq!(expected, 1_001);
     assert!(
         actual <= expected + 16,
@@ -30,9 +31,9 @@ fn restart_counts_no_earlier_nonce_as_paid() {
     );
 }
 
+/// No validator can tell a replay from a client that sends one transaction to several validators.
 #[test]
-#[should_panic(expected = "a replay raised the lane's limit")]
-fn known_issue_a_replay_raises_the_limit_of_its_lane() {
+fn replays_raise_the_limit_of_a_lane_by_no_more_than_the_blocks_hold() {
     let envelope =
         Envelope { wallet: WALLET, nonce: 0, expiry_slot: Slot(9), fee: 1, fee_account: AccountId(0) };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
@@ -45,11 +46,16 @@ fn known_issue_a_replay_raises_the_limit_of_its_lane() {
     let idle_limit = pool.get_receive_limit(replayer);
     pool.insert_batch(origin, None, frames.clone(), &wallets);
     wallets.record_ordered(&entry, Slot(4));
-    // The copy arrives after the block that ordered the entry.
-    pool.insert_batch(replayer, None, frames.clone(), &wallets);
+    // The copies arrive after the block that ordered the entry.
+    (0..5).for_each(|_| _ = pool.insert_batch(replayer, None, frames.clone(), &wallets));
     let change = TipChange { is_rebuilt: false, block_count: 1, byte_count: frames.len() };
     pool.update_lanes(&wallets, change, Slot(5), Slot::GENESIS);
-    assert!(pool.get_receive_limit(origin) > idle_limit);
-    let limit = pool.get_receive_limit(replayer);
-    assert!(limit == idle_limit, "a replay raised the lane's limit to {limit}, expected {idle_limit}");
+    assert_eq!(
+        [origin, replayer].map(|lane| pool.get_receive_limit(lane)),
+        [idle_limit + 3 * frames.len(); 2]
+    );
+    let empty_blocks = TipChange { block_count: 64, byte_count: 0, ..change };
+    pool.insert_batch(replayer, None, frames, &wallets);
+    pool.update_lanes(&wallets, empty_blocks, Slot(6), Slot::GENESIS);
+    assert_eq!(pool.get_receive_limit(replayer), idle_limit);
 }

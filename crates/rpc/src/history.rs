@@ -133,9 +133,10 @@ fn read_executed_ids(backend: &Backend, height: u64) -> RpcResult<Vec<[u8; 32]>>
 impl HistoryRead for GetTransactionByNonce {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
         let view = backend.store.read_state(to_level(context.commitment));
-        let (height, next_nonce) = (view.get_position().height, view.get_nonces(&[self.wallet])[0]);
+        let sequence = mesa_types::SequenceId::from_nonce(self.wallet, self.nonce);
+        let (height, next_nonce) = (view.get_position().height, view.get_nonce(sequence));
         drop(view);
-        backend.reference.check_nonce(height, self.wallet.0, next_nonce)?;
+        backend.reference.check_nonce(height, self.wallet.0, sequence.is_trade, next_nonce)?;
         if next_nonce <= Some(self.nonce) {
             return Ok(None);
         }

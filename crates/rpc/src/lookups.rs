@@ -47,7 +47,11 @@ fn has_sent_before_restore(backend: &Backend, wallet: WalletId) -> RpcResult<boo
     if mesa_api::parse_predecessor(&backend.genesis).is_none() {
         return Ok(false);
     }
-    Ok(backend.node.read_genesis_nonce(wallet).map_err(|error| backend.convert_storage_error(error))? > 0)
+    Ok(backend
+        .node
+        .read_genesis_nonce(wallet.into())
+        .map_err(|error| backend.convert_storage_error(error))?
+        > 0)
 }
 
 /// A wallet trades only from its first order on. One with over [`LOOKUP_BATCH_SIZE`] unindexed transactions may have.
@@ -56,9 +60,9 @@ fn may_have_unindexed_fills(backend: &Backend, wallet: WalletId, context: Contex
         return Ok(false);
     }
     let view = backend.store.read_state(to_level(context.commitment));
-    let (height, next_nonce) = (view.get_position().height, view.get_nonces(&[wallet])[0]);
+    let (height, next_nonce) = (view.get_position().height, view.get_nonce(wallet.into()));
     drop(view);
-    backend.reference.check_nonce(height, wallet.0, next_nonce)?;
+    backend.reference.check_nonce(height, wallet.0, false, next_nonce)?;
     for nonce in 0..next_nonce.unwrap_or(0) {
         let record =
             backend.check_nonce_record((wallet, nonce), backend.store.find_by_nonce(wallet, nonce))?;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{ErrorCode, NodeStatus, RpcError};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Envelope, PublicKey, Slot, TransactionId, WalletId};
+use mesa_types::{AccountId, Envelope, PublicKey, SequenceId, Slot, TransactionId, WalletId};
 
 /// The validator behind a server. The server applies its own timeout to each future.
 pub trait Node: Send + Sync + 'static {
@@ -25,9 +25,9 @@ pub trait Node: Send + Sync + 'static {
     /// Reads the balance of `account` in the genesis state, or `None` if it is not in it. This may read the disk.
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>>;
 
-    /// Reads the nonce of `wallet` in the genesis state. It is above 0 only on a chain that continues an earlier one.
+    /// Reads the nonce of `sequence` in the genesis state. It is above the first only on a chain that continues an earlier one.
     /// This may read the disk.
-    fn read_genesis_nonce(&self, _wallet: WalletId) -> mesa_storage::Result<u64> {
+    fn read_genesis_nonce(&self, _sequence: SequenceId) -> mesa_storage::Result<u64> {
         Ok(0)
     }
 
@@ -110,6 +110,11 @@ pub enum Refusal {
         expected: PublicKey,
         actual: PublicKey,
     },
+    /// The sender's key is its wallet's, but belongs to the other nonce sequence.
+    WrongSequence {
+        nonce: u64,
+        other_nonce: u64,
+    },
     ApprovalRequired {
         wallet: WalletId,
     },
@@ -183,6 +188,12 @@ impl From<Refusal> for RpcError {
                 actual,
                 "",
                 expected,
+            ),
+            Refusal::WrongSequence { nonce, other_nonce } => Self::new(
+                Name::UnauthorizedKey,
+                format!(
+                    "the key may not sign nonce {nonce}, expected its own sequence's nonce {other_nonce}; open the wallet again with a client of rules version 5"
+                ),
             ),
             Refusal::ApprovalRequired { wallet } => Self::new(
                 Name::ApprovalRequired,

@@ -32,6 +32,7 @@ fn depends_on_state(refusal: &Refusal) -> bool {
         | Refusal::FeeUnaffordable { .. }
         | Refusal::UnknownSigner { .. }
         | Refusal::UnauthorizedKey { .. }
+        | Refusal::WrongSequence { .. }
         | Refusal::ApprovalRequired { .. }
         | Refusal::NonceTooFarAhead { .. } => true,
         Refusal::InvalidSignature

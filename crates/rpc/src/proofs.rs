@@ -149,6 +149,7 @@ pub(crate) async fn prove_account(
             markets_root: proof.markets_root,
         }),
         catalog: proof.catalog.map(|catalog| EncodedCatalog(*catalog)),
+        trade_sequence: proof.trade_sequence.map(|proof| mesa_api::EncodedTradeSequence(*proof)),
     };
     Ok(Response { context, value })
 }

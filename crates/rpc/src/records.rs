@@ -9,7 +9,9 @@ use mesa_api::limits::RESPONSE_EVENT_TARGET;
 use mesa_api::{Commitment, TransactionRecord};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
 use mesa_storage::{BlockSummary, ReadLevel};
-use mesa_types::{BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, Slot, Transaction, WalletId};
+use mesa_types::{
+    BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, SequenceId, Slot, Transaction, WalletId,
+};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
 use crate::history::PAGE_HASHED_RECEIPT_TARGET;
@@ -208,7 +210,10 @@ impl Backend {
         let record = lookup.map_err(|error| self.convert_storage_error(error))?;
         if record.is_none()
             && nonce
-                < self.node.read_genesis_nonce(wallet).map_err(|error| self.convert_storage_error(error))?
+                < self
+                    .node
+                    .read_genesis_nonce(SequenceId::from_nonce(wallet, nonce))
+                    .map_err(|error| self.convert_storage_error(error))?
         {
             let message = format!(
                 "nonce {nonce} of wallet {wallet} was consumed before this chain's genesis; ask an archive of the previous chain"

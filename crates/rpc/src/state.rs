@@ -154,14 +154,14 @@ impl StateRead for GetBalances {
 impl StateRead for GetNonces {
     fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         check_limit("the wallet count", self.wallets.len(), MAX_PAGE_ITEMS)?;
-        Ok(view.get_nonces(&self.wallets))
+        Ok(self.wallets.iter().map(|wallet| view.get_nonce((*wallet).into())).collect())
     }
 
     fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
         let get_item = |index: usize| *value?.get(index)?;
         (0..)
             .zip(&self.wallets)
-            .try_for_each(|(index, id)| reference.check_nonce(height, id.0, get_item(index)))
+            .try_for_each(|(index, id)| reference.check_nonce(height, id.0, false, get_item(index)))
     }
 }
 
@@ -174,11 +174,23 @@ impl StateRead for GetWallet {
         accounts.sort_by_key(|account| account.asset);
         let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
         let policy = view.get_policy(&record).filter(|policy| policy.threshold > 0).map(Into::into);
-        Ok(WalletInfo { id, key: record.key, trade_key, nonce: record.nonce, accounts, policy })
+        let sequence = view.get_trade_sequence(id);
+        let (trade_nonce, is_trade_key_granted) = (sequence.nonce, sequence.is_granted());
+        Ok(WalletInfo {
+            id,
+            key: record.key,
+            trade_key,
+            is_trade_key_granted,
+            nonce: record.nonce,
+            trade_nonce,
+            accounts,
+            policy,
+        })
     }
 
     fn check_value(&self, reference: &Reference, height: u64, value: Option<&Self::Output>) -> RpcResult<()> {
-        reference.check_nonce(height, self.wallet.0, value.map(|wallet| wallet.nonce))?;
+        reference.check_nonce(height, self.wallet.0, false, value.map(|wallet| wallet.nonce))?;
+        value.map_or(Ok(()), |wallet| reference.check_trade_sequence(height, wallet))?;
         reference.check_wallet_accounts(height, self.wallet.0, value.map_or(&[], |wallet| &wallet.accounts))
     }
 }

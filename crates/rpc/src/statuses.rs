@@ -12,7 +12,7 @@ use mesa_api::{
 };
 use mesa_served_check::{AuditedStatus, Submission};
 use mesa_storage::StorageError;
-use mesa_types::{Envelope, Transaction, TransactionId};
+use mesa_types::{Envelope, SequenceId, Transaction, TransactionId};
 
 use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
 use crate::records::EventBudget;
@@ -73,9 +73,10 @@ impl Backend {
         keys: impl IntoIterator<Item = &'a TransactionKey>,
         commitment: Commitment,
     ) -> (Context, Vec<Option<u64>>) {
-        let wallets: Vec<_> = keys.into_iter().map(|key| key.wallet).collect();
         let view = self.store.read_state(to_level(commitment));
-        (to_context(view.get_position(), commitment), view.get_nonces(&wallets))
+        let nonces =
+            keys.into_iter().map(|key| view.get_nonce(SequenceId::from_nonce(key.wallet, key.nonce)));
+        (to_context(view.get_position(), commitment), nonces.collect())
     }
 
     /// Reads the auditor's nonces for `submissions` at the latest block with `commitment`.

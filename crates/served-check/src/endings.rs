@@ -147,7 +147,8 @@ impl Reference {
     ) -> Result<Option<AuditedStatus>, RpcError> {
         self.check_context(context)?;
         let (key, Context { slot, height, .. }) = (submission.key, context);
-        let next_nonce = self.run_check(SUBJECT, || self.find_nonce(key.wallet.0, height))?;
+        let is_trade = mesa_auditor::records::TRADE_NONCES.contains(&key.nonce);
+        let next_nonce = self.run_check(SUBJECT, || self.find_nonce(key.wallet.0, is_trade, height))?;
         let outcome = if key.expiry_slot <= slot { Outcome::Expired } else { Outcome::Open };
         Ok((next_nonce <= Some(key.nonce)).then_some(AuditedStatus {
             submission,

@@ -137,7 +137,7 @@ fn get_cancel_cause(
     };
     match instruction {
         None => "scheduled",
-        Some(Instruction::FreezeSeat { .. }) => "frozen",
+        Some(Instruction::FreezeSeat { .. } | Instruction::FreezeWallet { .. }) => "frozen",
         Some(Instruction::CancelOrder { .. }) => "requested",
         Some(Instruction::ReplaceQuotes { quotes, .. })
             if is_sender && (!quotes.contains(&to_quote(order)) || is_requoted()) =>

@@ -1,6 +1,6 @@
 //! The auditor's balances and nonces at each height that the server can name, readable without the auditor's thread.
 //!
-//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonce
+//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonces
 //! and account count, each seat, and randomly keyed hashes of each account and of recent transaction ids.
 
 use std::collections::{HashMap, VecDeque};
@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 use foldhash::quality::RandomState;
-use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo};
-use mesa_auditor::records::{Account, Seat, Wallet};
+use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo, WalletInfo};
+use mesa_auditor::records::{Account, Seat, TRADE_NONCES, TradeSequence, Wallet};
 use mesa_auditor::{Auditor, Hash, Head, Receipt, Table, TableChanges};
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
@@ -44,6 +44,8 @@ struct Base {
     head: Head,
     account_hashes: Vec<u32>,
     nonces: Vec<u64>,
+    /// By wallet, each with its index.
+    trade_sequences: HashMap<u32, (u32, TradeSequence)>,
     /// By wallet.
     account_counts: Vec<u32>,
     /// The hashes of executed ids, by their low bits.
@@ -114,6 +116,11 @@ fn update_column<R: Pod, T: Pod>(column: &mut Vec<T>, changes: TableChanges, con
     }
 }
 
+fn key_trade_sequence(index: u32, bytes: &[u8]) -> (u32, (u32, TradeSequence)) {
+    let sequence: TradeSequence = pod_read_unaligned(bytes);
+    (sequence.wallet, (index, sequence))
+}
+
 fn hash_account(hasher: &RandomState, account: &Account) -> u32 {
     hasher.hash_one((account.wallet, account.asset, account.balance, account.held, account.is_frozen()))
         as u32
@@ -151,6 +158,9 @@ impl Reference {
         let account_hashes =
             build_column(auditor.get_table_bytes(Table::Accounts), |account| hash_account(&hasher, account));
         let nonces = build_column(auditor.get_table_bytes(Table::Wallets), |wallet: &Wallet| wallet.nonce);
+        let records = auditor.get_table_bytes(Table::TradeSequences).chunks_exact(size_of::<TradeSequence>());
+        let trade_sequences =
+            (0..).zip(records).map(|(index, bytes)| key_trade_sequence(index, bytes)).collect();
         let mut account_counts = build_column(auditor.get_table_bytes(Table::Wallets), |_: &Wallet| 0);
         for account in cast_slice::<_, Account>(auditor.get_table_bytes(Table::Accounts)) {
             account_counts[account.wallet as usize] += 1;
@@ -160,7 +170,8 @@ impl Reference {
         Arc::new(Self {
             chain_id: head.chain_id,
             hasher,
-            base: Base { head, account_hashes, nonces, account_counts, id_hashes, seats }.into(),
+            base: Base { head, account_hashes, nonces, trade_sequences, account_counts, id_hashes, seats }
+                .into(),
             blocks: Mutex::default(),
             finalized_height: head.height.into(),
             unloaded_height: head.height.into(),
@@ -206,6 +217,9 @@ impl Reference {
                     Table::Wallets => {
                         update_column(&mut base.nonces, changes, |wallet: &Wallet| wallet.nonce)
                     }
+                    Table::TradeSequences => base.trade_sequences.extend(
+                        changes.iter_records().map(|(index, _, after)| key_trade_sequence(index, after)),
+                    ),
                     Table::Seats(market) => {
                         base.seats.extend(iter_seats(changes).map(|seat| ((market, seat.wallet), seat)));
                     }
@@ -243,12 +257,54 @@ impl Reference {
     }
 
     /// Returns `None` if `wallet` does not exist at `height`.
-    pub(crate) fn find_nonce(&self, wallet: u32, height: u64) -> CheckResult<Option<u64>> {
-        self.find_value(
+    pub(crate) fn find_nonce(&self, wallet: u32, is_trade: bool, height: u64) -> CheckResult<Option<u64>> {
+        let nonce = self.find_value(
             height,
             |block| find_written(block, Table::Wallets, wallet).map(|record: Wallet| Some(record.nonce)),
             |base| base.nonces.get(wallet as usize).copied(),
-        )
+        )?;
+        if nonce.is_none() || !is_trade {
+            return Ok(nonce);
+        }
+        Ok(Some(
+            self.find_trade_sequence(wallet, height)?.map_or(TRADE_NONCES.start, |sequence| sequence.nonce),
+        ))
+    }
+
+    fn find_trade_sequence(&self, wallet: u32, height: u64) -> CheckResult<Option<TradeSequence>> {
+        let base = self.base.read();
+        let (index, base_length) =
+            (base.trade_sequences.get(&wallet).map(|entry| entry.0), base.trade_sequences.len());
+        drop(base);
+        let find_in_block = |block: &AuditedBlock| {
+            let read_record = |index| find_written::<TradeSequence>(block, Table::TradeSequences, index);
+            let indexes = find_changes(block, Table::TradeSequences)?.indexes.iter().rev();
+            let appended = indexes.take_while(|index| **index as usize >= base_length);
+            match index {
+                Some(index) => read_record(index),
+                None => appended
+                    .filter_map(|index| read_record(*index))
+                    .find(|sequence| sequence.wallet == wallet),
+            }
+            .map(Some)
+        };
+        self.find_value(height, find_in_block, |base| base.trade_sequences.get(&wallet).map(|entry| entry.1))
+    }
+
+    /// Checks the trade nonce of `wallet` at `height`, and whether its trade key is granted.
+    pub fn check_trade_sequence(&self, height: u64, wallet: &WalletInfo) -> Result<(), RpcError> {
+        self.run_check("a nonce", || {
+            let sequence = self.find_trade_sequence(wallet.id.0, height)?;
+            let expected = sequence
+                .map_or((TRADE_NONCES.start, false), |sequence| (sequence.nonce, sequence.is_granted != 0));
+            let actual = (wallet.trade_nonce, wallet.is_trade_key_granted);
+            ensure_correct!(
+                actual == expected,
+                "wallet {} at height {height} has trade sequence {actual:?}, expected {expected:?}",
+                wallet.id
+            );
+            Ok(())
+        })
     }
 
     /// Runs `check`, and turns its failure into the error for the client.
@@ -377,10 +433,16 @@ impl Reference {
         })
     }
 
-    /// Checks the next nonce of `wallet` at `height`. `None` says that the wallet does not exist.
-    pub fn check_nonce(&self, height: u64, wallet: u32, actual: Option<u64>) -> Result<(), RpcError> {
+    /// Checks the next trade nonce or wallet nonce of `wallet` at `height`. `None` says that the wallet does not exist.
+    pub fn check_nonce(
+        &self,
+        height: u64,
+        wallet: u32,
+        is_trade: bool,
+        actual: Option<u64>,
+    ) -> Result<(), RpcError> {
         self.run_check("a nonce", || {
-            let expected = self.find_nonce(wallet, height)?;
+            let expected = self.find_nonce(wallet, is_trade, height)?;
             ensure_correct!(
                 actual == expected,
                 "wallet {wallet} at height {height} has nonce {actual:?}, expected {expected:?}"

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_auditor::Table;
-use mesa_auditor::records::{Account, NONE, Policy, Wallet};
+use mesa_auditor::records::{Account, NONE, Policy, TradeSequence, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
@@ -59,9 +59,12 @@ impl Window {
                 && let Some(state) = self.get_state(height + 1)
             {
                 let changed_tables = state.result.iter_changes().map(|changes| changes.table);
-                for table in changed_tables
-                    .filter(|table| !matches!(table, Table::Wallets | Table::Accounts | Table::Policies))
-                {
+                for table in changed_tables.filter(|table| {
+                    !matches!(
+                        table,
+                        Table::Wallets | Table::Accounts | Table::Policies | Table::TradeSequences
+                    )
+                }) {
                     apply_changes(tables.entry(table).or_default(), table, state);
                 }
                 height += 1;
@@ -150,6 +153,20 @@ impl Window {
     /// Returns `None` unless a retained block wrote the policy.
     pub fn find_policy(&self, index: u32, height: u64) -> Option<Policy> {
         self.find_record(Table::Policies, index, height, |_| &[])
+    }
+
+    /// Returns `None` unless a retained block wrote the trade sequence of `wallet`.
+    pub fn find_trade_sequence(&self, wallet: u32, height: u64) -> Option<TradeSequence> {
+        self.blocks.range(..=self.find_position(height)?).rev().find_map(|block| {
+            let changes = block
+                .get_state()?
+                .result
+                .iter_changes()
+                .find(|changes| changes.table == Table::TradeSequences)?;
+            let mut sequences =
+                changes.iter_records().map(|(_, _, after)| bytemuck::pod_read_unaligned(after));
+            sequences.find(|sequence: &TradeSequence| sequence.wallet == wallet)
+        })
     }
 
     /// Returns all accounts of `wallet`, or `None` if one is unknown.

@@ -21,6 +21,7 @@ const MIN_EPOCH_WINDOWS: u64 = 128;
 #[allow(missing_docs, reason = "the specification defines each field under the same name")]
 pub struct ChainParameters {
     pub name: Option<String>,
+    pub rules_version: Option<u8>,
     pub scheme: Option<SignatureScheme>,
     pub slot_duration_ms: Option<u64>,
     pub window_timeout_ms: Option<u64>,
@@ -59,7 +60,7 @@ impl ChainParameters {
         let epoch_length_windows = (ROTATIONS_PER_EPOCH * validators.len() as u64).max(MIN_EPOCH_WINDOWS);
         let genesis = Genesis {
             version: GENESIS_VERSION,
-            rules_version: Some(MAX_SUPPORTED_RULES_VERSION),
+            rules_version: self.rules_version.or(Some(MAX_SUPPORTED_RULES_VERSION)),
             predecessor: None,
             name: self.name.clone().unwrap_or_else(|| "mesa".to_owned()),
             state_hash,

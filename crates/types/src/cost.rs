@@ -1,12 +1,14 @@
 //! What a transaction counts towards `block_cost_limit` (specification, "Cost").
 
+use crate::limits::MAX_MARKETS;
 use crate::{Instruction, TimeInForce, Transaction};
 
 /// The cost of one signature.
 pub const SIGNATURE_COST: u64 = 100;
 /// The cost of one receipt event.
 pub const EVENT_COST: u64 = 25;
-const OPEN_ACCOUNT_COST: u64 = 2_000;
+/// `open_account` reads up to 1,024 accounts, and `freeze_wallet` as many markets.
+const SCAN_COST: u64 = 2_000;
 /// A fill-or-kill order reads up to 256 orders even if it fails.
 const FILL_OR_KILL_COST: u64 = 1_000;
 /// An approval's signature is verified on the executing thread.
@@ -17,7 +19,7 @@ impl Transaction<'_> {
     pub fn compute_static_cost(&self) -> u64 {
         let length = self.body_bytes.len() + size_of_val(self.authorizations);
         let surcharge = match self.body.instruction {
-            Instruction::OpenAccount { .. } => OPEN_ACCOUNT_COST,
+            Instruction::OpenAccount { .. } | Instruction::FreezeWallet { .. } => SCAN_COST,
             Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. } => FILL_OR_KILL_COST,
             Instruction::ApproveChange(_) => APPROVE_CHANGE_COST,
             _ => 0,
@@ -41,6 +43,8 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::ScheduleCancel { .. }
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
+        | Instruction::GrantTradeKey { .. }
+        | Instruction::RevokeTradeKey { .. }
         | Instruction::SetGuardians { .. } => 0,
         Instruction::Mint { .. }
         | Instruction::Burn { .. }
@@ -63,6 +67,7 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::PlaceExpiringOrder { .. }
         | Instruction::CaptureHold { .. }
         | Instruction::CaptureHoldWithReference { .. } => 3,
+        Instruction::FreezeWallet { .. } => 1 + MAX_MARKETS as u64,
         Instruction::Settle { legs, .. } => 2 * legs.len() as u64,
         Instruction::ReplaceQuotes { quotes, .. } => 2 * quotes.len() as u64,
     }

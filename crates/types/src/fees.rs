@@ -11,7 +11,19 @@ const COSIGNERS_PER_FEE_UNIT: usize = 4;
 impl Instruction {
     /// What `approve_change` adds to a transaction's multiple of `min_fee`.
     pub const APPROVE_CHANGE_FEE_UNITS: u8 = 50;
+    /// What `freeze_wallet` adds. Its cost bound is that of about 90 transfers.
+    const FREEZE_WALLET_FEE_UNITS: u8 = 50;
+
+    /// Whether the instruction runs even if its fee cannot be paid, provided that the fee is exact.
+    pub fn is_exit(&self) -> bool {
+        match self {
+            Self::Withdraw { .. } | Self::CancelOrder { .. } | Self::RevokeTradeKey { .. } => true,
+            Self::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
+            _ => false,
+        }
+    }
 }
+
 /// It covers seven guardians. One fee rests 32 orders, so a higher limit would multiply the work that goes unpaid.
 const MAX_UNPAID_CANCEL_FEE_UNITS: u8 = 2;
 
@@ -29,10 +41,14 @@ impl TransactionBody {
             return 1;
         }
         let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
-        let length = body_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
-        let is_approval = matches!(self.instruction, Instruction::ApproveChange(_));
-        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8
-            + if is_approval { Instruction::APPROVE_CHANGE_FEE_UNITS } else { 0 }
+        let client_length = self.client_fields.map_or(0, |fields| size_of_val(&fields));
+        let length = body_length + client_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
+        let surcharge = match self.instruction {
+            Instruction::ApproveChange(_) => Instruction::APPROVE_CHANGE_FEE_UNITS,
+            Instruction::FreezeWallet { .. } => Instruction::FREEZE_WALLET_FEE_UNITS,
+            _ => 0,
+        };
+        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8 + surcharge
     }
 
     /// Whether `envelope.fee` is the one that an exit and a trade key need: `min_fee`, or from version 4 the required fee.
@@ -42,14 +58,23 @@ impl TransactionBody {
             || rules_version >= 4 && self.envelope.fee == self.compute_required_fee(rules_version, min_fee)
     }
 
-    /// Returns the market that the transaction leaves if it is an exit, which runs even if its fee cannot be paid.
+    /// Whether the transaction runs even if its fee cannot be paid.
+    pub fn is_exit(&self, rules_version: u8, min_fee: u64) -> bool {
+        self.instruction.is_exit()
+            && rules_version > FIRST_RULES_VERSION
+            && self.has_exact_fee(rules_version, min_fee)
+    }
+
+    /// Returns the market that the transaction leaves, if it is an exit from one.
     pub fn get_exit_market(&self, rules_version: u8, min_fee: u64) -> Option<MarketId> {
-        let market = match &self.instruction {
-            Instruction::Withdraw { market, .. } | Instruction::CancelOrder { market, .. } => market,
-            Instruction::ReplaceQuotes { market, quotes } if quotes.is_empty() => market,
-            _ => return None,
-        };
-        (rules_version > FIRST_RULES_VERSION && self.has_exact_fee(rules_version, min_fee)).then_some(*market)
+        match self.instruction {
+            Instruction::Withdraw { market, .. }
+            | Instruction::CancelOrder { market, .. }
+            | Instruction::ReplaceQuotes { market, .. } => {
+                self.is_exit(rules_version, min_fee).then_some(market)
+            }
+            _ => None,
+        }
     }
 
     /// Whether a validator admits this exit although its fee cannot be paid. Each admitted one uses up something

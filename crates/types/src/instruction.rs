@@ -258,6 +258,17 @@ pub enum Instruction {
         self_trade: SelfTrade,
         expiry_slot: Slot,
     },
+    GrantTradeKey {
+        key: PublicKey,
+    },
+    RevokeTradeKey {
+        key: PublicKey,
+    },
+    FreezeWallet {
+        asset: AssetId,
+        account: AccountId,
+        is_frozen: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -288,7 +299,9 @@ impl Instruction {
             | Self::CreateMarket { .. }
             | Self::ApproveChange(_)
             | Self::CreateFreezableAsset { .. }
-            | Self::SetGuardians { .. } => {
+            | Self::SetGuardians { .. }
+            | Self::GrantTradeKey { .. }
+            | Self::RevokeTradeKey { .. } => {
                 declare(&[Resource::REGISTRY], &[]);
             }
             Self::OpenAccount { wallet, asset } => {
@@ -316,6 +329,9 @@ impl Instruction {
             }
             Self::FreezeAccount { asset, account, .. } => declare(&[Account(account)], &[Asset(asset)]),
             Self::FreezeSeat { asset, market, .. } => declare(&[Market(market)], &[Asset(asset)]),
+            Self::FreezeWallet { asset, account, .. } => {
+                declare(&[Resource::REGISTRY, Account(account)], &[Asset(asset)])
+            }
             Self::RecoverWallet { wallet, .. } => declare(&[Wallet(wallet)], &[]),
         }
     }
@@ -334,9 +350,21 @@ impl Instruction {
             | Self::RecoverWallet { .. }
             | Self::ReduceOrder { .. }
             | Self::PlaceExpiringOrder { .. } => 3,
+            Self::GrantTradeKey { .. } | Self::RevokeTradeKey { .. } | Self::FreezeWallet { .. } => 5,
             _ if self.get_reference().len() > MAX_SHORT_REFERENCE_BYTES => 3,
             _ => 1,
         }
+    }
+
+    /// Whether it changes the sender's keys. [`crate::Transaction::peek_key_change`] tells the same from the tag.
+    pub fn is_key_change(&self) -> bool {
+        matches!(
+            self,
+            Self::RotateKey { .. }
+                | Self::SetTradeKey { .. }
+                | Self::GrantTradeKey { .. }
+                | Self::RevokeTradeKey { .. }
+        )
     }
 
     /// Whether a trade key may sign this instruction.
@@ -384,7 +412,10 @@ impl Instruction {
             | Self::SetGuardians { .. }
             | Self::RecoverWallet { .. }
             | Self::ReduceOrder { .. }
-            | Self::PlaceExpiringOrder { .. } => &[],
+            | Self::PlaceExpiringOrder { .. }
+            | Self::GrantTradeKey { .. }
+            | Self::RevokeTradeKey { .. }
+            | Self::FreezeWallet { .. } => &[],
         }
     }
 }

@@ -17,6 +17,7 @@ mod policy;
 pub mod predecessor;
 pub mod receipt;
 mod receipt_proof;
+pub mod sequence;
 pub mod signing;
 pub mod state;
 pub mod transaction;
@@ -33,6 +34,7 @@ pub use ids::{
 pub use instruction::{Funding, Instruction, Leg, Quote, Reference, Resource, SelfTrade, Side, TimeInForce};
 pub use receipt::{Code, Event, ReceiptList, ReceiptView};
 pub use receipt_proof::{ReceiptProof, ReceiptSubtree};
+pub use sequence::{FIRST_TRADE_NONCE, SequenceId, is_trade_nonce};
 pub use signing::{PublicKey, Signature, SigningDomain, build_signed_message};
 pub use state::StateDelta;
 pub use transaction::{Envelope, MalformedTransaction, Transaction, TransactionBody};

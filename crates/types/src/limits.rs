@@ -1,9 +1,11 @@
-//! The limits on holds and orders (specification, section 4).
+//! The limits on holds, markets and orders (specification, section 4).
 
 /// The maximum number of live holds.
 pub const MAX_LIVE_HOLDS: usize = 1 << 22;
 /// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 31 days at 10 ms.
 pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
+/// The maximum number of markets.
+pub const MAX_MARKETS: usize = 1024;
 /// The number of resting orders at which a market is full.
 pub const MAX_MARKET_ORDERS: usize = 250_000;
 /// The maximum number of resting orders of one seat.

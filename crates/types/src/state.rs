@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
 pub use crate::policy::{Policy, PolicyProof};
+pub use crate::sequence::TradeSequence;
 use crate::{AccountId, AssetId, Governance, Hash, MarketId, PublicKey, ScheduledSet, Side, Slot, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
@@ -187,6 +188,7 @@ pub struct StateTables {
     pub holds: Vec<Hold>,
     pub markets: Vec<MarketTables>,
     pub policies: Vec<Policy>,
+    pub trade_sequences: Vec<TradeSequence>,
     pub governance: Option<Arc<Governance>>,
 }
 
@@ -198,6 +200,11 @@ impl<R: Pod> TableDelta<R> {
     /// Returns the record at `index` if it changed.
     pub fn get(&self, index: u32) -> Option<&R> {
         self.0.binary_search_by_key(&index, |entry| entry.0).ok().map(|position| &self.0[position].1)
+    }
+
+    /// Returns the records from `first_index` on.
+    pub fn list_from(&self, first_index: usize) -> &[(u32, R)] {
+        &self.0[self.0.partition_point(|entry| (entry.0 as usize) < first_index)..]
     }
 
     /// Writes the records into `table`, growing it as needed.
@@ -229,6 +236,7 @@ pub struct StateDelta {
     pub holds: TableDelta<Hold>,
     pub markets: Vec<MarketDelta>,
     pub policies: TableDelta<Policy>,
+    pub trade_sequences: TableDelta<TradeSequence>,
     /// The governance record, if it changed.
     pub governance: Option<Arc<Governance>>,
     /// The global `min_fee`, if it changed.
@@ -245,6 +253,7 @@ impl StateTables {
         delta.assets.apply_to(&mut self.assets);
         delta.holds.apply_to(&mut self.holds);
         delta.policies.apply_to(&mut self.policies);
+        delta.trade_sequences.apply_to(&mut self.trade_sequences);
         self.governance = delta.governance.clone().or(self.governance.take());
         self.global.min_fee = delta.min_fee.unwrap_or(self.global.min_fee);
         for changes in &delta.markets {
@@ -266,7 +275,8 @@ pub struct TableCommitment {
     pub root: Hash,
 }
 
-/// The preimage of `state_hash`. The roots of `assets` and `markets` also cover the governance record and the policies.
+/// The preimage of `state_hash`. The roots of `assets`, `holds` and `markets` also cover the governance record, the
+/// trade sequences and the policies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateCommitment {
     pub global: Global,
@@ -299,6 +309,8 @@ pub struct AccountProof {
     pub policy: Option<Box<PolicyProof>>,
     /// Only for [`crate::catalog::CATALOG_ACCOUNT`]. [`Self::verify`] does not cover it.
     pub catalog: Option<Box<crate::catalog::CatalogOpening>>,
+    /// That of the account's wallet, if it has one. [`Self::verify`] does not cover it.
+    pub trade_sequence: Option<Box<crate::sequence::TradeSequenceProof>>,
 }
 
 impl AccountProof {

@@ -5,22 +5,34 @@ use bytes::Buf;
 
 use crate::encoding::append_encoded;
 use crate::instruction::Access;
-use crate::state::Wallet;
 use crate::{
     AccountId, ChainId, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature, Slot,
     TransactionId, WalletId,
 };
 
-/// The transaction format version.
+/// The first transaction format version. A sponsor adds 1 to it, and [`ClientFields`] add 2.
 pub const TRANSACTION_VERSION: u8 = 1;
-/// The format version of a transaction whose first cosigner pays the fee.
-pub const SPONSORED_TRANSACTION_VERSION: u8 = 2;
+const MAX_TRANSACTION_VERSION: u8 = 4;
 /// The maximum number of signers, the sender included.
 pub const MAX_SIGNERS: usize = 32;
 /// The maximum length of a well-formed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8192;
 /// The offset of the list of cosigners.
 const ENVELOPE_END: usize = 33;
+
+fn has_sponsor(version: u8) -> bool {
+    matches!(version, 2 | 4)
+}
+
+/// The end of a body of version 3 or 4. It has no effect on execution.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, packed)]
+pub struct ClientFields {
+    /// A random value, which gives equal transactions of two processes different ids.
+    pub salt: u32,
+    /// The number of following nonces that belong to the same batch, until the expiry slot.
+    pub reserved_nonce_count: u16,
+}
 
 /// The fixed-offset start of a transaction, which is all that ordering needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,8 +53,7 @@ impl Envelope {
     /// Reads the envelope of `entry` without validating the rest.
     #[inline]
     pub fn peek(mut entry: &[u8]) -> Option<Self> {
-        matches!(entry.try_get_u8().ok()?, TRANSACTION_VERSION | SPONSORED_TRANSACTION_VERSION)
-            .then_some(())?;
+        matches!(entry.try_get_u8().ok()?, TRANSACTION_VERSION..=MAX_TRANSACTION_VERSION).then_some(())?;
         Some(Self {
             wallet: WalletId(entry.try_get_u32_le().ok()?),
             nonce: entry.try_get_u64_le().ok()?,
@@ -69,6 +80,9 @@ pub struct TransactionBody {
     pub reads: ShortList<Resource, 255>,
     /// What the transaction does.
     pub instruction: Instruction,
+    /// Present in versions 3 and 4, which need rules version 5.
+    #[borsh(skip)]
+    pub client_fields: Option<ClientFields>,
 }
 
 impl TransactionBody {
@@ -85,6 +99,7 @@ impl TransactionBody {
             writes: ShortList::default(),
             reads: ShortList::default(),
             instruction,
+            client_fields: None,
         };
         let (mut writes, mut reads) = (Vec::new(), Vec::new());
         body.instruction.visit_required_resources(|resource, access| {
@@ -127,7 +142,12 @@ impl TransactionBody {
     /// Returns the lowest rules version in which the transaction is well-formed.
     #[inline]
     pub fn get_min_rules_version(&self) -> u8 {
-        if self.is_sponsored { 3 } else { self.instruction.get_min_rules_version() }
+        let format_version = match (self.client_fields, self.is_sponsored) {
+            (Some(_), _) => 5,
+            (None, true) => 3,
+            (None, false) => 1,
+        };
+        self.instruction.get_min_rules_version().max(format_version)
     }
 
     /// Whether the body declares `access` to `resource`, explicitly or implicitly.
@@ -152,23 +172,6 @@ impl TransactionBody {
         is_declared
     }
 
-    /// Whether `key` may sign this body for `sender`: it is the wallet's key, or it is the wallet's trade key, the
-    /// instruction permits one and the fee [is exact](Self::has_exact_fee).
-    #[inline]
-    pub fn accepts_sender_key(
-        &self,
-        key: &PublicKey,
-        sender: &Wallet,
-        rules_version: u8,
-        min_fee: u64,
-    ) -> bool {
-        *key == sender.key
-            || *key == sender.trade_key
-                && sender.trade_key != PublicKey::ZERO
-                && self.has_exact_fee(rules_version, min_fee)
-                && self.instruction.permits_trade_key()
-    }
-
     /// Iterates over the sender and then the cosigners.
     pub fn iter_signers(&self) -> impl Iterator<Item = WalletId> + '_ {
         std::iter::once(self.envelope.wallet).chain(self.cosigners.iter().copied())
@@ -177,24 +180,30 @@ impl TransactionBody {
     /// Encodes the body. Appending one [`Authorization`] per signer makes it a transaction.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(192);
-        bytes.push(if self.is_sponsored { SPONSORED_TRANSACTION_VERSION } else { TRANSACTION_VERSION });
+        bytes.push(
+            TRANSACTION_VERSION + u8::from(self.is_sponsored) + 2 * u8::from(self.client_fields.is_some()),
+        );
         append_encoded(&mut bytes, self);
+        bytes.extend_from_slice(bytemuck::cast_slice(self.client_fields.as_slice()));
         bytes
     }
 
     /// Decodes a body from the start of `bytes` and advances `bytes` past it.
     #[inline(always)]
     pub fn decode_prefix(bytes: &mut &[u8]) -> Result<Self, MalformedTransaction> {
-        let is_sponsored = match u8::deserialize(bytes)? {
-            TRANSACTION_VERSION => false,
-            SPONSORED_TRANSACTION_VERSION => true,
-            actual => return Err(MalformedTransaction::Version { actual }),
-        };
+        let version = u8::deserialize(bytes)?;
+        if !(TRANSACTION_VERSION..=MAX_TRANSACTION_VERSION).contains(&version) {
+            return Err(MalformedTransaction::Version { actual: version });
+        }
         let mut body = Self::deserialize(bytes)?;
-        if is_sponsored && body.cosigners.is_empty() {
+        body.is_sponsored = has_sponsor(version);
+        if body.is_sponsored && body.cosigners.is_empty() {
             return Err(MalformedTransaction::MissingSponsor);
         }
-        body.is_sponsored = is_sponsored;
+        if version >= 3 {
+            let (salt, reserved_nonce_count) = BorshDeserialize::deserialize(bytes)?;
+            body.client_fields = Some(ClientFields { salt, reserved_nonce_count });
+        }
         Ok(body)
     }
 
@@ -227,9 +236,7 @@ pub struct Authorization {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages describe the variants")]
 pub enum MalformedTransaction {
-    #[error(
-        "transaction version is {actual}, expected {TRANSACTION_VERSION} or {SPONSORED_TRANSACTION_VERSION}"
-    )]
+    #[error("transaction version is {actual}, expected {TRANSACTION_VERSION} to {MAX_TRANSACTION_VERSION}")]
     Version { actual: u8 },
     #[error("sponsored transaction has no cosigner, expected the sponsor as the first")]
     MissingSponsor,
@@ -284,8 +291,8 @@ impl<'a> Transaction<'a> {
     /// Returns the wallet whose keys `entry` may change. It reads only the instruction's tag, and validates nothing.
     #[inline]
     pub fn peek_key_change(entry: &[u8]) -> Option<WalletId> {
-        /// The tags of `rotate_key` and `set_trade_key`.
-        const KEY_CHANGE_TAGS: [u8; 2] = [18, 19];
+        /// The tags of `rotate_key`, `set_trade_key`, `grant_trade_key` and `revoke_trade_key`.
+        const KEY_CHANGE_TAGS: [u8; 4] = [18, 19, 29, 30];
         let tag = Self::peek_instruction(entry)?.first()?;
         KEY_CHANGE_TAGS.contains(tag).then(|| Some(Envelope::peek(entry)?.wallet))?
     }
@@ -293,8 +300,7 @@ impl<'a> Transaction<'a> {
     /// Returns the sponsor of the well-formed `entry` without decoding it.
     #[inline]
     pub fn peek_sponsor(entry: &[u8]) -> Option<WalletId> {
-        let cosigners =
-            entry.get(ENVELOPE_END + 1..).filter(|_| entry[0] == SPONSORED_TRANSACTION_VERSION)?;
+        let cosigners = entry.get(ENVELOPE_END + 1..).filter(|_| has_sponsor(entry[0]))?;
         Some(WalletId(u32::from_le_bytes(*cosigners.first_chunk()?)))
     }
 

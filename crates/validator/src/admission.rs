@@ -7,7 +7,8 @@ use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{
-    AssetId, ChainId, Envelope, Instruction, SigningDomain, Slot, Transaction, TransactionBody, TransactionId,
+    AssetId, ChainId, Envelope, Instruction, PublicKey, SigningDomain, Slot, Transaction, TransactionBody,
+    TransactionId,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -76,9 +77,15 @@ fn read_fee_funds(
     Ok(if is_unpaid_exit { fee } else { available })
 }
 
-/// Whether `body` cancels or withdraws something that its sender has.
+/// Whether `body` revokes, cancels or withdraws something that its sender has.
 fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_version: u8) -> bool {
     let wallet = body.envelope.wallet;
+    if let Instruction::RevokeTradeKey { key } = body.instruction {
+        return body.is_exit(rules_version, state.get_global().min_fee)
+            && body.declares_required_resources()
+            && key != PublicKey::ZERO
+            && state.get_wallet(wallet).is_some_and(|record| record.trade_key == key);
+    }
     let Some(id) = body.get_exit_market(rules_version, state.get_global().min_fee) else { return false };
     let (Some(market), Ok(Some(seat))) = (state.get_market(id), state.get_seat(id, wallet)) else {
         return false;
@@ -193,19 +200,30 @@ fn check_against_state(
     {
         let record = state.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?;
         let is_sender = signer_index == 0;
-        if is_sender && envelope.nonce < record.nonce {
-            return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce: record.nonce });
-        }
         if is_sender {
-            (next_nonce, uses_trade_key) = (record.nonce, authorization.public_key != record.key);
+            uses_trade_key = authorization.public_key != record.key;
+            next_nonce = match envelope.get_sequence().is_trade {
+                true => state.get_trade_sequence(wallet).nonce,
+                false => record.nonce,
+            };
+            if envelope.nonce < next_nonce {
+                return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce });
+            }
         }
         has_policy |= record.get_policy_index().is_some();
         let actual = authorization.public_key;
+        let is_granted = || state.get_trade_sequence(wallet).is_granted();
         let is_authorized = match is_sender {
-            true => transaction.body.accepts_sender_key(&actual, &record, rules_version, min_fee),
+            true => transaction.body.accepts_sender_key(&actual, &record, rules_version, min_fee, is_granted),
             false => actual == record.key,
         };
         if !is_authorized {
+            let (sequence, is_trade) = (state.get_trade_sequence(wallet), envelope.get_sequence().is_trade);
+            let has_trade_nonces = actual == record.trade_key && sequence.is_granted();
+            if is_sender && [record.key, record.trade_key].contains(&actual) && has_trade_nonces != is_trade {
+                let other_nonce = if is_trade { record.nonce } else { sequence.nonce };
+                return Err(Refusal::WrongSequence { nonce: envelope.nonce, other_nonce });
+            }
             return Err(Refusal::UnauthorizedKey { wallet, expected: record.key, actual });
         }
     }

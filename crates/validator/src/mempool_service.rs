@@ -152,6 +152,7 @@ pub(crate) fn create_mempool(
     for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
         wallets.set_wallet(id, &record);
     }
+    state.iter_trade_sequences().for_each(|sequence| wallets.set_trade_sequence(&sequence));
     let config = MempoolConfig {
         committee: identity.sets.get_latest(),
         validator: identity.validator,

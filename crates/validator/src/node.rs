@@ -10,7 +10,7 @@ use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ChainId, SetProof, Slot, TransactionId, ValidatorId, WalletId};
+use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::admission::{OVERLOADED, admit_transactions};
@@ -117,8 +117,8 @@ impl Node for ValidatorNode {
         self.genesis_snapshot.read_balance(account)
     }
 
-    fn read_genesis_nonce(&self, wallet: WalletId) -> mesa_storage::Result<u64> {
-        self.genesis_snapshot.read_nonce(wallet)
+    fn read_genesis_nonce(&self, sequence: SequenceId) -> mesa_storage::Result<u64> {
+        self.genesis_snapshot.read_nonce(sequence)
     }
 
     fn check_readable(&self) -> Result<(), Unavailable> {

@@ -19,6 +19,7 @@ from .proofs import (
     verify_account_proof,
     verify_owner_proof,
     verify_receipt_proof,
+    verify_trade_sequence_proof,
     verify_wallet_proof,
 )
 from .record_checks import read_instruction, require_equal
@@ -474,13 +475,14 @@ class Client:
         return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
 
     async def get_verified_nonce(
-        self, wallet: int, account: int, **options: Unpack[ReadOptions]
+        self, wallet: int, account: int, is_trade: bool = False, **options: Unpack[ReadOptions]
     ) -> Response[int]:
-        """Reads the next nonce of `wallet`, which owns `account`, and checks its proof."""
+        """Reads the next nonce or trade nonce of `wallet`, which owns `account`, and checks its proof."""
 
         def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[int]:
             context = verify_account_proof(committee, account, response.value, **options).context
-            return Response(context, verify_owner_proof(wallet, response.value))
+            verify_nonce = verify_trade_sequence_proof if is_trade else verify_owner_proof
+            return Response(context, verify_nonce(wallet, response.value))
 
         params = _add_options({"account": account}, options)
         return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)

@@ -34,6 +34,10 @@ class ClientOptions:
     """The approximate time from signing a transaction to its expiry slot."""
     trusted_set: str | None = None
     """The hash of a recent validator set. Proofs that an earlier set signed are then refused."""
+    uses_transaction_version_3: bool = False
+    """Whether every transaction has its salt in a field. It is off because clients from before rules
+    version 5 cannot decode those. Turn it on once the network runs that version and every reader is upgraded
+    (`journal/rules-version-5.md`)."""
 
 
 def _rank_error(error: MesaError) -> tuple[bool, ...]:

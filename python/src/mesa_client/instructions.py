@@ -22,7 +22,8 @@ class ResourceKind(IntEnum):
 
 Resource = tuple[ResourceKind, int]
 PLACE_HOLD_TAG = 15
-KEY_CHANGE_TAGS = (18, 19)
+GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG, FREEZE_WALLET_TAG = 29, 30, 31
+KEY_CHANGE_TAGS = (18, 19, GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG)
 _HOLDS = (ResourceKind.HOLDS, 0)
 _REGISTRY = (ResourceKind.REGISTRY, 0)
 
@@ -161,6 +162,14 @@ def freeze_account(asset: int, account: int, is_frozen: bool = True) -> Instruct
     """Stops or resumes all debits and credits of an account. The issuer must sign."""
     fields = _encode_ids(asset=asset, account=account) + bytes([is_frozen])
     return Instruction(bytes([23]) + fields, _list_accounts(account), [(ResourceKind.ASSET, asset)])
+
+
+def freeze_wallet(asset: int, account: int, is_frozen: bool = True) -> Instruction:
+    """Like `freeze_account`, and also freezes each of its wallet's deposits of `asset` in the same step."""
+    freeze = freeze_account(asset, account, is_frozen)
+    return Instruction(
+        bytes([FREEZE_WALLET_TAG]) + freeze.encoding[1:], [_REGISTRY, *freeze.writes], freeze.reads
+    )
 
 
 def freeze_seat(asset: int, market: int, wallet: int, is_frozen: bool = True) -> Instruction:
@@ -306,5 +315,15 @@ def rotate_key(key: str) -> Instruction:
 
 
 def set_trade_key(key: str | None) -> Instruction:
-    """Sets the key that may trade from the sender's seats. `None` revokes it."""
+    """Like `grant_trade_key`, but the key shares the sender's nonces. `None` removes any trade key."""
     return Instruction(bytes([19]) + (bytes(32) if key is None else decode_hex("key", key, 32)))
+
+
+def grant_trade_key(key: str) -> Instruction:
+    """Sets the key that may trade from the sender's seats, with nonces of its own."""
+    return Instruction(bytes([GRANT_TRADE_KEY_TAG]) + decode_hex("key", key, 32), [_REGISTRY])
+
+
+def revoke_trade_key(key: str) -> Instruction:
+    """Removes the trade key if it is `key`. `Wallet.revoke_trade_key` also selects the nonce."""
+    return Instruction(bytes([REVOKE_TRADE_KEY_TAG]) + decode_hex("key", key, 32), [_REGISTRY])

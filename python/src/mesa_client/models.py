@@ -179,6 +179,7 @@ class Status(_Model):
     finalized_slot: int
     finalized_height: int
     node: NodeStatus
+    rules_version: int = 1
 
 
 class Account(_Model):
@@ -205,6 +206,13 @@ class Policy(_Model):
     requires_approval: bool
 
 
+FIRST_TRADE_NONCE = 2**52
+
+
+def is_trade_nonce(nonce: int) -> bool:
+    return nonce // FIRST_TRADE_NONCE == 1
+
+
 class WalletInfo(_Model):
     id: int
     key: str
@@ -212,6 +220,12 @@ class WalletInfo(_Model):
     nonce: int
     accounts: list[Account]
     policy: Policy | None = None
+    trade_nonce: int = FIRST_TRADE_NONCE
+    is_trade_key_granted: bool = False
+    """Whether the trade key uses `trade_nonce`. Otherwise it shares `nonce`."""
+
+    def get_nonce(self, is_trade: bool) -> int:
+        return self.trade_nonce if is_trade else self.nonce
 
     def get_account(self, asset: int) -> Account:
         """Returns the wallet's account in `asset`."""
@@ -523,6 +537,7 @@ class AccountProof(_Model):
     owner: OwnerProof | None = None
     catalog: bytes | None = None
     policy: PolicyProof | None = None
+    trade_sequence: bytes | None = None
 
 
 class ReceiptProof(_Model):

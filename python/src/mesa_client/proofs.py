@@ -13,8 +13,8 @@ from .models import (
     Commitment,
     Context,
     Genesis,
-    Predecessor,
     Policy,
+    Predecessor,
     Receipt,
     ReceiptProof,
     Response,
@@ -42,6 +42,7 @@ _WALLET = struct.Struct("<64xQ8x")
 _WALLET_CONTROL = struct.Struct("<32s32s12xI")
 """Selects a wallet's key, its trade key, and the index of its policy plus 1."""
 _POLICY = struct.Struct("<BB?x7I")
+_TRADE_SEQUENCE_PROOF = struct.Struct("<32sI1536s4s32s")
 _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
@@ -239,6 +240,18 @@ def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof) -> None:
         (wallet.key, wallet.trade_key or _ZERO.hex(), wallet.policy) == (key.hex(), trade_key.hex(), policy),
         "the wallet's keys or guardians differ from the proven ones, or have just changed",
     )
+
+
+def verify_trade_sequence_proof(wallet: int, proof: AccountProof) -> int:
+    """Like `verify_owner_proof` for the next trade nonce. No proof shows that a trade sequence is absent."""
+    if proof.trade_sequence is None or len(proof.trade_sequence) != _TRADE_SEQUENCE_PROOF.size:
+        raise InvalidProofError("proof is invalid: tradeSequence is missing or has the wrong length")
+    record, index, path, length, holds_root = _TRADE_SEQUENCE_PROOF.unpack(proof.trade_sequence)
+    root = hash_bytes(b"mesa-trade-sequences" + holds_root + length + _compute_root(path, index, record))
+    owner, nonce = struct.unpack_from("<I4xQ", record)
+    is_proven = root == proof.state[136:168] and index < int.from_bytes(length, "little") and owner == wallet
+    require_proof(is_proven, "the trade sequence is not part of the block's state")
+    return int(nonce)
 
 
 def get_state_min_fee(state: bytes) -> int:

@@ -7,14 +7,14 @@ from . import models
 from .errors import InvalidResponseError
 from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
 from .receipts import FINAL_CODE_NAMES, REJECTION_NAMES
-from .transactions import SPONSORED_VERSION, SignedTransaction
+from .transactions import MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS, SignedTransaction
 
 _LEG = struct.Struct("<IIQ")
 _QUOTE = struct.Struct("<Q?QQ")
 _FEE_OFFSET, _LISTS_OFFSET = 21, 33
 _IOC, _POST_ONLY, _FOK = 1, 2, 3
 _FUNDING_OFFSET = 31
-_LATEST_TAG = 28
+_LATEST_TAG = 31
 _Leg = tuple[int, int, int]
 _Quote = tuple[int, bool, int, int]
 """The client order id, whether it sells, the price and the quantity."""
@@ -55,7 +55,7 @@ def read_instruction(encoding: bytes) -> tuple[int, bytes, bytes]:
 
 def _is_known_transaction(encoding: bytes) -> bool:
     """Whether this release knows the version, the instruction and an order's flags. The id covers them."""
-    if encoding[0] > SPONSORED_VERSION:
+    if encoding[0] > MAX_TRANSACTION_VERSION:
         return False
     tag, fields, _ = read_instruction(encoding)
     if tag in (11, 28):
@@ -77,13 +77,13 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     if is_known:
         tag, fields, reference = read_instruction(encoding)
         require_equal("reference", record.reference, reference.decode(errors="replace"))
-        is_sponsored = encoding[0] == SPONSORED_VERSION
+        is_sponsored = encoding[0] in SPONSORED_VERSIONS
         require_equal(
             "sponsor",
             record.sponsor,
             struct.unpack_from("<xI", encoding, _LISTS_OFFSET)[0] if is_sponsored else None,
         )
-        is_exit = tag in (10, 12) or (tag == 13 and fields[4] == 0)
+        is_exit = tag in (10, 12, 30) or (tag == 13 and fields[4] == 0)
 
     signed_fee, fee_account = struct.unpack_from("<QI", encoding, _FEE_OFFSET)
     fee, effects = 0, receipt.events
@@ -144,6 +144,18 @@ def _get_terms(order: models.OrderChange) -> tuple[int, int, _Quote]:
     )
 
 
+def _matches_seat_freezes(signed: SignedTransaction, fields: bytes, events: list[Event]) -> bool:
+    """Whether `events` are those of one wallet's `freeze_seat`s, with the `fields` of a `freeze_wallet`."""
+    asset, is_frozen = struct.unpack_from("<I4x?", fields)
+    seats = [(index, event) for index, event in enumerate(events) if isinstance(event, models.SeatFrozen)]
+    for index, seat in reversed(seats):
+        seat_fields = struct.pack("<III?", asset, seat.market, seats[0][1].wallet, is_frozen)
+        if not _matches_instruction(signed, 24, seat_fields, events[index:]):
+            return False
+        events = events[:index]
+    return not events
+
+
 def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, events: list[Event]) -> bool:
     """`tag` and `fields` are those of section 3 of the specification."""
     match tag, events:
@@ -195,9 +207,13 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
                 and (event.market, event.wallet) == (market, wallet)
                 for event in cancellations
             )
+        case 31, [account_event, *seat_events]:
+            return _matches_instruction(signed, 23, fields, [account_event]) and _matches_seat_freezes(
+                signed, fields, seat_events
+            )
         case 26, [models.WalletRecovered(wallet)]:
             return (wallet,) == struct.unpack_from("<I", fields)
-        case 0 | 14 | 18 | 19 | 20 | 25, _:
+        case 0 | 14 | 18 | 19 | 20 | 25 | 29 | 30, _:
             return not events
         case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]):
             return True

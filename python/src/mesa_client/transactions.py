@@ -9,14 +9,16 @@ from typing import Self
 from blake3 import blake3
 
 from .encoding import decode_hex, encode_integer, encode_list
-from .instructions import Instruction, Resource, ResourceKind
+from .instructions import FREEZE_WALLET_TAG, Instruction, Resource, ResourceKind
 from .keys import TRANSACTION_DOMAIN, SigningKey, build_signed_message
 from .signatures import verify_signature
 
-_TRANSACTION_VERSION, SPONSORED_VERSION = 1, 2
+MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS = 4, (2, 4)
 _AUTHORIZATION_BYTES = 96
 _MAX_TRANSACTION_BYTES = 8192
 _FIRST_SALT = 1 << 16
+_CLIENT_FIELDS = struct.Struct("<IH")
+"""The salt and the count of reserved nonces, which end a body of version 3 or 4."""
 _ENVELOPE = struct.Struct("<BIQQQIB")
 """The version, wallet, nonce, expiry slot, fee, fee account and cosigner count."""
 
@@ -81,9 +83,13 @@ class TransactionBody:
     instruction: Instruction
     cosigners: Sequence[int] = ()
     salt: int | None = None
-    """An asset id that does not exist, declared as a read. It gives equal payments different ids."""
+    """Gives equal payments different ids. Without `has_client_fields`, it is a declared read."""
     sponsor: int | None = None
     """The owner of `fee_account`, if that is not the sender. Its signature authorizes only the fee."""
+    has_client_fields: bool = False
+    """Selects transaction version 3 or 4, which needs rules version 5."""
+    reserved_nonce_count: int = 0
+    """The following nonces that belong to the same batch. It needs `has_client_fields`."""
 
     def list_cosigners(self) -> Sequence[int]:
         """Returns the signers after the sender, with the sponsor first."""
@@ -93,15 +99,24 @@ class TransactionBody:
         """Returns the lowest `fee` that every rules version accepts."""
         cosigner_count = len(self.list_cosigners())
         length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
-        return min_fee * (1 + length // 1024 + cosigner_count // 4)
+        surcharge = 50 if self.instruction.encoding[0] == FREEZE_WALLET_TAG else 0
+        return min_fee * (1 + length // 1024 + cosigner_count // 4 + surcharge)
 
     def encode(self) -> bytes:
         instruction = self.instruction
         implicit_writes = [(ResourceKind.WALLET, self.wallet), (ResourceKind.ACCOUNT, self.fee_account)]
-        reads = [*instruction.reads, *([] if self.salt is None else [(ResourceKind.ASSET, self.salt)])]
+        reads, client_fields = [*instruction.reads], b""
+        if self.has_client_fields:
+            client_fields = encode_integer("salt", self.salt or 0, 4) + encode_integer(
+                "reserved_nonce_count", self.reserved_nonce_count, 2
+            )
+        elif self.reserved_nonce_count:
+            raise ValueError("reserved_nonce_count is not 0, expected has_client_fields")
+        elif self.salt is not None:
+            reads.append((ResourceKind.ASSET, self.salt))
         return b"".join(
             [
-                bytes([_TRANSACTION_VERSION if self.sponsor is None else SPONSORED_VERSION]),
+                bytes([1 + (self.sponsor is not None) + 2 * self.has_client_fields]),
                 encode_integer("wallet", self.wallet, 4),
                 encode_integer("nonce", self.nonce, 8),
                 encode_integer("expiry_slot", self.expiry_slot, 8),
@@ -115,6 +130,7 @@ class TransactionBody:
                 _encode_resources("writes", instruction.writes, implicit_writes),
                 _encode_resources("reads", reads, [*implicit_writes, *instruction.writes]),
                 instruction.encoding,
+                client_fields,
             ]
         )
 
@@ -140,15 +156,29 @@ def decode_body(encoding: bytes) -> TransactionBody:
     try:
         version, wallet, nonce, expiry_slot, fee, fee_account, count = _ENVELOPE.unpack_from(encoding)
         cosigners = list(struct.unpack_from(f"<{count}I", encoding, _ENVELOPE.size))
-        sponsor = cosigners.pop(0) if version == SPONSORED_VERSION else None
+        sponsor = cosigners.pop(0) if version in SPONSORED_VERSIONS else None
         offset = _ENVELOPE.size + 4 * count
         for _ in ("writes", "reads"):
             offset += 1 + 5 * encoding[offset]
+        salt, reserved_count, end = None, 0, len(encoding)
+        if has_fields := version >= 3:
+            end = max(offset, end - _CLIENT_FIELDS.size)
+            salt, reserved_count = _CLIENT_FIELDS.unpack_from(encoding, end)
     except (IndexError, struct.error):
         raise ValueError("the body is malformed") from None
-    if version not in (_TRANSACTION_VERSION, SPONSORED_VERSION):
-        raise ValueError(f"the body has version {version}, expected 1 or 2")
-    instruction = Instruction(encoding[offset:])
+    if not 1 <= version <= MAX_TRANSACTION_VERSION:
+        raise ValueError(f"the body has version {version}, expected 1 to {MAX_TRANSACTION_VERSION}")
+    instruction = Instruction(encoding[offset:end])
     return TransactionBody(
-        wallet, nonce, expiry_slot, fee, fee_account, instruction, cosigners, None, sponsor
+        wallet,
+        nonce,
+        expiry_slot,
+        fee,
+        fee_account,
+        instruction,
+        cosigners,
+        salt,
+        sponsor,
+        has_fields,
+        reserved_count,
     )

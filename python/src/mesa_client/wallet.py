@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
-import sys
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -13,7 +13,16 @@ from .client import Client, ReadOptions
 from .drafts import Draft
 from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
-from .instructions import KEY_CHANGE_TAGS, PLACE_HOLD_TAG, Instruction, noop, set_trade_key
+from .instructions import (
+    GRANT_TRADE_KEY_TAG,
+    KEY_CHANGE_TAGS,
+    PLACE_HOLD_TAG,
+    REVOKE_TRADE_KEY_TAG,
+    Instruction,
+    noop,
+    revoke_trade_key,
+    set_trade_key,
+)
 from .keys import SigningKey
 from .models import (
     Commitment,
@@ -24,28 +33,22 @@ from .models import (
     Superseded,
     TransactionStatus,
     WalletInfo,
+    is_trade_nonce,
 )
 from .nonces import NonceTracker
-from .record_checks import read_instruction
 from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal, is_applied
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
 _NOOP = noop()
 """The wallet's own, which has no salt."""
+_FAILING_REVOCATION = revoke_trade_key("00" * 32)
+"""It replaces `_NOOP` where the main key consumes a trade nonce, which only a revocation may."""
 _MAX_STORAGE_SECONDS = 10
 """The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
 _GAP_POLL_SECONDS = 0.005
-_MAX_KEY_CHANGE_RETRIES = 16
-_MAX_RETRIES_AFTER_REVOCATION = 2 * _MAX_KEY_CHANGE_RETRIES
-"""It includes the retries before the revocation."""
-_MAX_SKIPPED_NONCES = 16_384
-"""A submission fills this many nonces with `noop`s within the default transaction lifetime."""
-_RESERVED_FEE_COUNT = 2
-"""Those of a revocation and of the key change that follows it."""
-_BASE_REVOCATION_SECONDS = 15
-"""A revocation that skips nonces is valid for this time, plus 1 ms for each of them."""
-_REVOCATION = set_trade_key(None)
+_CLEAR_TRADE_KEY = set_trade_key(None)
+"""It removes any trade key under every rules version, but needs its fee and a wallet nonce."""
 _MAX_EXIT_FEE_UNITS = 2
 """Those of an exit with seven guardians."""
 _WITHDRAW_TAG, _CANCEL_ORDER_TAG, _REPLACE_QUOTES_TAG = 10, 12, 13
@@ -53,12 +56,9 @@ _WITHDRAW_TAG, _CANCEL_ORDER_TAG, _REPLACE_QUOTES_TAG = 10, 12, 13
 
 def _is_exit(instruction: Instruction) -> bool:
     tag, has_no_quote = instruction.encoding[0], instruction.encoding[5:] == bytes(1)
-    return tag in (_WITHDRAW_TAG, _CANCEL_ORDER_TAG) or (tag == _REPLACE_QUOTES_TAG and has_no_quote)
-
-
-def _is_revocation(transaction: SignedTransaction) -> bool:
-    tag, fields, _ = read_instruction(transaction.encoding)
-    return (bytes([tag]) + fields).startswith(_REVOCATION.encoding)
+    return tag in (_WITHDRAW_TAG, _CANCEL_ORDER_TAG, REVOKE_TRADE_KEY_TAG) or (
+        tag == _REPLACE_QUOTES_TAG and has_no_quote
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,8 +69,7 @@ class Resolution:
     receipt: Receipt | None
     """The receipt of whichever transaction consumed the nonce.
 
-    It is `None` if the nonce was unconsumed at the transaction's expiry slot, and either a `noop` was refused
-    or the transaction is a revocation of the trade key behind a nonce gap.
+    It is `None` if the nonce was unconsumed at the transaction's expiry slot, and a `noop` was refused.
     """
 
     @property
@@ -100,7 +99,8 @@ class Wallet:
         self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
         self._lacks_increased_fee = False
-        self._nonces = NonceTracker(info.nonce)
+        self._uses_trade_nonces = self._is_trade_key and info.is_trade_key_granted
+        self._nonces = NonceTracker(info.get_nonce(self._uses_trade_nonces))
         self._assignment_lock = asyncio.Lock()
 
     @classmethod
@@ -112,6 +112,26 @@ class Wallet:
         if key.public_key not in (info.key, info.trade_key):
             raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
         return cls(client, key, info)
+
+    def _copy_for_sequence(self, is_trade: bool, info: WalletInfo) -> Self:
+        """Returns a wallet with the same signers that uses the trade nonces or the wallet nonces."""
+        other = copy.copy(self)
+        other._uses_trade_nonces, other._nonces = is_trade, NonceTracker(info.get_nonce(is_trade))
+        other._assignment_lock = asyncio.Lock()
+        return other
+
+    async def _open_other_sequence(self, nonces: Iterable[int]) -> Self | None:
+        """Returns a wallet for the sequence of `nonces`, unless that is this wallet's."""
+        kinds = set(map(is_trade_nonce, nonces))
+        if len(kinds) > 1:
+            raise ValueError("the list has wallet nonces and trade nonces, expected one kind")
+        if kinds <= {self._uses_trade_nonces}:
+            return None
+        info = (await self.client.get_wallet(self.id, commitment="confirmed")).value
+        return self._copy_for_sequence(not self._uses_trade_nonces, info)
+
+    def _is_own_sequence(self, wallet: int, nonce: int) -> bool:
+        return wallet == self.id and is_trade_nonce(nonce) == self._uses_trade_nonces
 
     async def set_sponsor(self, sponsor: SigningKey | int | str) -> None:
         """Makes a wallet pay each later fee. With its address instead of its key, use `prepare_draft`."""
@@ -135,7 +155,7 @@ class Wallet:
         expiry_slot = await self.client.estimate_slot_after(lifetime)
         await self._check_exit_funds([instruction], expiry_slot)
         # The validator that answers may lag behind an outcome that another one reported.
-        nonce = max((await self._refresh_nonce()).value.nonce, self._nonces.outcome_nonce)
+        nonce = max((await self._refresh_nonce()).value, self._nonces.outcome_nonce)
         body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
         draft = Draft(self.client.genesis.chain_id, body.encode())
         for wallet in self._keys.keys() & draft.list_missing_signers():
@@ -147,79 +167,52 @@ class Wallet:
     ) -> Outcome:
         """Signs `instruction`, submits it and waits for its outcome.
 
-        While the wallet has a trade key, a superseded key change is signed again, up to 16 times. To set a
-        key against a busy trade key, it revokes that first. It then tries up to 32 times in all, and raises
-        `KeyChangeIncompleteError` unless the new key is set.
+        If a key change is superseded while a trade key shares the wallet's nonces, this revokes that key and
+        signs the change once more. It raises `KeyChangeIncompleteError` unless the new key is then set.
         """
-        [first] = await self.sign_instructions([instruction])
-        [outcome] = await self.submit_transactions([first], commitment)
-        if instruction.encoding[0] not in KEY_CHANGE_TAGS:
-            return outcome
-        for retry_index in range(_MAX_KEY_CHANGE_RETRIES):
-            if not isinstance(outcome, Superseded):
-                break
-            affordable_count = await self._count_affordable(instruction) if retry_index % 2 else 0
-            info = (await self._refresh_nonce()).value
-            if info.trade_key is None:
-                break
-            # Leaders give a key change its nonce once the trade key reaches it, and `noop`s fill the rest.
-            max_count = min((affordable_count - _RESERVED_FEE_COUNT) // 2, _MAX_SKIPPED_NONCES)
-            if (skipped_count := min(2 * (info.nonce - first.nonce), max_count)) > 0:
-                # No other key change skips nonces, because it could apply after a later one.
-                revocation = await self._sign_revocation(skipped_count)
-                if instruction == _REVOCATION:
-                    [outcome] = await self.submit_transactions([revocation], commitment)
-                    continue
-                try:
-                    [revocation_outcome] = await self.submit_transactions([revocation], "confirmed")
-                except MesaError as error:
-                    # The caller would take the revocation's resolution for that of the new key.
-                    raise KeyChangeIncompleteError(f"revocation {revocation.id}: {error}") from error
-                if isinstance(revocation_outcome, Superseded):
-                    continue
-                if not is_applied(revocation_outcome):
-                    raise KeyChangeIncompleteError(f"revocation {revocation.id}: {revocation_outcome}")
-                return await self._set_key_after_revocation(instruction, retry_index + 1, commitment)
-            [outcome] = await self.execute_instructions([instruction], commitment)
+        [outcome] = await self.execute_instructions([instruction], commitment)
+        if isinstance(outcome, Superseded) and instruction.encoding[0] in KEY_CHANGE_TAGS:
+            return await self._repeat_key_change(instruction, commitment)
         return outcome
 
-    async def _set_key_after_revocation(
-        self, instruction: Instruction, retry_count: int, commitment: Commitment
-    ) -> Outcome:
-        """Repeats `instruction` until it applies. Each other outcome would conceal the revocation."""
-        outcome: Outcome = Superseded()
-        for _ in range(retry_count, _MAX_RETRIES_AFTER_REVOCATION):
-            try:
-                await self._refresh_nonce()
-                transactions = await self.sign_instructions([instruction])
-            except MesaError as error:
-                raise KeyChangeIncompleteError(f"the revocation applied; the key change: {error}") from error
-            try:
+    async def revoke_trade_key(self, commitment: Commitment = "finalized") -> Outcome:
+        """Revokes the trade key. From rules version 5, the key cannot take the nonce or the fee for it."""
+        signer, revocation = await self.prepare_revocation()
+        return (await signer.execute_instructions([revocation], commitment))[0]
+
+    async def prepare_revocation(self) -> tuple[Self, Instruction]:
+        """Returns the wallet whose nonces the trade key cannot use, and the revoking instruction."""
+        info = (await self.client.get_wallet(self.id, commitment="confirmed")).value
+        if info.trade_key and info.is_trade_key_granted:
+            return self, revoke_trade_key(info.trade_key)
+        if info.trade_key and (await self.client.get_status()).rules_version >= 5:
+            return self._copy_for_sequence(True, info), revoke_trade_key(info.trade_key)
+        return self, _CLEAR_TRADE_KEY
+
+    async def _repeat_key_change(self, key_change: Instruction, commitment: Commitment) -> Outcome:
+        signer, revocation = await self.prepare_revocation()
+        if signer is self or (key_change.encoding[0] == REVOKE_TRADE_KEY_TAG and key_change != revocation):
+            return Superseded()
+        if key_change in (_CLEAR_TRADE_KEY, revocation):
+            return (await signer.execute_instructions([revocation], commitment))[0]
+        # Each other result would conceal the revocation.
+        try:
+            [outcome] = await signer.execute_instructions([revocation], "confirmed")
+            transactions = []
+            if is_applied(outcome):
+                await self._refresh_nonce({"min_context_slot": outcome.slot})
+                transactions = await self.sign_instructions([key_change])
+        except MesaError as error:
+            raise KeyChangeIncompleteError(str(error)) from error
+        try:
+            if transactions:
                 [outcome] = await self.submit_transactions(transactions, commitment)
-            except MesaError as error:
-                error.add_note("the trade key is revoked")
-                raise
-            if not isinstance(outcome, Superseded):
-                break
+        except MesaError as error:
+            error.add_note("the trade key is revoked")
+            raise
         if not is_applied(outcome):
-            raise KeyChangeIncompleteError(f"the revocation applied; the key change: {outcome}")
+            raise KeyChangeIncompleteError(str(outcome))
         return outcome
-
-    async def _count_affordable(self, instruction: Instruction) -> int:
-        """Returns for how many transactions with `instruction` the fee payer has available funds."""
-        body = self._build_body(
-            0, await self._estimate_expiry_slot(), instruction, omits_remote_signers=False
-        )
-        funds = (await self.client.get_balance(body.fee_account, commitment="confirmed")).value
-        return (funds.balance - funds.held) // body.fee if body.fee else sys.maxsize
-
-    async def _sign_revocation(self, skipped_count: int) -> SignedTransaction:
-        max_lifetime = self.client.endpoints.options.transaction_lifetime
-        lifetime = min(max_lifetime, _BASE_REVOCATION_SECONDS + skipped_count / 1000)
-        expiry_slot = await self.client.estimate_slot_after(lifetime)
-        revocation = self._sign_instruction(self._nonces.next_nonce + skipped_count, expiry_slot, _REVOCATION)
-        self._nonces.register_transaction(revocation, _MAX_STORAGE_SECONDS)
-        return revocation
 
     async def execute_instructions(
         self, instructions: Iterable[Instruction], commitment: Commitment = "finalized"
@@ -269,7 +262,9 @@ class Wallet:
                         state = await self.client.get_wallet(
                             self.id, commitment="confirmed", min_context_slot=slot
                         )
-                    self._nonces.replace_state(previous_nonce, state.value.nonce, state.context.slot)
+                    self._nonces.replace_state(
+                        previous_nonce, state.value.get_nonce(self._uses_trade_nonces), state.context.slot
+                    )
 
     async def submit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
@@ -328,12 +323,12 @@ class Wallet:
         """Like `resolve_transaction` for several transactions."""
         for transaction in transactions:
             self._check_sender(transaction)
-        if expired := await self._wait_for_revocation_expiry(transactions, commitment, is_cancellation=False):
-            return expired
+        if other := await self._open_other_sequence(item.nonce for item in transactions):
+            return await other.resolve_transactions(transactions, commitment)
         # Their nonces must not be assigned during the read.
         for transaction in transactions:
             self._nonces.register_transaction(transaction)
-        chain_nonce = (await self._refresh_nonce()).value.nonce
+        chain_nonce = (await self._refresh_nonce()).value
         unconsumed = [transaction for transaction in transactions if transaction.nonce >= chain_nonce]
         await self._run_submission(
             sorted(unconsumed, key=lambda item: item.nonce), commitment, is_first=False
@@ -357,34 +352,9 @@ class Wallet:
         """Like `cancel_transaction` for several transactions, none of which it releases."""
         for transaction in transactions:
             self._check_sender(transaction)
-        if expired := await self._wait_for_revocation_expiry(transactions, commitment, is_cancellation=True):
-            return expired
+        if other := await self._open_other_sequence(item.nonce for item in transactions):
+            return await other.cancel_transactions(transactions, commitment)
         return await self._prove_transactions(transactions, commitment, is_cancellation=True)
-
-    async def _wait_for_revocation_expiry(
-        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
-    ) -> list[Resolution] | None:
-        """Proves the expiry of a single revocation behind a nonce gap, each nonce of which would cost a fee.
-
-        Returns `None` for other `transactions`, and once the gap has closed.
-        """
-        if len(transactions) != 1 or not _is_revocation(transaction := transactions[0]):
-            return None
-        deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
-        while transaction.nonce > self._nonces.first_unconsumed:
-            if is_cancellation:
-                self._nonces.cancel_transaction(transaction)
-            state = await self._refresh_nonce()
-            if transaction.expiry_slot <= state.context.slot:
-                with contextlib.suppress(MesaError):
-                    if resolutions := await self._prove_without_noops(transactions, commitment):
-                        return resolutions
-            if time.monotonic() >= deadline:
-                raise OutcomeUnknownError(
-                    transactions, transaction.id, f"waiting for nonce {state.value.nonce}"
-                )
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-        return None
 
     async def _prove_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
@@ -411,7 +381,9 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment
     ) -> list[Resolution] | None:
         """Proves from the wallet's nonce how `transactions` ended, unless one can still apply."""
-        proven = await self.client.get_verified_nonce(self.id, self._fee_account, commitment=commitment)
+        proven = await self.client.get_verified_nonce(
+            self.id, self._fee_account, self._uses_trade_nonces, commitment=commitment
+        )
         chain_nonce, slot = proven.value, proven.context.slot
         self._nonces.observe_state(chain_nonce, slot)
         if any(item.nonce >= chain_nonce and item.expiry_slot > slot for item in transactions):
@@ -428,6 +400,8 @@ class Wallet:
         self, nonces: Sequence[int], commitment: Commitment = "finalized"
     ) -> list[Receipt]:
         """Consumes each unconsumed nonce with a `noop`, and returns the proven receipt that consumed each."""
+        if other := await self._open_other_sequence(nonces):
+            return await other.prove_nonces(nonces, commitment)
         for nonce in nonces:
             self._nonces.abandon_nonce(nonce)
         return await self._read_nonce_receipts(
@@ -445,7 +419,7 @@ class Wallet:
                 self._nonces.cancel_transaction(transaction)
             expiry_slot = await self._estimate_expiry_slot()
             state = await self._refresh_nonce(options)
-            if not (unconsumed := sorted({nonce for nonce in nonces if nonce >= state.value.nonce})):
+            if not (unconsumed := sorted({nonce for nonce in nonces if nonce >= state.value})):
                 return state.context.slot
             noops = [
                 self._sign_instruction(nonce, expiry_slot, _NOOP)
@@ -463,7 +437,7 @@ class Wallet:
                 continue
             if time.monotonic() >= deadline:
                 first_noop = self._sign_instruction(unconsumed[0], expiry_slot, _NOOP)
-                raise OutcomeUnknownError(noops, first_noop.id, f"waiting for nonce {state.value.nonce}")
+                raise OutcomeUnknownError(noops, first_noop.id, f"waiting for nonce {state.value}")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _read_nonce_receipts(
@@ -476,11 +450,12 @@ class Wallet:
             for nonce in nonces
         ]
 
-    async def _refresh_nonce(self, options: ReadOptions | None = None) -> Response[WalletInfo]:
+    async def _refresh_nonce(self, options: ReadOptions | None = None) -> Response[int]:
         options = {**(options or {}), "commitment": "confirmed"}
         state = await self.client.get_wallet(self.id, **options)
-        self._nonces.observe_state(state.value.nonce, state.context.slot)
-        return state
+        nonce = state.value.get_nonce(self._uses_trade_nonces)
+        self._nonces.observe_state(nonce, state.context.slot)
+        return Response(state.context, nonce)
 
     async def _run_submission(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
@@ -489,7 +464,11 @@ class Wallet:
         submission = Submission(
             self.client.endpoints, self.client.verifier, transactions, commitment, may_be_held
         )
-        own = {index: item for index, item in enumerate(transactions) if item.wallet == self.id}
+        own = {
+            index: item
+            for index, item in enumerate(transactions)
+            if self._is_own_sequence(item.wallet, item.nonce)
+        }
         for index, transaction in own.items():
             may_be_held[index] |= self._nonces.start_submission(transaction)
         try:
@@ -498,7 +477,9 @@ class Wallet:
                 self._nonces.finish_submissions(
                     (own.pop(index), end) for index, end in endings if index in own
                 )
-                if missing_nonces := [nonce for wallet, nonce in gaps if wallet == self.id]:
+                if missing_nonces := [
+                    nonce for wallet, nonce in gaps if self._is_own_sequence(wallet, nonce)
+                ]:
                     # The next attempt reports the gap again if this fails.
                     with contextlib.suppress(MesaError):
                         await self._fill_gaps(submission.endpoint_index, min(missing_nonces))
@@ -558,8 +539,23 @@ class Wallet:
         cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]
         # Equal gap repairs must have one id, or a repeated one would conflict with the previous one.
         salt = None if instruction is _NOOP else generate_salt()
+        if instruction is _NOOP and self._uses_trade_nonces and not self._is_trade_key:
+            instruction = _FAILING_REVOCATION
+        needs_version_5 = self._uses_trade_nonces or instruction.encoding[0] >= GRANT_TRADE_KEY_TAG
+        has_fields = salt is not None and (
+            needs_version_5 or self.client.endpoints.options.uses_transaction_version_3
+        )
         body = TransactionBody(
-            self.id, nonce, expiry_slot, min_fee, fee_account, instruction, cosigners, salt, sponsor
+            self.id,
+            nonce,
+            expiry_slot,
+            min_fee,
+            fee_account,
+            instruction,
+            cosigners,
+            salt,
+            sponsor,
+            has_fields,
         )
         hold_fee = self.hold_fee if instruction.encoding[0] == PLACE_HOLD_TAG else 0
         if (fee := max(body.compute_required_fee(min_fee), hold_fee)) != body.fee:

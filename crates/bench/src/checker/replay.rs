@@ -39,6 +39,7 @@ pub(super) struct Replay {
     blocks: Vec<ReplayedBlock>,
     /// Each wallet's next nonce according to the served receipts, which is independent of the auditor's rules.
     served_nonces: Vec<u64>,
+    served_trade_nonces: std::collections::HashMap<u32, u64>,
     /// The height of the last block that changed each account, or 0.
     change_heights: Vec<u64>,
     /// Whether a block could not be replayed, which leaves nothing to compare later blocks with.
@@ -63,6 +64,9 @@ impl Replay {
         Self {
             blocks: vec![ReplayedBlock { slot: Slot::GENESIS, result_hash, entries: Box::default() }],
             served_nonces: (0..).map_while(|wallet| auditor.get_nonce(wallet)).collect(),
+            served_trade_nonces: (0..auditor.get_table_length(Table::Wallets))
+                .filter_map(|wallet| Some((wallet, auditor.find_trade_sequence(wallet)?.nonce)))
+                .collect(),
             change_heights: vec![0; auditor.get_table_length(Table::Accounts) as usize],
             auditor,
             is_broken: false,
@@ -143,7 +147,11 @@ impl Replay {
             .filter(|(_, receipt)| !receipt.get_code().is_rejection());
         for Envelope { wallet, nonce, .. } in executed.filter_map(|(entry, _)| Envelope::peek(entry)) {
             // Executing for a wallet that does not exist is already reported as a wrong receipt.
-            let Some(next_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
+            let Some(mut next_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
+            if mesa_types::is_trade_nonce(nonce) {
+                next_nonce =
+                    self.served_trade_nonces.entry(wallet.0).or_insert(mesa_types::FIRST_TRADE_NONCE);
+            }
             let expected = *next_nonce;
             *next_nonce = expected.max(nonce.saturating_add(1));
             if nonce != expected {

@@ -24,7 +24,7 @@ pub fn check_lookup_verdicts(observations: &Observations, replay: &Replay<'_>, r
             && is_verdict
             && is_status_valid(call, state, key, is_executed, &result.status);
         report.require_condition(is_valid, || {
-            let (source, context, next_nonce) = (call.source, call.context, state.nonces.get(&key.wallet));
+            let (source, context, next_nonce) = (call.source, call.context, state.find_next_nonce(key.wallet, key.nonce));
             format!("{source}: {key:?} has execution height {execution_height:?}, and the next nonce is {next_nonce:?} at {context:?}, but the result is {result:?}")
         });
     }

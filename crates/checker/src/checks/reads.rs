@@ -147,6 +147,8 @@ pub fn check_snapshot_reads(observations: &Observations, replay: &Replay<'_>, re
                 let initial = observations.header.wallets.iter().find(|wallet| wallet.id == method.wallet);
                 let expected = initial.map(|initial| WalletInfo {
                     nonce: state.nonces[&initial.id],
+                    trade_nonce: state.find_next_nonce(initial.id, initial.trade_nonce).unwrap_or_default(),
+                    is_trade_key_granted: state.granting_wallets.contains(&initial.id),
                     key: state.replaced_keys.get(&initial.id).copied().unwrap_or(initial.key),
                     policy: state.policies.get(&initial.id).cloned(),
                     trade_key: state
@@ -222,8 +224,9 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
                 );
             }
             Answer::GetTransactionByNonce(method, record) => {
-                let is_consumed =
-                    state.nonces.get(&method.wallet).is_some_and(|next_nonce| method.nonce < *next_nonce);
+                let is_consumed = state
+                    .find_next_nonce(method.wallet, method.nonce)
+                    .is_some_and(|next_nonce| method.nonce < next_nonce);
                 let actual = record.iter().map(|record| (record.wallet, record.nonce)).next();
                 let expected = is_consumed.then_some((Some(method.wallet), Some(method.nonce)));
                 report.require_equal(call.source, "(wallet, nonce)", &actual, &expected);
@@ -238,7 +241,7 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
                     let is_valid = is_status_valid(call, state, key, is_executed(&key.id), status);
                     report.require_condition(is_valid, || {
                         let execution_height = replay.find_record(&key.id).map(|record| record.height);
-                        let (source, context, next_nonce) = (call.source, call.context, state.nonces.get(&key.wallet));
+                        let (source, context, next_nonce) = (call.source, call.context, state.find_next_nonce(key.wallet, key.nonce));
                         format!("{source}: {key:?} has execution height {execution_height:?}, and the next nonce is {next_nonce:?} at {context:?}, but the status is {status:?}")
                     });
                 }
@@ -255,7 +258,8 @@ pub fn is_status_valid(
     is_executed: bool,
     status: &TransactionStatus,
 ) -> bool {
-    let is_consumed = state.nonces.get(&key.wallet).is_some_and(|next_nonce| key.nonce < *next_nonce);
+    let is_consumed =
+        state.find_next_nonce(key.wallet, key.nonce).is_some_and(|next_nonce| key.nonce < next_nonce);
     match status {
         TransactionStatus::Executed(record) => is_executed && record.receipt.id == key.id,
         TransactionStatus::Superseded => is_consumed && !is_executed,

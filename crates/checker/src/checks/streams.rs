@@ -135,7 +135,8 @@ fn find_outcome_defect(
             Some(format!("is reported as superseded or expired, but executed as {execution:?}"))
         }
         Outcome::Superseded(block, _) => {
-            let next_nonce = *replay.get_state(block.height)?.nonces.get(&envelope.wallet)?;
+            let next_nonce =
+                replay.get_state(block.height)?.find_next_nonce(envelope.wallet, envelope.nonce)?;
             (envelope.nonce >= next_nonce).then(|| {
                 format!(
                     "is superseded at height {}, where its nonce {} is unconsumed",

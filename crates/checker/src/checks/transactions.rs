@@ -40,7 +40,7 @@ pub fn check_serial_execution(_: &Observations, replay: &Replay<'_>, report: &mu
     }
 }
 
-/// Each wallet's executed transactions are its own, unexpired, and have consecutive nonces in chain order.
+/// Each sender's executed transactions are its own, unexpired, and have consecutive nonces in chain order.
 pub fn check_nonce_order(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     let (mut next_nonces, mut positions) = (HashMap::new(), HashSet::new());
     for (source, record) in replay.list_ordered_records() {
@@ -50,7 +50,9 @@ pub fn check_nonce_order(observations: &Observations, replay: &Replay<'_>, repor
             continue;
         };
         let envelope = signed.body.envelope;
-        let expected_nonce = next_nonces.insert(envelope.wallet, envelope.nonce + 1).unwrap_or(0);
+        let sequence = envelope.get_sequence();
+        let first_nonce = if sequence.is_trade { mesa_types::FIRST_TRADE_NONCE } else { 0 };
+        let expected_nonce = next_nonces.insert(sequence, envelope.nonce + 1).unwrap_or(first_nonce);
         // A transaction with an unknown outcome may fill a gap, but no nonce is consumed twice.
         let is_unresolved_gap = height > replay.complete_height && envelope.nonce > expected_nonce;
         let defect = if envelope.nonce != expected_nonce && !is_unresolved_gap {
@@ -142,7 +144,8 @@ pub fn check_idempotent_retries(observations: &Observations, _: &Replay<'_>, rep
 /// unless its own wallet has such an order or a key change before it.
 pub fn check_cancel_priority(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     use Instruction::{
-        CancelOrder, RecoverWallet, ReduceOrder, ReplaceQuotes, RotateKey, SetGuardians, SetTradeKey,
+        CancelOrder, GrantTradeKey, RecoverWallet, ReduceOrder, ReplaceQuotes, RevokeTradeKey, RotateKey,
+        SetGuardians, SetTradeKey,
     };
     for (height, block) in replay.blocks.range(..=replay.complete_height) {
         let (mut first_taker, mut delayed_wallets, mut violation) = (None, HashSet::new(), None);
@@ -162,7 +165,15 @@ pub fn check_cancel_priority(observations: &Observations, replay: &Replay<'_>, r
                     first_taker.get_or_insert(id);
                     delayed_wallets.insert(record.wallet);
                 }
-                (RotateKey { .. } | SetTradeKey { .. } | SetGuardians { .. } | RecoverWallet { .. }, _) => {
+                (
+                    RotateKey { .. }
+                    | GrantTradeKey { .. }
+                    | RevokeTradeKey { .. }
+                    | SetTradeKey { .. }
+                    | SetGuardians { .. }
+                    | RecoverWallet { .. },
+                    _,
+                ) => {
                     delayed_wallets.insert(record.wallet);
                 }
                 _ => {}

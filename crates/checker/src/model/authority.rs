@@ -1,6 +1,6 @@
 //! Who authorizes a transaction, guardians, and freezing.
 
-use mesa_api::EventInfo;
+use mesa_api::{AccountInfo, EventInfo};
 use mesa_types::{AccountId, AssetId, Code, PublicKey, TransactionBody, WalletId};
 
 use super::{State, require_condition};
@@ -28,7 +28,22 @@ impl State {
 
     pub(super) fn replace_key(&mut self, wallet: WalletId, key: PublicKey) {
         self.replaced_keys.insert(wallet, key);
-        self.trade_keys.remove(&wallet);
+        self.set_trade_key(wallet, PublicKey::ZERO, false);
+    }
+
+    pub(super) fn set_trade_key(&mut self, wallet: WalletId, key: PublicKey, is_granted: bool) {
+        self.trade_keys.insert(wallet, key);
+        self.granting_wallets.remove(&wallet);
+        self.granting_wallets.extend(is_granted.then_some(wallet));
+    }
+
+    pub(super) fn revoke_trade_key(&mut self, wallet: WalletId, key: PublicKey) -> Result<(), Code> {
+        require_condition(
+            key != PublicKey::ZERO && self.trade_keys.get(&wallet) == Some(&key),
+            Code::InvalidKey,
+        )?;
+        self.set_trade_key(wallet, PublicKey::ZERO, false);
+        Ok(())
     }
 
     pub(super) fn recover_wallet(
@@ -65,6 +80,20 @@ impl State {
         self.check_issuer(body)?;
         self.get_account(account)?.is_frozen = is_frozen;
         self.events.push(EventInfo::AccountFrozen { account, is_frozen });
+        Ok(())
+    }
+
+    pub(super) fn freeze_wallet(
+        &mut self,
+        body: &TransactionBody,
+        account: AccountId,
+        is_frozen: bool,
+    ) -> Result<(), Code> {
+        self.freeze_account(body, account, is_frozen)?;
+        let AccountInfo { wallet, asset, .. } = *self.get_account(account)?;
+        if self.book.get_seat(wallet).is_ok() {
+            self.freeze_seat(body, wallet, asset, is_frozen)?;
+        }
         Ok(())
     }
 

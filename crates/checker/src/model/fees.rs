@@ -12,7 +12,8 @@ const AUTHORIZATION_BYTES: usize = 96;
 pub fn count_fee_units(body: &TransactionBody) -> u64 {
     let cosigner_count = body.cosigners.len();
     let length = body.encode().len() + AUTHORIZATION_BYTES * (1 + cosigner_count);
-    (1 + length / 1_024 + cosigner_count / 4) as u64
+    let surcharge = if matches!(body.instruction, Instruction::FreezeWallet { .. }) { 50 } else { 0 };
+    (1 + length / 1_024 + cosigner_count / 4 + surcharge) as u64
 }
 
 impl State {
@@ -27,7 +28,9 @@ impl State {
 
     fn is_exit(&self, body: &TransactionBody) -> bool {
         let is_exit_instruction = match &body.instruction {
-            Instruction::Withdraw { .. } | Instruction::CancelOrder { .. } => true,
+            Instruction::Withdraw { .. }
+            | Instruction::CancelOrder { .. }
+            | Instruction::RevokeTradeKey { .. } => true,
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
         };

@@ -10,7 +10,7 @@ mod quotes;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mesa_api::{
     AccountInfo, EventInfo, HoldInfo, MarketInfo, OrderUpdate, OrderUpdateKind, PolicyInfo, Receipt,
@@ -18,7 +18,8 @@ use mesa_api::{
 use mesa_types::instruction::Access;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{
-    AccountId, Code, Instruction, PublicKey, Resource, Slot, TransactionBody, TransactionId, WalletId,
+    AccountId, Code, FIRST_TRADE_NONCE, Instruction, PublicKey, Resource, Slot, TransactionBody,
+    TransactionId, WalletId, is_trade_nonce,
 };
 
 pub use self::fees::count_fee_units;
@@ -48,6 +49,10 @@ pub struct State {
     /// Ordered by id.
     pub accounts: Vec<AccountInfo>,
     pub nonces: BTreeMap<WalletId, u64>,
+    /// The next trade nonce of each wallet that has consumed one.
+    trade_nonces: BTreeMap<WalletId, u64>,
+    /// The wallets whose trade key is granted.
+    pub granting_wallets: BTreeSet<WalletId>,
     pub trade_keys: BTreeMap<WalletId, PublicKey>,
     /// The keys that `rotate_key` or `recover_wallet` has set.
     pub replaced_keys: BTreeMap<WalletId, PublicKey>,
@@ -76,6 +81,8 @@ impl State {
         Self {
             accounts,
             nonces,
+            trade_nonces: BTreeMap::new(),
+            granting_wallets: BTreeSet::new(),
             trade_keys: BTreeMap::new(),
             replaced_keys: BTreeMap::new(),
             policies: BTreeMap::new(),
@@ -95,9 +102,18 @@ impl State {
         self.accounts.iter().find(|account| account.id == id)
     }
 
+    /// Returns the next nonce of `wallet` in the sequence that has `nonce`.
+    pub fn find_next_nonce(&self, wallet: WalletId, nonce: u64) -> Option<u64> {
+        let (wallet_nonce, trade_nonce) = (self.nonces.get(&wallet)?, self.trade_nonces.get(&wallet));
+        Some(if is_trade_nonce(nonce) { *trade_nonce.unwrap_or(&FIRST_TRADE_NONCE) } else { *wallet_nonce })
+    }
+
     /// Runs a transaction that consumes its nonce in the block at `slot`.
     pub fn execute_transaction(&mut self, id: TransactionId, body: &TransactionBody, slot: Slot) -> Receipt {
-        *self.nonces.entry(body.envelope.wallet).or_default() += 1;
+        match is_trade_nonce(body.envelope.nonce) {
+            true => *self.trade_nonces.entry(body.envelope.wallet).or_insert(FIRST_TRADE_NONCE) += 1,
+            false => *self.nonces.entry(body.envelope.wallet).or_default() += 1,
+        }
         self.transaction_id = id;
         let fee_result = self.check_approvals(body).and_then(|()| self.charge_fee(body));
         let result = fee_result.map_err(Failure::from).and_then(|()| {
@@ -184,7 +200,12 @@ impl State {
             Instruction::ScheduleCancel { cancel_at_slot, .. } => {
                 self.schedule_cancel(sender, cancel_at_slot, slot)?
             }
-            Instruction::SetTradeKey { key } => drop(self.trade_keys.insert(sender, key)),
+            Instruction::SetTradeKey { key } => self.set_trade_key(sender, key, false),
+            Instruction::GrantTradeKey { key } => self.set_trade_key(sender, key, true),
+            Instruction::RevokeTradeKey { key } => self.revoke_trade_key(sender, key)?,
+            Instruction::FreezeWallet { account, is_frozen, .. } => {
+                self.freeze_wallet(body, account, is_frozen)?
+            }
             Instruction::RotateKey { key } => self.replace_key(sender, key),
             Instruction::RecoverWallet { wallet, key } => self.recover_wallet(body, wallet, key)?,
             Instruction::SetGuardians { ref guardians, threshold, requires_approval } => {

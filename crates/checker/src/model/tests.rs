@@ -28,6 +28,8 @@ fn create_state(rules_version: u8, is_expiring: bool) -> State {
     let mut state = State {
         accounts: serde_json::from_value(json!(accounts)).unwrap(),
         nonces: BTreeMap::new(),
+        trade_nonces: BTreeMap::new(),
+        granting_wallets: Default::default(),
         trade_keys: BTreeMap::new(),
         replaced_keys: BTreeMap::new(),
         policies: BTreeMap::new(),

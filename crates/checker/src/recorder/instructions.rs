@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use mesa_api::{AccountInfo, MarketInfo};
+use mesa_types::transaction::ClientFields;
 use mesa_types::{
     AccountId, Envelope, Funding, Instruction, Leg, PublicKey, Quote, Reference, Resource, SelfTrade,
     ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
@@ -84,14 +85,26 @@ impl<'a> InstructionGenerator<'a> {
                     reference,
                 }
             }
-            36..56 if is_version_3 => self.draw_version_3_instruction(current_slot),
+            36..56 if is_version_3 => match self.draw_version_3_instruction(current_slot) {
+                Instruction::FreezeAccount { asset, account, is_frozen }
+                    if rules_version >= 5 && self.rng.random() =>
+                {
+                    self.reversals.extend(is_frozen.then_some(Instruction::FreezeWallet {
+                        asset,
+                        account,
+                        is_frozen: false,
+                    }));
+                    Instruction::FreezeWallet { asset, account, is_frozen }
+                }
+                instruction => instruction,
+            },
             _ => self.draw_instruction(envelope.nonce, current_slot),
         };
         let mut cosigners = match &instruction {
             Instruction::Settle { legs, .. } => legs.iter().map(|leg| self.find_owner(leg.from)).collect(),
-            Instruction::FreezeAccount { .. } | Instruction::FreezeSeat { .. } => {
-                self.setup.freezing_issuer.into_iter().collect()
-            }
+            Instruction::FreezeAccount { .. }
+            | Instruction::FreezeSeat { .. }
+            | Instruction::FreezeWallet { .. } => self.setup.freezing_issuer.into_iter().collect(),
             Instruction::CaptureHold { to, .. }
             | Instruction::CaptureHoldWithReference { to, .. }
             | Instruction::VoidHold { to, .. } => {
@@ -111,6 +124,9 @@ impl<'a> InstructionGenerator<'a> {
         let cosigners = ShortList::try_from_iter(cosigners).expect("a settlement has at most 4 legs");
         let mut body =
             TransactionBody { is_sponsored, ..TransactionBody::new(envelope, cosigners, instruction) };
+        if rules_version >= 5 && self.rng.random() {
+            body.client_fields = Some(ClientFields { salt: self.rng.random(), reserved_nonce_count: 0 });
+        }
         if self.rng.random_ratio(1, 50) {
             body.writes = ShortList::default();
         }

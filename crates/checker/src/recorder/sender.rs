@@ -54,7 +54,8 @@ impl Signer {
             let is_foreign = defect == Some(Defect::ForeignKey);
             let (_, key) = (self.keys.iter().find(|(wallet, _)| (*wallet == signer) != is_foreign))
                 .expect("every signer has a key, and there are at least two wallets");
-            let key = if defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
+            let is_trade = body.envelope.get_sequence().is_trade && body.instruction.permits_trade_key();
+            let key = if is_trade || defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
             let mut authorization = key.authorize_transaction(id);
             if defect == Some(Defect::CorruptSignature) {
                 corrupt_signature(&mut authorization.signature.0, id.0[0]);

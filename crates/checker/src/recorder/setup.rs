@@ -207,6 +207,8 @@ pub async fn run_setup(
                     id,
                     key,
                     trade_key: None,
+                    is_trade_key_granted: false,
+                    trade_nonce: mesa_types::FIRST_TRADE_NONCE,
                     nonce: 0,
                     accounts: Vec::new(),
                     policy: None,

@@ -121,6 +121,11 @@ impl FreezeArguments {
             Some(name) => (Vec::new(), freeze_seat(catalog.find_market(name)?.id)),
             None => {
                 let account = find_verified_account(client, wallet, info).await?.id;
+                let instruction = Instruction::FreezeWallet { asset, account, is_frozen };
+                if sender.is_supported(&instruction).await? {
+                    return sender.execute_instruction(instruction, output).await;
+                }
+                // Before rules version 5, each deposit takes a transaction of its own.
                 (
                     list_markets(ReadOptions::CONFIRMED).await?,
                     Instruction::FreezeAccount { asset, account, is_frozen },

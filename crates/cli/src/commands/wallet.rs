@@ -6,12 +6,13 @@ use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use mesa_api::methods::GetWallet;
 use mesa_api::{EventInfo, ReadOptions, WalletAddress, WalletInfo, WalletName};
+use mesa_client::Revocation;
 use mesa_crypto::KeyFile;
 use mesa_types::{Instruction, PublicKey, ShortList, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
-use crate::user::execution::{Sender, SignerArguments};
+use crate::user::execution::{ExecutionReport, Sender, SignerArguments};
 use crate::user::format::format_table;
 use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet, read_unlinked_key};
 use crate::user::network::NetworkArguments;
@@ -76,6 +77,9 @@ enum Command {
     SetTradeKey {
         #[command(flatten)]
         new_key: NewKeyArguments,
+        /// The key uses the wallet's own nonces, as trading programs from before rules version 5 need. Its transactions can then supersede the owner's.
+        #[arg(long)]
+        shared_nonces: bool,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -198,7 +202,13 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let address = client.get_wallet_address(wallet);
                 let info = client.call(&GetWallet { wallet }).await?.value;
                 let guardians = Catalog::read(&client).await?.format_policy(info.policy.as_ref());
-                let trade_key = info.trade_key.map_or("none".to_owned(), |key| key.to_string());
+                let trade_key = match info.trade_key {
+                    Some(key) if info.is_trade_key_granted => {
+                        format!("{key} (own nonce {})", info.trade_nonce)
+                    }
+                    Some(key) => format!("{key} (shares the wallet's nonce)"),
+                    None => "none".to_owned(),
+                };
                 output.print_result(&WalletReport { info: &info, address }, || {
                     format!(
                         "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {}\nGuardians  {guardians}",
@@ -254,22 +264,67 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::RotateKey { new_key, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let key = link_new_key(&new_key, sender.wallet.get_id())?;
-                sender.execute_instruction(Instruction::RotateKey { key }, output).await
+                change_key(sender, Instruction::RotateKey { key }, output).await
             }
-            Command::SetTradeKey { new_key, signer } => {
+            Command::SetTradeKey { new_key, shared_nonces, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let key = new_key.get_key(|path| link_new_key(path, sender.wallet.get_id()))?;
-                sender.execute_instruction(Instruction::SetTradeKey { key }, output).await
+                let grant = Instruction::GrantTradeKey { key };
+                if !shared_nonces {
+                    if sender.is_supported(&grant).await? {
+                        return change_key(sender, grant, output).await;
+                    }
+                    eprintln!(
+                        "warning: the trade key shares the wallet's nonces; set it again once rules version 5 is active"
+                    );
+                }
+                change_key(sender, Instruction::SetTradeKey { key }, output).await
             }
             Command::RevokeTradeKey(signer) => {
-                signer
-                    .open_sender(&network)
-                    .await?
-                    .execute_instruction(Instruction::SetTradeKey { key: PublicKey::ZERO }, output)
-                    .await
+                let mut sender = signer.open_sender(&network).await?;
+                let Revocation { instruction, trade_signer } = sender.wallet.prepare_revocation().await?;
+                sender.wallet = trade_signer.unwrap_or(sender.wallet);
+                sender.execute_instruction(instruction, output).await
             }
         }
     })
+}
+
+/// Executes `key_change`. If that is superseded while a trade key shares the wallet nonces, this revokes the key and
+/// signs it once more.
+async fn change_key(mut sender: Sender, key_change: Instruction, output: OutputFormat) -> anyhow::Result<()> {
+    if sender.draft.is_some() {
+        return sender.execute_instruction(key_change, output).await;
+    }
+    let print_report = async |sender: &Sender, report: ExecutionReport| {
+        report.print_outcome(sender.get_client(), &sender.catalog, &sender.state, output).await
+    };
+    let report = sender.submit_instruction(key_change.clone()).await?;
+    // If the read fails, the report is still true and must end its journal.
+    let revocation =
+        if report.is_superseded() { sender.wallet.prepare_revocation().await.ok() } else { None };
+    let Some(Revocation { instruction, trade_signer: Some(trade_signer) }) = revocation else {
+        return print_report(&sender, report).await;
+    };
+    eprintln!("The key change was superseded; revoking the trade key first");
+    report.discard_outcome(&sender.state);
+    let owner = std::mem::replace(&mut sender.wallet, trade_signer);
+    let incomplete = "the new key is not set, and the trade key may be revoked";
+    let report = sender.submit_instruction(instruction).await.context(incomplete)?;
+    let Some((id, slot)) = report.get_applied().map(|record| (record.receipt.id, record.slot)) else {
+        return print_report(&sender, report).await.context(incomplete);
+    };
+    report.discard_outcome(&sender.state);
+    sender.wallet = owner;
+    let repeat_change = async {
+        sender.wallet.refresh_nonce(ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+        let mut report = sender.submit_instruction(key_change).await?;
+        report.set_revocation(id);
+        print_report(&sender, report).await
+    };
+    repeat_change
+        .await
+        .with_context(|| format!("transaction {id} revoked the trade key, but the key change is incomplete"))
 }
 
 async fn show_wallets(

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use mesa_api::methods::GetSlot;
+use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction, Wallet};
 use mesa_types::{
@@ -110,7 +110,7 @@ pub struct ExecutionReport {
     /// That of the wallet which the transaction opened.
     #[serde(skip_serializing_if = "Option::is_none")]
     address: Option<WalletAddress>,
-    /// The revocation of the trade key that a key change sent first, if it applied or may have.
+    /// The revocation of the trade key that a key change sent first, if it applied.
     #[serde(skip_serializing_if = "Option::is_none")]
     revocation: Option<RevocationReport>,
     #[serde(skip)]
@@ -126,15 +126,7 @@ pub struct ExecutionReport {
 #[derive(Clone, Copy, serde::Serialize)]
 struct RevocationReport {
     id: TransactionId,
-    /// Without it, the outcome is unproven.
     is_applied: bool,
-}
-
-impl std::fmt::Display for RevocationReport {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let verb = if self.is_applied { "revoked" } else { "may have revoked" };
-        write!(formatter, "transaction {} {verb} the trade key", self.id)
-    }
 }
 
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
@@ -186,16 +178,6 @@ pub async fn check_against_proof(client: &Client, record: &TransactionRecord) ->
     Ok(())
 }
 
-/// Who signed a submitted transaction.
-#[derive(Clone, Copy)]
-enum Source<'a> {
-    Command,
-    /// Anyone may have submitted it before.
-    Draft,
-    /// This wallet may have signed it ahead of its next nonce, and fills the gap.
-    KeyChangeRetry(&'a Wallet),
-}
-
 impl ExecutionReport {
     /// Records `transaction` durably, submits it and times both commitments. Anyone may have submitted a draft.
     pub async fn submit_transaction(
@@ -205,22 +187,11 @@ impl ExecutionReport {
         commitment: Commitment,
         is_draft: bool,
     ) -> anyhow::Result<Self> {
-        let source = if is_draft { Source::Draft } else { Source::Command };
-        Self::submit_from_source(client, state, transaction, commitment, source).await
-    }
-
-    async fn submit_from_source(
-        client: &Client,
-        state: &StateDirectory,
-        transaction: SignedTransaction,
-        commitment: Commitment,
-        source: Source<'_>,
-    ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
         let report =
-            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, source, journal).await;
+            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, is_draft, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
@@ -237,21 +208,19 @@ impl ExecutionReport {
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
-        source: Source<'_>,
+        is_draft: bool,
         journal: Journal,
     ) -> anyhow::Result<Self> {
         let (id, transactions) = (transaction.id, [transaction]);
         let start = Instant::now();
         let get_elapsed_ms = || Some((start.elapsed().as_secs_f64() * 1e4).round() / 10.0);
-        let outcomes = if let Source::KeyChangeRetry(wallet) = source {
-            wallet.submit_transactions(&transactions, Commitment::Confirmed).await
-        } else if is_retry {
+        let outcomes = if is_retry {
             client.resubmit_transactions(&transactions, Commitment::Confirmed).await
         } else {
             client.submit_transactions(&transactions, Commitment::Confirmed).await
         };
         let mut outcome = outcomes?.remove(0);
-        if matches!(source, Source::Draft) && matches!(outcome, Outcome::Refused(_)) {
+        if is_draft && matches!(outcome, Outcome::Refused(_)) {
             // A lagging validator may refuse a transaction that has applied. The quorum round shows how far it lags.
             let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
             client
@@ -302,6 +271,24 @@ impl ExecutionReport {
         })
     }
 
+    /// Whether a proof shows that another transaction consumed the nonce.
+    pub fn is_superseded(&self) -> bool {
+        self.is_proven && self.outcome == Outcome::Superseded
+    }
+
+    /// Ends the report of a proven outcome without output.
+    pub fn discard_outcome(self, state: &StateDirectory) {
+        if self.record.is_some() {
+            state.remove_unproven(&self.envelope);
+        }
+        self.journal.mark_reported(state);
+    }
+
+    /// Records that transaction `id` revoked the trade key before this one was signed.
+    pub fn set_revocation(&mut self, id: TransactionId) {
+        self.revocation = Some(RevocationReport { id, is_applied: true });
+    }
+
     /// Returns the record if the transaction applied.
     pub fn get_applied(&self) -> Option<&TransactionRecord> {
         self.outcome.get_applied()
@@ -312,8 +299,7 @@ impl ExecutionReport {
         if self.record.as_ref().is_none_or(|record| record.receipt.code != code) {
             return Some(self);
         }
-        state.remove_unproven(&self.envelope);
-        self.journal.mark_reported(state);
+        self.discard_outcome(state);
         None
     }
 
@@ -337,18 +323,11 @@ impl ExecutionReport {
         if self.record.is_some() {
             state.remove_unproven(&self.envelope);
         }
-        let revocation = self.revocation.filter(|_| self.get_applied().is_none());
         if !self.is_proven {
             self.journal.mark_unproven(state);
-            if let Some(revocation) = revocation {
-                bail!("{revocation}, and a validator reports that the new key is not set: {}", self.outcome);
-            }
             bail!("a validator reports that the transaction had no effect: {}", self.outcome);
         }
         self.journal.mark_reported(state);
-        if let Some(revocation) = revocation {
-            bail!("{revocation}, but the new key is not set: {}; repeat the command", self.outcome);
-        }
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => {
                 match Code::from_number(record.receipt.index) {
@@ -377,6 +356,12 @@ impl Sender {
         self.wallet.get_client()
     }
 
+    /// Whether the rules version that a validator reports has `instruction`.
+    pub async fn is_supported(&self, instruction: &Instruction) -> anyhow::Result<bool> {
+        Ok(instruction.get_min_rules_version()
+            <= self.get_client().call(&GetStatus {}).await?.value.rules_version)
+    }
+
     /// Returns the wallet that `name` selects, or the sender's if there is none.
     pub async fn select_wallet(&self, name: Option<WalletArgument>) -> anyhow::Result<WalletId> {
         let Some(name) = name else { return Ok(self.wallet.get_id()) };
@@ -389,76 +374,35 @@ impl Sender {
     }
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
-        // Repeating these changes nothing, and a cancellation must never be delayed.
+        // Repeating these changes nothing, and a cancellation or a revocation must never be delayed.
         let is_idempotent = matches!(
             instruction,
             Instruction::CancelOrder { .. }
                 | Instruction::ReduceOrder { .. }
                 | Instruction::ReplaceQuotes { .. }
                 | Instruction::ScheduleCancel { .. }
+                | Instruction::RevokeTradeKey { .. }
+                | Instruction::SetTradeKey { key: PublicKey::ZERO }
         );
-        let is_revocation = instruction == Instruction::SetTradeKey { key: PublicKey::ZERO };
         if !is_idempotent {
             self.state
                 .check_repetition(self.get_client(), self.wallet.get_id(), &instruction, None, None)
                 .await?;
-            match is_revocation {
-                true => self.state.end_interrupted_before_revocation(&self.wallet).await?,
-                false => self.state.end_interrupted(&self.wallet).await?,
-            }
+            self.state.end_interrupted(&self.wallet).await?;
         }
         let transaction = self.wallet.sign_instructions([instruction]).await?.remove(0);
-        // A revocation that expired behind a nonce gap is unproven, and must not delay the next one.
-        if !is_idempotent && !is_revocation {
+        if !is_idempotent {
             let body = Transaction::decode(&transaction.bytes)?.body;
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
-        let submit = |transaction, commitment, source| {
-            ExecutionReport::submit_from_source(
-                self.get_client(),
-                &self.state,
-                transaction,
-                commitment,
-                source,
-            )
-        };
-        let mut report = submit(transaction.clone(), self.commitment, Source::Command).await?;
-        let (mut retry_count, source) = (0, Source::KeyChangeRetry(&self.wallet));
-        // If signing fails, the report is still true and must end its journal.
-        while report.outcome == Outcome::Superseded
-            && report.is_proven
-            && let Ok(Some(retry)) = self
-                .wallet
-                .sign_key_change_retry(&transaction, retry_count, report.revocation.is_some())
-                .await
-        {
-            retry_count += 1;
-            if retry.is_revocation() == is_revocation {
-                eprintln!("Transaction {} superseded; signing the key change again", report.id);
-                report.journal.mark_reported(&self.state);
-                let (revocation, result) = (report.revocation, submit(retry, self.commitment, source).await);
-                report = match revocation {
-                    Some(sent) => ExecutionReport { revocation, ..result.context(sent)? },
-                    None => result?,
-                };
-                continue;
-            }
-            eprintln!("Transaction {} superseded; revoking the trade key first", report.id);
-            let revocation = submit(retry, Commitment::Confirmed, source).await;
-            let revocation =
-                revocation.context("the new key is not set, and the trade key may be revoked")?;
-            eprintln!("Revocation {} {}", revocation.id, revocation.outcome);
-            let is_applied = revocation.get_applied().is_some();
-            if is_applied || !revocation.is_proven {
-                report.revocation = Some(RevocationReport { id: revocation.id, is_applied });
-            }
-            if !revocation.is_proven {
-                revocation.journal.mark_unproven(&self.state);
-                break;
-            }
-            revocation.journal.mark_reported(&self.state);
-        }
-        Ok(report)
+        ExecutionReport::submit_transaction(
+            self.get_client(),
+            &self.state,
+            transaction,
+            self.commitment,
+            false,
+        )
+        .await
     }
 
     /// Submits `instructions` at the same time, with consecutive nonces. Repeating them must be harmless.

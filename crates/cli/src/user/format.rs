@@ -111,6 +111,9 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
         Instruction::RecoverWallet { .. } => "recover_wallet",
         Instruction::ReduceOrder { .. } => "reduce_order",
         Instruction::PlaceExpiringOrder { .. } => "place_expiring_order",
+        Instruction::GrantTradeKey { .. } => "grant_trade_key",
+        Instruction::RevokeTradeKey { .. } => "revoke_trade_key",
+        Instruction::FreezeWallet { .. } => "freeze_wallet",
     }
 }
 

@@ -38,6 +38,9 @@ pub struct NetworkArguments {
     /// Accept a wallet id as a payee, a guardian, an issuer, or a wallet to recover or freeze. Unlike an address, a mistyped id names a stranger.
     #[arg(long, global = true, env = "MESA_ALLOW_WALLET_IDS", value_parser = clap::builder::BoolishValueParser::new())]
     pub allow_wallet_ids: bool,
+    /// Sign payments in transaction version 3, which needs rules version 5 and which earlier clients cannot decode.
+    #[arg(long, global = true, env = "MESA_TRANSACTION_VERSION_3", value_parser = clap::builder::BoolishValueParser::new())]
+    transaction_version_3: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -143,6 +146,7 @@ impl NetworkArguments {
                 chain_id,
                 trusted_set: self.trusted_set,
                 trusts_node,
+                uses_transaction_version_3: self.transaction_version_3,
                 ..ClientOptions::default()
             },
         )

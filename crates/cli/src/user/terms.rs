@@ -133,6 +133,12 @@ async fn describe_instruction(
                 (catalog.format_funds(base_asset, lot_size), catalog.format_funds(quote_asset, tick_size));
             format!("create a market with lots of {lot} and ticks of {tick}")
         }
+        FreezeWallet { asset, account, is_frozen } => format!(
+            "{} the {} account and every such deposit of wallet {}",
+            get_verb(is_frozen),
+            get_symbol(asset)?,
+            read_owner(account).await?
+        ),
         FreezeAccount { asset, account, is_frozen } => {
             format!(
                 "{} the {} account of wallet {}",
@@ -156,6 +162,8 @@ async fn describe_instruction(
         }
         RotateKey { key } => format!("replace its key with {key}"),
         SetTradeKey { key } => format!("set its trade key to {key}"),
+        GrantTradeKey { key } => format!("set its trade key to {key}, with its own nonces"),
+        RevokeTradeKey { key } => format!("revoke its trade key {key}"),
         OpenWallet { key } => format!("open a wallet for key {key}"),
         _ => format!("{instruction:?}"),
     })

@@ -7,8 +7,14 @@ use crate::shell::Shell;
 
 const FREEZE: &str = "asset freeze bob --asset CHF --key operator";
 
-fn start_with_deposit() -> (Shell, Proxy) {
-    let shell = Shell::start(1);
+/// A freeze takes several transactions there.
+fn start_version_4() -> Shell {
+    let mut network = mesa_testnet::TestNetwork::new_local(1);
+    (network.parameters.rules_version, network.parameters.slot_duration_ms) = (Some(4), Some(4));
+    Shell::start_network(network)
+}
+
+fn add_deposit(shell: Shell) -> (Shell, Proxy) {
     for command in [
         "asset create CHF --decimals 2 --freezable --key operator",
         "market create CHF/USD --lot-size 1 --tick-size 0.01 --key operator",
@@ -29,7 +35,7 @@ fn is_deposit_frozen(shell: &Shell) -> bool {
 
 #[test]
 fn deposit_is_frozen_no_later_than_the_account() {
-    let (shell, proxy) = start_with_deposit();
+    let (shell, proxy) = add_deposit(start_version_4());
     proxy.set_faults(Faults { dropped_method: Some("getReceiptProof"), ..Faults::default() });
     let mut child = shell.build_command(&format!("{FREEZE} --rpc {}", proxy.address)).spawn().unwrap();
     while shell.run_json("balance bob --asset CHF")["accounts"][0]["frozen"] != true {
@@ -46,7 +52,7 @@ fn deposit_is_frozen_no_later_than_the_account() {
 
 #[test]
 fn deposits_are_read_again_from_the_slot_of_the_freeze() {
-    let (shell, proxy) = start_with_deposit();
+    let (shell, proxy) = add_deposit(start_version_4());
     let output = shell.run_text(&format!("{FREEZE} --rpc {} --output json", proxy.address));
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     for method in ["getMarkets", "getOrders"] {
@@ -56,7 +62,7 @@ fn deposits_are_read_again_from_the_slot_of_the_freeze() {
 
 #[test]
 fn omitted_deposit_is_frozen_and_a_market_without_one_is_no_error() {
-    let (shell, proxy) = start_with_deposit();
+    let (shell, proxy) = add_deposit(start_version_4());
     shell.run_text("market create CHF/EUR --lot-size 1 --tick-size 0.01 --key operator");
     proxy.alter_values("getOrders", |seat| *seat = Value::Null);
     let output = shell.run_text(&format!("{FREEZE} --rpc {} --output json", proxy.address));
@@ -67,7 +73,7 @@ fn omitted_deposit_is_frozen_and_a_market_without_one_is_no_error() {
 
 #[test]
 fn markets_without_a_deposit_leave_the_issuer_funds_to_unfreeze() {
-    let shell = Shell::start(1);
+    let shell = start_version_4();
     for command in [
         "asset create CHF --decimals 2 --freezable --issuer carol --key operator",
         "market create CHF/USD --lot-size 1 --tick-size 0.01 --key operator",
@@ -86,15 +92,18 @@ fn markets_without_a_deposit_leave_the_issuer_funds_to_unfreeze() {
     assert_eq!(shell.read_balance("carol", "USD"), "1.02");
 }
 
-/// No instruction freezes both, and a leader may put any transaction between two others.
 #[test]
-#[should_panic(expected = "the account and the deposit are frozen by different transactions")]
-fn known_issue_a_freeze_is_not_atomic() {
-    let (shell, _) = start_with_deposit();
+fn a_freeze_is_atomic() {
+    let (shell, _) = add_deposit(Shell::start(1));
     let output = shell.run_text(&format!("{FREEZE} --output json"));
     assert!(is_deposit_frozen(&shell));
     assert!(
         output.lines().any(|report| report.contains("account_frozen") && report.contains("seat_frozen")),
         "the account and the deposit are frozen by different transactions"
     );
+    assert_eq!(
+        shell.run_text("asset unfreeze bob --asset CHF --key operator --output json").lines().count(),
+        1
+    );
+    assert!(!is_deposit_frozen(&shell));
 }

@@ -174,16 +174,17 @@ fn every_signing_command_applies_once_after_an_interruption() {
         let key_option = if command.starts_with("settle") { "" } else { "--key operator" };
         let arguments = format!("{command} {key_option}");
         let id = interrupt_command(&shell, &arguments);
-        let expected_status = if ["cancel", "reduce", "replace"].iter().any(|verb| command.contains(verb)) {
-            shell.run_text(&arguments);
-            "superseded"
-        } else {
-            // Submitting a settlement again sends the same transaction.
-            if !key_option.is_empty() {
-                shell.assert_failure(&arguments, &format!("`mesa resolve {id}`"));
-            }
-            "applied"
-        };
+        let expected_status =
+            if ["cancel", "reduce", "replace", "revoke"].iter().any(|verb| command.contains(verb)) {
+                shell.run_text(&arguments);
+                "superseded"
+            } else {
+                // Submitting a settlement again sends the same transaction.
+                if !key_option.is_empty() {
+                    shell.assert_failure(&arguments, &format!("`mesa resolve {id}`"));
+                }
+                "applied"
+            };
         let reports = shell.run_json("resolve --key operator --commitment confirmed");
         assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*id, expected_status], "{command}");
     }

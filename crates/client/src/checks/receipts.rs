@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 
 use mesa_api::{BalanceEvent, EventInfo, OrderEvent, TransactionRecord};
-use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{
     AccountId, ChainId, Code, Envelope, Funding, Instruction, Leg, MarketId, Quote, Side, TimeInForce,
@@ -60,9 +59,7 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         Code::InsufficientFeeFunds => fee < envelope.fee,
         Code::Unknown => fee <= envelope.fee,
         // An exit runs even if its fee cannot be paid.
-        _ if body.is_none_or(|body| body.get_exit_market(LATEST_RULES_VERSION, envelope.fee).is_some()) => {
-            fee <= envelope.fee
-        }
+        _ if body.is_none_or(|body| body.instruction.is_exit()) => fee <= envelope.fee,
         _ => fee == envelope.fee,
     };
     require!(
@@ -133,6 +130,8 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::Noop
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
+| Instruction::GrantTradeKey { .. }
+| Instruction::RevokeTradeKey { .. }
         | Instruction::SetGuardians { .. }
         | Instruction::ScheduleCancel { .. } => events.is_empty(),
         Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),
@@ -195,6 +194,14 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::FreezeSeat { asset, market, wallet, is_frozen } => {
             events.strip_prefix(&[SeatFrozen { market, wallet, asset, is_frozen }]).is_some_and(|rest| {
                 rest.iter().all(|event| is_frozen && is_own_cancellation(event, market, wallet))
+            })
+        }
+        Instruction::FreezeWallet { asset, account, is_frozen } => {
+            events.strip_prefix(&[AccountFrozen { account, is_frozen }]).is_some_and(|rest| {
+                rest.chunk_by(|_, next| !matches!(next, SeatFrozen { .. })).all(|seat_events| {
+                    matches!((rest[0], seat_events[0]), (SeatFrozen { wallet, .. }, SeatFrozen { market, .. })
+                        if matches_instruction(envelope, &Instruction::FreezeSeat { asset, market, wallet, is_frozen }, seat_events))
+                })
             })
         }
         Instruction::RecoverWallet { wallet, .. } => events == [WalletRecovered { wallet }],
@@ -319,6 +326,7 @@ mod tests {
             include_str!("../../../../docs/execution-vectors-2.json"),
             include_str!("../../../../docs/execution-vectors-3.json"),
             include_str!("../../../../docs/execution-vectors-4.json"),
+            include_str!("../../../../docs/execution-vectors-5.json"),
         ] {
             let mut alteration_count = 0;
             for record in list_records(vectors) {

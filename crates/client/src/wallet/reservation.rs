@@ -9,15 +9,13 @@ use std::time::Duration;
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
 use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
 use mesa_api::{ErrorCode, ReadOptions, Response, WalletInfo};
-use mesa_types::{Code, Resource, Transaction, WalletId};
+use mesa_types::{Code, WalletId, is_trade_nonce};
 use tokio::time::Instant;
 
 use crate::checks::peek_transaction;
 use crate::failover::RETRY_DELAY;
 use crate::{Client, ClientError, SignedTransaction};
 
-/// No wallet has an id from here on. A declared read of this id plus `n` reserves `n` nonces.
-const MARKER_BASE: u32 = 1 << 31;
 /// The lifetime of every batch.
 pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(30);
 /// A search for a reservation fails if the history of this many recent blocks is unavailable.
@@ -28,22 +26,6 @@ const SLOW_SEARCH_DURATION: Duration = Duration::from_secs(1);
 /// Whether a search of the last `block_count` blocks that failed with `error` may succeed with fewer.
 fn can_narrow_search(error: &ClientError, block_count: u64) -> bool {
     error.get_code() == Some(ErrorCode::HistoryUnavailable) && block_count > MIN_SEARCH_BLOCKS
-}
-
-pub(crate) fn build_marker(reserved_count: usize) -> Resource {
-    Resource::Wallet(WalletId(MARKER_BASE + reserved_count as u32))
-}
-
-impl SignedTransaction {
-    /// Returns how many of the following nonces the transaction reserves for its batch.
-    pub fn get_reserved_count(&self) -> u64 {
-        let Ok(transaction) = Transaction::decode(&self.bytes) else { return 0 };
-        let count = transaction.body.reads.iter().find_map(|resource| match resource {
-            Resource::Wallet(wallet) => wallet.0.checked_sub(MARKER_BASE),
-            _ => None,
-        });
-        count.unwrap_or(0).into()
-    }
 }
 
 impl Client {
@@ -131,7 +113,8 @@ impl Client {
                     }
                     response => response?.value,
                 };
-                for record in page.items.into_iter().filter(|record| record.wallet == Some(wallet.id)) {
+                let records = page.items.into_iter().filter(|record| record.wallet == Some(wallet.id));
+                for record in records.filter(|record| !record.nonce.is_some_and(is_trade_nonce)) {
                     let bytes = record.transaction.0;
                     let (id, envelope) = peek_transaction(&self.get_genesis().chain_id, &bytes)
                         .expect("check_record read the envelope");

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt};
+use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, Context, ReadOptions, Receipt, Response};
-use mesa_types::Slot;
+use mesa_types::{Slot, is_trade_nonce};
 use tokio::time::Instant;
 
 use super::Wallet;
 use crate::failover::RETRY_DELAY;
 use crate::lookup::CONCURRENT_PROOFS;
-use crate::{ClientError, Outcome, SignedTransaction};
+use crate::{ClientError, Connection, Outcome, SignedTransaction};
 
 /// How a transaction ended, proven by the signatures of over 2/3 of the stake.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +21,7 @@ pub enum Resolution {
     /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
     Superseded(Response<Receipt>),
     /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
-    /// This is the result only if a `noop` is refused, as for a wallet without fee funds, or for a revocation of the
-    /// trade key behind a nonce gap.
+    /// This is the result only if a `noop` is refused, as for a wallet without fee funds or for a revoked key.
     Expired(Context),
 }
 
@@ -55,8 +55,11 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
         transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        if let Some(resolutions) = self.wait_for_revocation_expiry(transactions, false, commitment).await? {
-            return Ok(resolutions);
+        if let Some(other) = self
+            .open_other_sequence(transactions.iter().map(|transaction| transaction.envelope.nonce).collect())
+            .await?
+        {
+            return Box::pin(other.resolve_transactions(transactions, commitment)).await;
         }
         // Their nonces must not be assigned during the read.
         transactions.iter().for_each(|transaction| self.nonces.lock().reserve_nonce(transaction));
@@ -75,39 +78,27 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
         transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        if let Some(resolutions) = self.wait_for_revocation_expiry(transactions, true, commitment).await? {
-            return Ok(resolutions);
+        if let Some(other) = self
+            .open_other_sequence(transactions.iter().map(|transaction| transaction.envelope.nonce).collect())
+            .await?
+        {
+            return Box::pin(other.cancel_transactions(transactions, commitment)).await;
         }
         self.prove_transactions(transactions, true, commitment).await
     }
 
-    /// Proves the expiry of a single revocation behind a nonce gap, because filling the gap would cost a fee for each
-    /// skipped nonce. Returns `None` for other `transactions`, and once the gap has closed.
-    async fn wait_for_revocation_expiry(
-        &self,
-        transactions: &[SignedTransaction],
-        is_cancellation: bool,
-        commitment: Commitment,
-    ) -> Result<Option<Vec<Resolution>>, ClientError> {
-        let [transaction] = transactions else { return Ok(None) };
-        let (start_time, envelope) = (Instant::now(), transaction.envelope);
-        while envelope.nonce > self.nonces.lock().get_first_unconsumed() && transaction.is_revocation() {
-            if is_cancellation {
-                self.nonces.lock().cancel_transaction(transaction);
-            }
-            let Response { context, value: chain_nonce } = self.refresh_nonce(ReadOptions::CONFIRMED).await?;
-            if envelope.expiry_slot <= context.slot
-                && let Some(resolutions) = self.prove_without_noops(transactions, commitment).await
-            {
-                return Ok(Some(resolutions));
-            }
-            if start_time.elapsed() >= self.client.get_options().outcome_timeout {
-                let last_status = format!("waiting for nonce {chain_nonce}");
-                return Err(ClientError::OutcomeUnknown { id: transaction.id, last_status });
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+    /// Returns a wallet for the sequence of `nonces`, unless that is this wallet's.
+    async fn open_other_sequence(&self, nonces: Vec<u64>) -> Result<Option<Self>, ClientError> {
+        let is_trade = nonces.first().map_or(self.sequence.is_trade, |nonce| is_trade_nonce(*nonce));
+        if nonces.iter().any(|nonce| is_trade_nonce(*nonce) != is_trade) {
+            return Err(ClientError::InvalidInput(
+                "the list has wallet nonces and trade nonces, expected one kind".into(),
+            ));
+        } else if is_trade == self.sequence.is_trade {
+            return Ok(None);
         }
-        Ok(None)
+        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
+        Ok(Some(self.copy_for_sequence(is_trade, &info)))
     }
 
     /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
@@ -117,6 +108,9 @@ impl Wallet {
         nonces: &[u64],
         commitment: Commitment,
     ) -> Result<Vec<Response<Receipt>>, ClientError> {
+        if let Some(other) = self.open_other_sequence(nonces.to_vec()).await? {
+            return Box::pin(other.prove_nonces(nonces, commitment)).await;
+        }
         nonces.iter().for_each(|nonce| self.nonces.lock().abandon_nonce(*nonce));
         let slot = self.consume_nonces(nonces, &[], commitment).await?;
         self.read_nonce_receipts(nonces, slot, commitment).await
@@ -149,7 +143,8 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Option<Vec<Resolution>> {
-        let proven = self.client.read_verified_nonce(self.id, self.fee_account, commitment.into()).await;
+        let proven =
+            self.client.retry_call(|connection| self.read_proven_nonce(connection, commitment.into())).await;
         let Response { context, value: chain_nonce } = proven.ok()?;
         self.nonces.lock().observe_state(chain_nonce, context.slot);
         let is_consumed = |transaction: &SignedTransaction| transaction.envelope.nonce < chain_nonce;
@@ -164,6 +159,27 @@ impl Wallet {
             }
         };
         transactions.iter().map(resolve).collect()
+    }
+
+    /// Returns the next nonce of this wallet's sequence, and checks its proof. No proof shows that a trade sequence is absent.
+    async fn read_proven_nonce(
+        &self,
+        connection: Connection,
+        options: ReadOptions,
+    ) -> Result<Response<u64>, ClientError> {
+        let (client, account) = (&self.client, self.fee_account);
+        if !self.sequence.is_trade {
+            let Response { context, value } =
+                client.read_proven_wallet(&connection, self.id, account, options).await?;
+            return Ok(Response { context, value: value.record.nonce });
+        }
+        let (context, proof, state) = client.read_account_proof(&connection, account, options).await?;
+        let proven = proof
+            .trade_sequence
+            .filter(|proven| proven.0.record.wallet == self.id && proven.0.verify(&state));
+        let error =
+            || ClientError::InvalidProof("the trade sequence is not part of the block's state".into());
+        Ok(Response { context, value: proven.ok_or_else(error)?.0.record.nonce })
     }
 
     /// The nonces of `transactions` are consumed at `slot`.

@@ -8,20 +8,17 @@ use mesa_api::methods::{GetBalance, GetWallet};
 use mesa_crypto::SigningKey;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::transaction::MAX_SIGNERS;
-use mesa_types::{Envelope, Instruction, Resource, ShortList, Slot, TransactionBody, WalletId};
+use mesa_types::{Envelope, Instruction, PublicKey, ShortList, Slot, TransactionBody, WalletId};
 
-use super::{Wallet, add_read, add_salt, find_fee_account};
+use super::client_fields::add_client_fields;
+use super::{Wallet, find_fee_account};
 use crate::{ClientError, Draft, SignedTransaction};
 
 /// Those of an exit with seven guardians.
 const MAX_EXIT_FEE_UNITS: u64 = 2;
 
-fn is_exit(instruction: &Instruction) -> bool {
-    matches!(instruction, Instruction::Withdraw { .. } | Instruction::CancelOrder { .. })
-        || matches!(instruction, Instruction::ReplaceQuotes { quotes, .. } if quotes.is_empty())
-}
-
 /// Another wallet that signs. Without its key, it signs a [`Draft`] elsewhere.
+#[derive(Clone)]
 pub(super) struct Cosigner {
     wallet: WalletId,
     key: Option<SigningKey>,
@@ -60,7 +57,7 @@ impl Wallet {
 
     /// Returns for how many transactions with `instruction` the fee payer has available funds.
     pub async fn count_affordable(&self, instruction: Instruction) -> Result<u64, ClientError> {
-        let body = self.build_body(0, self.estimate_expiry_slot().await?, instruction, None, true, |_| true);
+        let body = self.build_body(0, self.estimate_expiry_slot().await?, instruction, Some(0), |_| true);
         let Envelope { fee, fee_account: account, .. } = body.envelope;
         let funds = self.client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await?.value;
         Ok(funds.balance.saturating_sub(funds.held).checked_div(fee).unwrap_or(u64::MAX))
@@ -78,7 +75,7 @@ impl Wallet {
         let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
         // The validator that answered may lag behind an outcome that another one reported.
         let nonce = chain_nonce.max(self.nonces.lock().get_outcome_nonce());
-        let body = self.build_body(nonce, expiry_slot, instruction, None, true, |_| true);
+        let body = self.build_body(nonce, expiry_slot, instruction, Some(0), |_| true);
         let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
         for wallet in draft.list_missing_signers() {
             if let Some(key) = self.find_key(wallet) {
@@ -95,7 +92,7 @@ impl Wallet {
         expiry_slot: Slot,
     ) -> Result<(), ClientError> {
         let [first_fee, last_fee] = self.client.list_min_fees(expiry_slot);
-        if first_fee < last_fee && instructions.iter().any(is_exit) {
+        if first_fee < last_fee && instructions.iter().any(Instruction::is_exit) {
             let account = self.sponsor.as_ref().map_or(self.fee_account, |(_, account)| *account);
             let funds = self.client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await?.value;
             let max_fees = last_fee.saturating_mul(MAX_EXIT_FEE_UNITS * instructions.len() as u64);
@@ -132,7 +129,12 @@ impl Wallet {
     /// one. It omits the cosigners without a key, so that it needs no other machine.
     pub(super) fn sign_noop(&self, nonce: u64, expiry_slot: Slot) -> SignedTransaction {
         let has_key = |cosigner: &Cosigner| cosigner.key.is_some();
-        self.sign_body(&self.build_body(nonce, expiry_slot, Instruction::Noop, None, false, has_key))
+        // The main key can consume a trade nonce only with a revocation, and this one always fails.
+        let instruction = match self.sequence.is_trade && !self.is_trade_key {
+            true => Instruction::RevokeTradeKey { key: PublicKey::ZERO },
+            false => Instruction::Noop,
+        };
+        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, None, has_key))
     }
 
     /// [`Self::check_keys`] must have passed.
@@ -141,9 +143,9 @@ impl Wallet {
         nonce: u64,
         expiry_slot: Slot,
         instruction: Instruction,
-        marker: Option<Resource>,
+        reserved_count: u16,
     ) -> SignedTransaction {
-        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, marker, true, |_| true))
+        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, Some(reserved_count), |_| true))
     }
 
     fn sign_body(&self, body: &TransactionBody) -> SignedTransaction {
@@ -153,19 +155,19 @@ impl Wallet {
         SignedTransaction { id, envelope: body.envelope, bytes: bytes.into() }
     }
 
+    /// Without a `reserved_count`, the body has no salt either.
     fn build_body(
         &self,
         nonce: u64,
         expiry_slot: Slot,
         instruction: Instruction,
-        marker: Option<Resource>,
-        needs_salt: bool,
+        reserved_count: Option<u16>,
         is_included: impl Fn(&Cosigner) -> bool,
     ) -> TransactionBody {
         // A trade key and an unpaid exit must pay exactly the current minimum fee.
         let [first_fee, last_fee] = self.client.list_min_fees(expiry_slot);
         let is_exact =
-            self.is_trade_key || is_exit(&instruction) && self.lacks_increased_fee.load(Ordering::Relaxed);
+            self.is_trade_key || instruction.is_exit() && self.lacks_increased_fee.load(Ordering::Relaxed);
         let min_fee = if is_exact { first_fee } else { first_fee.max(last_fee) };
         let sponsor = self.sponsor.as_ref().filter(|(sponsor, _)| is_included(sponsor));
         let fee_account = sponsor.map_or(self.fee_account, |(_, account)| *account);
@@ -176,11 +178,8 @@ impl Wallet {
         let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.is_sponsored = sponsor.is_some();
-        if needs_salt {
-            add_salt(&mut body);
-        }
-        if let Some(marker) = marker {
-            add_read(&mut body, marker);
+        if let Some(count) = reserved_count {
+            add_client_fields(&mut body, count, self.client.get_options().uses_transaction_version_3);
         }
         body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
         body

@@ -59,10 +59,13 @@ impl<R: RngCore> Generator<'_, R> {
         WalletId(self.perturb_id(wallet.0, self.tables.wallets.len()))
     }
 
-    fn draw_freeze(&mut self) -> Instruction {
+    pub(super) fn draw_freeze(&mut self, is_whole_wallet: bool) -> Instruction {
         let (asset, wallet, is_frozen) = (self.draw_asset(), self.draw_wallet_id(), self.draw_below(8) == 0);
         self.add_signer(self.tables.assets.get(asset.to_index()).map_or(self.sender, |asset| asset.issuer));
         match self.draw_below(2) {
+            _ if is_whole_wallet => {
+                Instruction::FreezeWallet { asset, account: self.find_account(wallet, asset), is_frozen }
+            }
             0 => Instruction::FreezeAccount { asset, account: self.find_account(wallet, asset), is_frozen },
             _ => Instruction::FreezeSeat { asset, market: self.draw_market().0, wallet, is_frozen },
         }
@@ -108,7 +111,7 @@ impl<R: RngCore> Generator<'_, R> {
 
     pub(super) fn draw_control_instruction(&mut self) -> Instruction {
         match self.draw_below(8) {
-            0..4 => self.draw_freeze(),
+            0..4 => self.draw_freeze(false),
             4..6 => self.draw_guardians(),
             6 => {
                 let wallet = self.draw_wallet_id();

@@ -2,12 +2,14 @@
 
 mod controls;
 mod markets;
+mod trade_keys;
 
 use std::collections::HashMap;
 
 use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
-use mesa_types::state::{Hold, StateTables, Wallet};
+use mesa_types::state::{Hold, StateTables, TradeSequence, Wallet};
+use mesa_types::transaction::ClientFields;
 use mesa_types::{
     AccountId, AssetId, Envelope, GenesisValidators, Instruction, Leg, PublicKey, Reference, Resource,
     ShortList, Slot, TransactionBody, WalletId,
@@ -46,6 +48,8 @@ pub struct Generator<'a, R> {
     amount_scale: u64,
     /// The wallets that earlier entries of the block are expected to have changed.
     wallets: HashMap<WalletId, Wallet>,
+    /// Every trade sequence, as the earlier entries are expected to have left it.
+    trade_sequences: HashMap<WalletId, TradeSequence>,
     sender: WalletId,
     cosigners: Vec<WalletId>,
 }
@@ -67,6 +71,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
                 1
             },
             wallets: HashMap::new(),
+            trade_sequences: tables
+                .trade_sequences
+                .iter()
+                .map(|sequence| (sequence.wallet, *sequence))
+                .collect(),
             sender: WalletId(0),
             cosigners: Vec::new(),
         }
@@ -92,6 +101,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
     /// Whether to use a feature of rules version 3: once in `period` draws, and rarely where it is malformed.
     fn draw_version_3(&mut self, period: usize) -> bool {
         self.draw_below(period) == 0 && (self.rules_version >= 3 || self.draw_error())
+    }
+
+    /// Like [`Self::draw_version_3`].
+    fn draw_version_5(&mut self, period: usize) -> bool {
+        self.draw_below(period) == 0 && (self.rules_version >= 5 || self.draw_error())
     }
 
     fn draw_item<T: Copy, const N: usize>(&mut self, items: [T; N]) -> T {
@@ -242,6 +256,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
         if self.draw_version_3(12) {
             return self.draw_control_instruction();
         }
+        if self.draw_version_5(16) {
+            return self.draw_version_5_instruction();
+        }
         match self.draw_below(100) {
             0..28 => {
                 Instruction::Transfer { leg: self.draw_leg(self.sender), reference: self.draw_reference() }
@@ -349,6 +366,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
             body.reads = ShortList::try_from_iter(removed.filter(|_| self.draw_below(2) == 0))
                 .expect("at most 1 read");
         }
+        if self.draw_version_5(4) {
+            let salt = self.random.next_u32();
+            body.client_fields =
+                Some(ClientFields { salt, reserved_nonce_count: self.draw_item([0, 1, u16::MAX]) });
+        }
         let required_fee = body.compute_required_fee(self.rules_version, self.tables.global.min_fee);
         body.envelope.fee = required_fee + self.draw_item([0, 0, 0, 1]);
         body
@@ -356,12 +378,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
 
     fn generate_entry(&mut self, permits_invalid_signature: bool) -> Vec<u8> {
         let mut body = self.draw_body();
-        let mut sender = self.get_wallet(self.sender);
+        let sender = self.get_wallet(self.sender);
         let can_use_trade_key = sender.trade_key != PublicKey::ZERO
             && body.instruction.permits_trade_key()
             && body.has_exact_fee(self.rules_version, self.tables.global.min_fee);
-        let mut sender_key =
-            if can_use_trade_key && self.draw_below(2) == 0 { sender.trade_key } else { sender.key };
+        let mut sender_key = self.draw_sender_key(&mut body, can_use_trade_key);
         let rejection =
             self.draw_error().then(|| self.draw_below(if permits_invalid_signature { 9 } else { 7 }));
         match rejection {
@@ -373,45 +394,20 @@ impl<'a, R: RngCore> Generator<'a, R> {
             }
             Some(2) => body.envelope.wallet = WalletId(u32::MAX),
             Some(3) if !can_use_trade_key => sender_key = sender.trade_key,
+            Some(4) if self.draw_below(2) == 0 => self.swap_sequence(&mut body),
             Some(4) => body.envelope.nonce = body.envelope.nonce.wrapping_add(self.draw_item([1, u64::MAX])),
             Some(5) if self.draw_below(8) == 0 => body.envelope.fee = u64::MAX,
             _ => {}
         }
-        let mut sender_key = Some(sender_key);
+        let mut first_key = Some(sender_key);
         let mut entry = (self.profile.signing)
-            .sign_transaction(&body, |wallet| sender_key.take().unwrap_or(self.get_wallet(wallet).key));
+            .sign_transaction(&body, |wallet| first_key.take().unwrap_or(self.get_wallet(wallet).key));
         let position = self.draw_below(entry.len());
         match rejection {
             Some(7) => *entry.last_mut().expect("an entry has a signature") ^= 1,
             Some(6) => entry.truncate(position),
             Some(8) => entry[position] ^= 1 << self.draw_below(8),
-            None | Some(5) if body.get_min_rules_version() <= self.rules_version => {
-                sender.nonce = sender.nonce.saturating_add(1);
-                let is_approved = body
-                    .find_unapproved_signer(self.rules_version, false, |wallet| Some(self.get_policy(wallet)))
-                    .is_none();
-                match body.instruction {
-                    _ if !is_approved => {}
-                    Instruction::RotateKey { key } if !mesa_crypto::is_weak_key(&key) => {
-                        (sender.key, sender.trade_key) = (key, PublicKey::ZERO);
-                    }
-                    Instruction::SetTradeKey { key } if !mesa_crypto::is_weak_key(&key) => {
-                        sender.trade_key = key
-                    }
-                    _ => {}
-                }
-                self.wallets.insert(self.sender, sender);
-                if let Instruction::RecoverWallet { wallet, key } = body.instruction
-                    && is_approved
-                    && self.get_policy(wallet).is_approved_in(&body)
-                    && !mesa_crypto::is_weak_key(&key)
-                {
-                    self.wallets.insert(
-                        wallet,
-                        Wallet { key, trade_key: PublicKey::ZERO, ..self.get_wallet(wallet) },
-                    );
-                }
-            }
+            None | Some(3..=5) => self.predict_execution(&body, sender_key),
             _ => {}
         }
         entry

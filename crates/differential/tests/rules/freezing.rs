@@ -1,8 +1,10 @@
 //! Frozen accounts and seats.
 
 use mesa_differential::{get_account, make_assets_freezable};
-use mesa_types::Code::{Applied, Frozen, NotAuthorized};
-use mesa_types::{AssetId, Instruction, Side, Slot, WalletId};
+use mesa_types::Code::{Applied, Frozen, NotAuthorized, SeatSuspended};
+use mesa_types::{
+    AssetId, Event, Funding, Instruction, MarketId, SelfTrade, Side, Slot, TimeInForce, WalletId,
+};
 
 use crate::support::*;
 
@@ -66,4 +68,115 @@ fn a_frozen_seat_loses_its_orders_and_withdraws_only_the_other_asset() {
         ],
     );
     assert_eq!(describe_order_events(&executed, 0), ["cancelled 1/0 1@100", "cancelled 1/1 1@100"]);
+}
+
+/// Starts with markets 0, 2 and 3 of asset 1, in which wallet 1 has `order_counts` asks.
+fn start_with_three_markets(order_counts: [u16; 3]) -> mesa_differential::ExecutorPair {
+    start_pair(|tables| {
+        make_assets_freezable(tables);
+        let empty_market = tables.markets[0].clone();
+        for order_count in &order_counts[1..] {
+            add_seats(tables, &[0, *order_count, 0]);
+            let market = std::mem::replace(&mut tables.markets[0], empty_market.clone());
+            tables.markets.push(market);
+        }
+        add_seats(tables, &[0, order_counts[0], 0]);
+    })
+}
+
+fn build_wallet_freeze(is_frozen: bool) -> Instruction {
+    Instruction::FreezeWallet { asset: AssetId(1), account: get_account(1, 1), is_frozen }
+}
+
+fn build_purchase(market: u32) -> Instruction {
+    Instruction::PlaceOrder {
+        market: MarketId(market),
+        quote: build_quote(0, Side::Buy, ASK_PRICE, 1),
+        time_in_force: TimeInForce::Ioc,
+        self_trade: SelfTrade::CancelResting,
+        funding: Funding::Seat,
+    }
+}
+
+#[test]
+fn a_wallet_freeze_reaches_the_account_and_every_seat_at_one_point_of_the_block() {
+    let pair = &mut start_with_three_markets([1, 0, 3]);
+    let withdraw =
+        |market| Instruction::Withdraw { market: MarketId(market), account: get_account(1, 1), amount: 1 };
+    // The purchases share no declared resource with the freeze.
+    let executed = assert_codes(
+        pair,
+        [
+            (2, build_purchase(3), Applied),
+            (0, build_wallet_freeze(true), Applied),
+            (2, build_purchase(3), Applied),
+        ],
+    );
+    assert_eq!(describe_order_events(&executed, 0), ["filled 1/0 1@100"]);
+    assert_eq!(
+        describe_order_events(&executed, 1),
+        ["cancelled 1/0 1@100", "cancelled 1/1 1@100", "cancelled 1/2 1@100"]
+    );
+    assert_eq!([1, 2].map(|index| count_events(&executed, index)), [2 + 3 + 3, 1]);
+    assert_codes(
+        pair,
+        [
+            (1, build_wallet_freeze(false), NotAuthorized),
+            (1, build_transfer(1, 2, 1), Frozen),
+            (1, build_purchase(0), Frozen),
+            (1, build_purchase(2), Frozen),
+            (0, build_wallet_freeze(false), Applied),
+            (1, withdraw(0), Applied),
+            (1, withdraw(2), Applied),
+            (1, withdraw(3), Applied),
+        ],
+    );
+}
+
+#[test]
+fn a_wallet_freeze_suspends_the_seats_that_follow_its_first_4096_cancellations() {
+    for (first_count, cancelled_count, resume_code) in
+        [(4_095, 4_098, Applied), (4_096, 4_096, SeatSuspended)]
+    {
+        let pair = &mut start_with_three_markets([first_count, 0, 3]);
+        let resume = Instruction::ScheduleCancel { market: MarketId(3), cancel_at_slot: Slot(0) };
+        let executed = assert_codes(
+            pair,
+            [
+                (0, build_wallet_freeze(true), Applied),
+                (1, resume, resume_code),
+                (2, build_purchase(3), Applied),
+            ],
+        );
+        assert_eq!(describe_order_events(&executed, 0).len(), cancelled_count);
+        assert!(
+            !executed.receipts.get(2).unwrap().iter_events().any(|event| matches!(event, Event::Fill { .. }))
+        );
+        let seats = [0, 2, 3].map(|market| pair.chain.tables.markets[market].seats[1]);
+        assert_eq!(seats.map(|seat| (seat.is_frozen(), seat.order_count)), [(true, 0); 3]);
+        assert_eq!(
+            seats.map(|seat| seat.is_cancel_due(pair.chain.slot)),
+            [false, false, resume_code == SeatSuspended]
+        );
+        pair.restart_executors();
+    }
+}
+
+#[test]
+fn a_frozen_seat_keeps_its_stale_orders_until_a_block_receipt_has_room() {
+    let pair = &mut start_pair(|tables| {
+        make_assets_freezable(tables);
+        let empty_market = tables.markets[0].clone();
+        for _ in 0..5 {
+            add_seats(tables, &[0, 20_000, 0]);
+            let market = std::mem::replace(&mut tables.markets[0], empty_market.clone());
+            tables.markets.push(market);
+        }
+    });
+    let executed = assert_codes(pair, [(0, build_wallet_freeze(true), Applied)]);
+    assert_eq!([0, 1].map(|index| describe_order_events(&executed, index).len()), [20_000, 60_000]);
+    pair.restart_executors();
+    let executed = assert_codes(pair, [(2, build_purchase(6), Applied)]);
+    assert!(describe_order_events(&executed, 0).iter().all(|event| event.starts_with("expired")));
+    assert_eq!(pair.chain.tables.markets[6].seats[1].order_count, 0);
 }

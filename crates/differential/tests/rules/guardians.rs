@@ -86,10 +86,28 @@ fn the_key_of_a_wallet_that_requires_approval_moves_nothing_by_itself() {
 
 /// Admission refuses the transaction, so only a faulty leader includes it.
 #[test]
-#[should_panic(expected = "an unapproved transaction consumed a nonce")]
-fn known_issue_a_stolen_key_consumes_the_nonce_of_a_wallet_that_requires_approval() {
+fn a_stolen_key_of_a_wallet_that_requires_approval_consumes_only_nonces_until_its_recovery() {
     let pair = &mut start_pair(|_| {});
     assert_eq!(execute_signed(pair, &[1, 2], None, build_guardians(&[2], 1, true)), Code::Applied);
-    execute_signed(pair, &[1], None, Instruction::Noop);
-    assert_eq!(pair.chain.tables.wallets[1].nonce, 1, "an unapproved transaction consumed a nonce");
+    let (mut expected, key) = (pair.chain.tables.clone(), get_key(9));
+    for instruction in [
+        Instruction::Noop,
+        build_transfer(1, 3, 0),
+        build_guardians(&[], 0, false),
+        Instruction::RotateKey { key },
+        Instruction::GrantTradeKey { key },
+    ] {
+        assert_eq!(execute_signed(pair, &[1], None, instruction), Code::ApprovalRequired);
+        expected.wallets[1].nonce += 1;
+        assert_eq!(pair.chain.tables, expected);
+    }
+    let recovery = Instruction::RecoverWallet { wallet: WalletId(1), key };
+    assert_codes(
+        pair,
+        [
+            (1, Instruction::Noop, Code::ApprovalRequired),
+            (2, recovery, Code::Applied),
+            (1, Instruction::Noop, Code::UnauthorizedKey),
+        ],
+    );
 }

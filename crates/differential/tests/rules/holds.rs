@@ -75,12 +75,17 @@ fn from_262_144_live_holds_the_fee_grows_with_a_wallets_holds_and_the_lifetime()
 
 /// About 57,000 such wallets fill half of the table.
 #[test]
-#[should_panic(expected = "32 holds of the longest lifetime cost only min_fee each")]
-fn known_issue_many_wallets_fill_half_of_the_table_at_the_minimum_fee() {
+fn min_fee_buys_32_holds_of_the_longest_lifetime_and_a_half_full_table_leaves_16_per_account() {
     let mut pair = start_pair(|tables| {
         tables.global.min_fee = 5;
         add_holds(tables, (1 << 21) - 64, Slot(u64::MAX));
     });
-    let codes = list_codes(&pair.execute_instructions(vec![build_hold(3, 1 << 28); 32]));
-    assert!(codes != [Code::Applied; 32], "32 holds of the longest lifetime cost only min_fee each");
+    for (wallet, expected_count) in [(3, 32), (4, 32), (5, 16)] {
+        let codes =
+            list_codes(&pair.execute_instructions(vec![
+                build_hold(wallet, pair.chain.slot.0 + 1 + (1 << 28));
+                expected_count + 1
+            ]));
+        assert_eq!(codes, [vec![Code::Applied; expected_count], vec![Code::LimitExceeded]].concat());
+    }
 }

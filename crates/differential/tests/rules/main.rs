@@ -8,6 +8,7 @@ mod limits;
 mod markets;
 mod orders;
 mod support;
+mod trade_keys;
 mod validator_changes;
 mod version_1;
 mod version_3;

@@ -18,7 +18,7 @@ pub use self::replay::{ReceiptDifference, ReplayReport};
 use crate::executors::Outcome;
 
 const MAGIC: &[u8; 8] = b"MESAINCD";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// Why a bundle cannot be read or replayed.
 #[derive(Debug, thiserror::Error)]
@@ -108,7 +108,10 @@ impl Incident {
     /// Writes the bundle into `directory`, unless it is there already, and returns its path. It replaces no other bundle.
     pub(crate) fn write(&self, directory: &Path) -> std::io::Result<PathBuf> {
         let (version, body) = match &self.extension {
-            Some(extension) => (VERSION, borsh::to_vec(&(self, extension))?),
+            Some(extension @ EncodedExtension { trade_sequences: Some(records), .. }) => {
+                (VERSION, borsh::to_vec(&(self, extension, records))?)
+            }
+            Some(extension) => (2, borsh::to_vec(&(self, extension))?),
             None => (1, borsh::to_vec(self)?),
         };
         let bytes = [&MAGIC[..], &version.to_le_bytes(), &Hash::digest(&[&body]).0, &body].concat();
@@ -140,7 +143,13 @@ impl Incident {
         if version == 1 {
             return borsh::from_slice(body).map_err(to_malformed);
         }
-        let (incident, extension) = borsh::from_slice(body).map_err(to_malformed)?;
+        if version == 2 {
+            let (incident, extension) = borsh::from_slice(body).map_err(to_malformed)?;
+            return Ok(Self { extension: Some(extension), ..incident });
+        }
+        let (incident, mut extension, records): (_, EncodedExtension, _) =
+            borsh::from_slice(body).map_err(to_malformed)?;
+        extension.trade_sequences = Some(records);
         Ok(Self { extension: Some(extension), ..incident })
     }
 }

@@ -71,8 +71,8 @@ impl RecordKey {
             Self::Wallet(index) => get_bytes(&tables.wallets, index),
             Self::Account(index) => get_bytes(&tables.accounts, index),
             Self::Asset(index) => get_bytes(&tables.assets, index),
-            Self::TradeSequence(_) => None,
             Self::Policy(index) => get_bytes(&tables.policies, index),
+            Self::TradeSequence(index) => get_bytes(&tables.trade_sequences, index),
             Self::Hold(index) => get_bytes(&tables.holds, index),
             Self::Market(id) => get_market(id).map(|tables| bytemuck::bytes_of(&tables.market)),
             Self::Seat { market, index } => {
@@ -130,6 +130,7 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
         .chain(iter_records(Table::Assets, &delta.assets))
         .chain(iter_records(Table::Holds, &delta.holds))
         .chain(iter_records(Table::Policies, &delta.policies))
+        .chain(iter_records(Table::TradeSequences, &delta.trade_sequences))
         .chain(market_records);
     // Where only the auditor wrote, the primary still has the prior value.
     let prior_values = auditor_writes
@@ -153,7 +154,7 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
 
 /// Some records of a table.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct EncodedTable {
+pub(super) struct EncodedTable {
     indexes: Vec<u32>,
     records: Vec<u8>,
 }
@@ -241,18 +242,26 @@ pub(super) struct EncodedExtension {
     genesis: GenesisValidators,
     governance: Option<Governance>,
     policies: EncodedTable,
+    /// Present if the state has one. It follows the other fields, and the bundle then has version 3.
+    #[borsh(skip)]
+    pub(super) trade_sequences: Option<EncodedTable>,
 }
 
 impl EncodedExtension {
     pub(super) fn new(genesis: &GenesisValidators, inputs: &StateDelta) -> Self {
         let (governance, policies) =
             (inputs.governance.as_deref().cloned(), EncodedTable::new(&inputs.policies));
-        Self { genesis: genesis.clone(), governance, policies }
+        let trade_sequences =
+            (!inputs.trade_sequences.0.is_empty()).then(|| EncodedTable::new(&inputs.trade_sequences));
+        Self { genesis: genesis.clone(), governance, policies, trade_sequences }
     }
 
     /// Adds the records to `tables`, and returns the genesis validators.
     pub(super) fn extend_tables(&self, tables: &mut StateTables) -> Result<GenesisValidators, IncidentError> {
         tables.policies = self.policies.expand_records()?;
+        if let Some(records) = &self.trade_sequences {
+            tables.trade_sequences = records.expand_records()?;
+        }
         tables.governance = self.governance.clone().map(Into::into);
         Ok(self.genesis.clone())
     }

@@ -15,11 +15,11 @@ fn a_stored_bundle_replays() {
 fn a_damaged_bundle_is_refused() {
     let flip_bit = |offset: usize| {
         let mut bytes = FIXTURE.to_vec();
-        bytes[offset] ^= 2;
+        bytes[offset] ^= 4;
         Incident::decode(&bytes).unwrap_err()
     };
     assert!(matches!(flip_bit(0), IncidentError::Magic));
-    assert!(matches!(flip_bit(8), IncidentError::Version { actual: 3 }));
+    assert!(matches!(flip_bit(8), IncidentError::Version { actual: 5 }));
     assert!(matches!(flip_bit(100), IncidentError::Checksum { .. }));
     assert!((0..FIXTURE.len()).all(|length| Incident::decode(&FIXTURE[..length]).is_err()));
 }

@@ -22,7 +22,7 @@ impl State {
         require_condition(are_distinct && is_threshold_valid, Code::InvalidParameter)?;
         require_condition(!policy.requires_approval() || policy.is_approved_in(body), Code::NotAuthorized)?;
         let wallet = self.wallets.read(sender.0);
-        let index = self.policies.store_policy(wallet.get_policy_index(), policy);
+        let index = self.policies.store_record(wallet.get_policy_index(), policy);
         self.wallets.write(sender.0, &Wallet { policy: index + 1, ..wallet });
         Ok(())
     }

@@ -132,11 +132,7 @@ impl State {
         let BlockHeader { slot, rules_version, .. } = *header;
         let mut context = Context { state: self, slot, rules_version, transaction, output };
         let sender = context.check_rejection()?;
-        self.wallets.write_field(
-            context.get_sender().0,
-            std::mem::offset_of!(Wallet, nonce),
-            sender.nonce + 1,
-        );
+        context.consume_nonce();
         context.check_approvals(&sender)?;
         context.take_fee()?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
@@ -190,6 +186,11 @@ impl State {
             Instruction::VoidHold { from, to, hold_id } => context.release_hold((from, to, hold_id), None)?,
             Instruction::RotateKey { key } => context.rotate_key(context.get_sender(), key)?,
             Instruction::SetTradeKey { key } => context.set_trade_key(key)?,
+            Instruction::GrantTradeKey { key } => context.grant_trade_key(key)?,
+            Instruction::RevokeTradeKey { key } => context.revoke_trade_key(key)?,
+            Instruction::FreezeWallet { asset, account, is_frozen } => {
+                context.freeze_wallet(asset, account, is_frozen)?
+            }
             Instruction::FreezeAccount { asset, account, is_frozen } => {
                 context.freeze_account(asset, account, is_frozen)?
             }
@@ -330,12 +331,31 @@ impl Context<'_> {
         require_condition(envelope.fee >= min_fee.saturating_mul((*fee_units).into()), Code::FeeTooLow)?;
         require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
-        let is_sender_authorized = body.accepts_sender_key(sender_key, &sender, self.rules_version, min_fee);
+        let read_trade_sequence = || self.state.trade_sequences.lock().read_sequence(envelope.wallet);
+        let is_granted = || read_trade_sequence().is_granted();
+        let is_sender_authorized =
+            body.accepts_sender_key(sender_key, &sender, self.rules_version, min_fee, is_granted);
         let are_cosigners_authorized =
             body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
         require_condition(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;
-        require_condition(envelope.nonce == sender.nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
+        let next_nonce =
+            if body.has_trade_nonce(self.rules_version) { read_trade_sequence().nonce } else { sender.nonce };
+        require_condition(envelope.nonce == next_nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
         Ok(sender)
+    }
+
+    #[inline]
+    fn consume_nonce(&self) {
+        let (body, wallet) = (&self.transaction.body, self.get_sender());
+        if body.has_trade_nonce(self.rules_version) {
+            self.state.trade_sequences.lock().update_sequence(wallet, |sequence| sequence.nonce += 1);
+        } else {
+            self.state.wallets.write_field(
+                wallet.0,
+                std::mem::offset_of!(Wallet, nonce),
+                body.envelope.nonce + 1,
+            );
+        }
     }
 
     fn take_fee(&mut self) -> Result<(), Code> {
@@ -350,8 +370,7 @@ impl Context<'_> {
             self.emit_event(Event::Fee(self.state.lower_balance(envelope.fee_account, amount)));
             self.output.fee_total += amount;
         }
-        let is_exit =
-            || self.transaction.body.get_exit_market(self.rules_version, self.state.global.min_fee).is_some();
+        let is_exit = || self.transaction.body.is_exit(self.rules_version, self.state.global.min_fee);
         require_condition(amount == envelope.fee || is_exit(), Code::InsufficientFeeFunds)
     }
 }

@@ -1,6 +1,7 @@
 //! Instructions that append to the tables or change keys.
 
 use mesa_crypto::is_weak_key;
+use mesa_types::limits::MAX_MARKETS;
 use mesa_types::state::{Account, Asset, Market, MarketTables, Policy, Wallet};
 use mesa_types::{
     AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, Slot, TransactionBody, WalletId,
@@ -13,7 +14,6 @@ use crate::state::State;
 
 const MAX_TABLE_RECORDS: u32 = 1 << 31;
 const MAX_ASSETS: u32 = 1024;
-const MAX_MARKETS: usize = 1024;
 const MAX_DECIMALS: u8 = 18;
 
 /// Runs an instruction that writes the registry.
@@ -110,14 +110,33 @@ impl Context<'_> {
     pub(super) fn rotate_key(&mut self, wallet: WalletId, key: PublicKey) -> Result<(), Code> {
         require_condition(!is_weak_key(&key), Code::InvalidKey)?;
         let wallets = &self.state.wallets;
-        wallets.write(wallet.0, &Wallet { key, trade_key: PublicKey::ZERO, ..wallets.read(wallet.0) });
+        wallets.write(wallet.0, &Wallet { key, ..wallets.read(wallet.0) });
+        self.store_trade_key(wallet, PublicKey::ZERO, false);
         Ok(())
     }
 
-    pub(super) fn set_trade_key(&mut self, trade_key: PublicKey) -> Result<(), Code> {
-        require_condition(trade_key == PublicKey::ZERO || !is_weak_key(&trade_key), Code::InvalidKey)?;
-        let (wallets, sender) = (&self.state.wallets, self.get_sender().0);
-        wallets.write(sender, &Wallet { trade_key, ..wallets.read(sender) });
+    pub(super) fn set_trade_key(&mut self, key: PublicKey) -> Result<(), Code> {
+        require_condition(key == PublicKey::ZERO || !is_weak_key(&key), Code::InvalidKey)?;
+        self.store_trade_key(self.get_sender(), key, false);
         Ok(())
+    }
+
+    pub(super) fn grant_trade_key(&mut self, key: PublicKey) -> Result<(), Code> {
+        require_condition(!is_weak_key(&key), Code::InvalidKey)?;
+        self.store_trade_key(self.get_sender(), key, true);
+        Ok(())
+    }
+
+    pub(super) fn revoke_trade_key(&mut self, key: PublicKey) -> Result<(), Code> {
+        let trade_key = self.state.wallets.read(self.get_sender().0).trade_key;
+        require_condition(key != PublicKey::ZERO && key == trade_key, Code::InvalidKey)?;
+        self.store_trade_key(self.get_sender(), PublicKey::ZERO, false);
+        Ok(())
+    }
+
+    fn store_trade_key(&self, wallet: WalletId, trade_key: PublicKey, is_granted: bool) {
+        let State { wallets, trade_sequences, .. } = self.state;
+        wallets.write(wallet.0, &Wallet { trade_key, ..wallets.read(wallet.0) });
+        trade_sequences.lock().update_sequence(wallet, |sequence| sequence.set_granted(is_granted));
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use mesa_types::WalletId;
+use mesa_types::{SequenceId, WalletId};
 
 use super::PendingTransaction;
-use super::wallet_queue::{Totals, WalletQueue};
+use super::sequence_queue::{SequenceQueue, Totals};
 use crate::WalletTable;
 
 /// A key change costs one fee, so searches visit on average at most this many transactions per block.
@@ -24,14 +24,18 @@ impl Revocations {
     /// Call it for each confirmed block, after `table` has applied it.
     pub fn drop_transactions(
         &mut self,
-        queues: &mut HashMap<WalletId, WalletQueue>,
+        queues: &mut HashMap<SequenceId, SequenceQueue>,
         totals: &mut Totals,
         table: &WalletTable,
     ) {
         let is_sponsor = |wallet: &WalletId| totals.sponsored_fees.get_total(*wallet) > 0;
+        let iter_queues = |wallet: &WalletId| {
+            SequenceId::list_both(*wallet).into_iter().filter_map(|sequence| queues.get(&sequence))
+        };
         let rekeyed_wallets = table.list_rekeyed_wallets().iter().copied();
-        self.wallets
-            .extend(rekeyed_wallets.filter(|wallet| queues.contains_key(wallet) || is_sponsor(wallet)));
+        self.wallets.extend(
+            rekeyed_wallets.filter(|wallet| iter_queues(wallet).next().is_some() || is_sponsor(wallet)),
+        );
         self.excess_visit_count = self.excess_visit_count.saturating_sub(VISITS_PER_BLOCK);
         if self.excess_visit_count > 0 || self.wallets.is_empty() {
             return;
@@ -39,7 +43,7 @@ impl Revocations {
         let wallets = std::mem::take(&mut self.wallets);
         let searched_queues = match wallets.iter().any(is_sponsor) {
             true => Vec::from_iter(queues.values()),
-            false => Vec::from_iter(wallets.iter().filter_map(|wallet| queues.get(wallet))),
+            false => Vec::from_iter(wallets.iter().flat_map(iter_queues)),
         };
         let is_revoked = |pending: &&PendingTransaction| {
             (wallets.contains(&pending.envelope.wallet)
@@ -47,12 +51,12 @@ impl Revocations {
                 && table.has_revoked_key(&pending.bytes)
         };
         self.excess_visit_count = searched_queues.iter().map(|queue| queue.unit_count).sum();
-        let revoked = searched_queues.into_iter().flat_map(WalletQueue::iter_descending).filter(is_revoked);
+        let revoked = searched_queues.into_iter().flat_map(SequenceQueue::iter_descending).filter(is_revoked);
         // The map's order is random, and the simulator must be deterministic.
         for (wallet, nonce) in
             BTreeSet::from_iter(revoked.map(|pending| (pending.envelope.wallet, pending.envelope.nonce)))
         {
-            if let Some(queue) = queues.get_mut(&wallet) {
+            if let Some(queue) = queues.get_mut(&SequenceId::from_nonce(wallet, nonce)) {
                 queue.drop_nonce(nonce, totals);
             }
         }

@@ -1,21 +1,21 @@
-//! Shares an origin's lane among its wallets, round-robin.
+//! Shares an origin's lane among the nonce sequences of its wallets, round-robin.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use mesa_types::{PayloadBuilder, Slot, Transaction, WalletId};
+use mesa_types::{PayloadBuilder, SequenceId, Slot, Transaction};
 
 use super::OutboxError;
-use super::wallet_queue::WalletQueue;
+use super::sequence_queue::SequenceQueue;
 use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
 
-/// The length that one wallet adds before the next wallet is served.
+/// The length that one sequence adds before the next sequence is served.
 const QUANTUM_BYTES: usize = 1 << 10;
 const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
 
-/// When a wallet can add its next transaction.
+/// When a sequence can add its next transaction.
 enum Eligibility {
     Now,
     NextSlot,
@@ -23,27 +23,27 @@ enum Eligibility {
     Idle,
 }
 
-/// The wallets that may have transactions for the lane.
+/// The sequences that may have transactions for the lane.
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// Each wallet with the slot since which it has waited.
-    ready_wallets: VecDeque<(WalletId, Slot)>,
-    deferred_wallets: Vec<WalletId>,
+    /// Each sequence with the slot since which it has waited.
+    ready_sequences: VecDeque<(SequenceId, Slot)>,
+    deferred_sequences: Vec<SequenceId>,
     next_slot: Slot,
-    /// What wallets with an unpaid fee have added in this slot.
+    /// What sequences with an unpaid fee have added in this slot.
     unpaid_bytes: usize,
 }
 
 impl Schedule {
-    pub fn has_ready_wallet(&self) -> bool {
-        !self.ready_wallets.is_empty()
+    pub fn has_ready_sequence(&self) -> bool {
+        !self.ready_sequences.is_empty()
     }
 
-    /// Adds `wallet` if it has an unsent transaction.
-    pub fn insert_wallet(&mut self, wallet: WalletId, queue: &mut WalletQueue) {
+    /// Adds `sequence` if it has an unsent transaction.
+    pub fn insert_sequence(&mut self, sequence: SequenceId, queue: &mut SequenceQueue) {
         if !queue.is_scheduled && queue.find_from(queue.unsent_nonce).is_some() {
             queue.is_scheduled = true;
-            self.ready_wallets.push_back((wallet, self.next_slot));
+            self.ready_sequences.push_back((sequence, self.next_slot));
         }
     }
 
@@ -51,42 +51,42 @@ impl Schedule {
         // Slots that passed at once, as after a restart, say nothing about the load.
         let skipped_count = next_slot.0.saturating_sub(self.next_slot.0 + BATCH_LIFETIME_SLOTS / 2);
         if skipped_count > 0 {
-            self.ready_wallets.iter_mut().for_each(|(_, slot)| slot.0 += skipped_count);
+            self.ready_sequences.iter_mut().for_each(|(_, slot)| slot.0 += skipped_count);
         }
         (self.next_slot, self.unpaid_bytes) = (next_slot, 0);
-        self.ready_wallets.extend(self.deferred_wallets.drain(..).map(|wallet| (wallet, next_slot)));
+        self.ready_sequences.extend(self.deferred_sequences.drain(..).map(|sequence| (sequence, next_slot)));
     }
 
     /// Refuses `nonce` while one round takes longer than a batch lives, so that overload causes quick refusals instead
-    /// of a long queue. A nonce below one that its wallet has pending is exempt, because that one waits for it.
-    /// A wallet with a backlog would wait for many rounds, so it is refused from half of that delay.
-    pub fn check_delay(&self, queue: &WalletQueue, nonce: u64) -> Result<(), OutboxError> {
+    /// of a long queue. A nonce below one that its sequence has pending is exempt, because that one waits for it.
+    /// A sequence with a backlog would wait for many rounds, so it is refused from half of that delay.
+    pub fn check_delay(&self, queue: &SequenceQueue, nonce: u64) -> Result<(), OutboxError> {
         let has_backlog = queue
             .find_from(queue.unsent_nonce.max(queue.confirmed_nonce).saturating_add(QUANTUM_ENTRIES))
             .is_some();
         let max_slots = if has_backlog { BATCH_LIFETIME_SLOTS / 2 } else { BATCH_LIFETIME_SLOTS };
         let is_congested =
-            self.ready_wallets.front().is_some_and(|(_, slot)| slot.0 + max_slots < self.next_slot.0);
+            self.ready_sequences.front().is_some_and(|(_, slot)| slot.0 + max_slots < self.next_slot.0);
         if is_congested && queue.find_from(nonce).is_none() { Err(OutboxError::Overloaded) } else { Ok(()) }
     }
 
     pub fn build_batch(
         &mut self,
-        wallets: &mut HashMap<WalletId, WalletQueue>,
+        sequences: &mut HashMap<SequenceId, SequenceQueue>,
         table: &WalletTable,
         free_bytes: usize,
         is_first: bool,
-        mut batch: PayloadBuilder,
     ) -> Bytes {
-        let mut turns = 0..if is_first { self.ready_wallets.len() } else { usize::MAX };
+        let mut batch = PayloadBuilder::default();
+        let mut turns = 0..if is_first { self.ready_sequences.len() } else { usize::MAX };
         while batch.get_byte_count() < free_bytes.min(BATCH_BYTES)
             && turns.next().is_some()
-            && let Some((wallet, _)) = self.ready_wallets.pop_front()
+            && let Some((sequence, _)) = self.ready_sequences.pop_front()
         {
-            let Some(queue) = wallets.get_mut(&wallet) else { continue };
-            match self.append_quantum(wallet, queue, table, free_bytes, &mut batch) {
-                Eligibility::Now => self.ready_wallets.push_back((wallet, self.next_slot)),
-                Eligibility::NextSlot => self.deferred_wallets.push(wallet),
+            let Some(queue) = sequences.get_mut(&sequence) else { continue };
+            match self.append_quantum(sequence, queue, table, free_bytes, &mut batch) {
+                Eligibility::Now => self.ready_sequences.push_back((sequence, self.next_slot)),
+                Eligibility::NextSlot => self.deferred_sequences.push(sequence),
                 Eligibility::Idle => queue.is_scheduled = false,
             }
         }
@@ -95,15 +95,15 @@ impl Schedule {
 
     fn append_quantum(
         &mut self,
-        wallet: WalletId,
-        queue: &mut WalletQueue,
+        sequence: SequenceId,
+        queue: &mut SequenceQueue,
         table: &WalletTable,
         free_bytes: usize,
         batch: &mut PayloadBuilder,
     ) -> Eligibility {
-        let (tip_nonce, nonce_limit) = (table.predict_nonce(wallet), table.get_nonce_limit(wallet));
+        let (tip_nonce, nonce_limit) = (table.predict_nonce(sequence), table.get_nonce_limit(sequence));
         let (has_unpaid_fee, end_bytes) =
-            (table.has_unpaid_fee(wallet), batch.get_byte_count() + QUANTUM_BYTES);
+            (table.has_unpaid_fee(sequence), batch.get_byte_count() + QUANTUM_BYTES);
         if queue.unsent_nonce <= queue.confirmed_nonce {
             queue.append_slot = self.next_slot;
         }
@@ -119,7 +119,7 @@ impl Schedule {
             if nonce >= nonce_limit || follows_key_change || (is_blocked && queue.blocked_allowance == 0) {
                 return Eligibility::Idle;
             }
-            // A wallet may have as much in the lane as remains free, so a backlog never fills it.
+            // A sequence may have as much in the lane as remains free, so a backlog never fills it.
             let lane_bytes = nonce.saturating_sub(tip_nonce) as usize * byte_count;
             if batch.get_byte_count() + lane_bytes >= free_bytes
                 || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)

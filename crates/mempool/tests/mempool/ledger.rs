@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use mesa_mempool::PendingTransaction;
-use mesa_types::state::{TableDelta, Wallet};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::state::{TableDelta, TradeSequence, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::*;
 
@@ -48,6 +49,8 @@ pub fn has_valid_signatures(entry: &[u8]) -> bool {
 
 pub struct Ledger {
     pub wallets: Vec<Wallet>,
+    /// By wallet.
+    pub trade_sequences: Vec<TradeSequence>,
     pub fee_funds: Vec<u64>,
     /// The code of every entry so far.
     pub codes: Vec<Code>,
@@ -57,8 +60,17 @@ impl Ledger {
     pub fn new() -> Self {
         Self {
             wallets: vec![Wallet::default(); WALLET_COUNT],
+            trade_sequences: (0..WALLET_COUNT as u32).map(WalletId).map(TradeSequence::new).collect(),
             fee_funds: vec![u64::MAX; WALLET_COUNT],
             codes: Vec::new(),
+        }
+    }
+
+    pub fn get_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> u64 {
+        if is_trade {
+            self.trade_sequences[wallet.to_index()].nonce
+        } else {
+            self.wallets[wallet.to_index()].nonce
         }
     }
 
@@ -70,33 +82,52 @@ impl Ledger {
         let Transaction { body, authorizations, .. } = Transaction::decode(entry).unwrap();
         let (Envelope { nonce, expiry_slot, fee, .. }, index) =
             (body.envelope, body.envelope.wallet.to_index());
-        let (trade_key, sender_key) = (self.wallets[index].trade_key, authorizations[0].public_key);
-        let mut keys = Vec::from_iter(body.iter_signers().map(|wallet| self.wallets[wallet.to_index()].key));
-        if trade_key != PublicKey::ZERO && sender_key == trade_key {
-            keys[0] = trade_key;
-        }
+        let (sequence, is_granted) =
+            (body.envelope.get_sequence(), || self.trade_sequences[index].is_granted());
+        let sender_key = &authorizations[0].public_key;
+        let is_authorized = body.accepts_sender_key(
+            sender_key,
+            &self.wallets[index],
+            LATEST_RULES_VERSION,
+            MIN_FEE,
+            is_granted,
+        ) && body
+            .cosigners
+            .iter()
+            .zip(&authorizations[1..])
+            .all(|(wallet, signer)| self.wallets[wallet.to_index()].key == signer.public_key);
         let rejections = [
             (!has_valid_signatures(entry), Code::InvalidSignature),
             (expiry_slot < slot, Code::Expired),
             (fee < MIN_FEE, Code::FeeTooLow),
-            (
-                !keys.into_iter().eq(authorizations.iter().map(|signer| signer.public_key)),
-                Code::UnauthorizedKey,
-            ),
-            (nonce != self.wallets[index].nonce, Code::WrongNonce),
+            (!is_authorized, Code::UnauthorizedKey),
+            (nonce != self.get_nonce(sequence), Code::WrongNonce),
         ];
         if let Some((_, code)) = rejections.into_iter().find(|(is_rejected, _)| *is_rejected) {
             return code;
         }
-        self.wallets[index].nonce += 1;
+        match sequence.is_trade {
+            true => self.trade_sequences[index].nonce += 1,
+            false => self.wallets[index].nonce += 1,
+        }
         let payer_index = body.get_fee_payer().to_index();
-        let Some(remainder) = self.fee_funds[payer_index].checked_sub(fee) else {
+        let Some(remainder) =
+            self.fee_funds[payer_index].checked_sub(fee).or(body.instruction.is_exit().then_some(0))
+        else {
             return Code::InsufficientFeeFunds;
         };
         self.fee_funds[payer_index] = remainder;
         match body.instruction {
             Instruction::RotateKey { key } => self.wallets[index].key = key,
             Instruction::SetTradeKey { key } => self.wallets[index].trade_key = key,
+            Instruction::GrantTradeKey { key } => {
+                self.wallets[index].trade_key = key;
+                self.trade_sequences[index].set_granted(true);
+            }
+            Instruction::RevokeTradeKey { .. } => {
+                self.wallets[index].trade_key = PublicKey::ZERO;
+                self.trade_sequences[index].set_granted(false);
+            }
             Instruction::RecoverWallet { wallet, key } => self.wallets[wallet.to_index()].key = key,
             _ => {}
         }
@@ -106,6 +137,7 @@ impl Ledger {
     pub fn execute_block(&mut self, block: Block) -> ExecutedBlock {
         let (previous_wallets, mut receipts, mut has_ended) =
             (self.wallets.clone(), ReceiptList::default(), false);
+        let previous_sequences = self.trade_sequences.clone();
         for entry in block.iter_entries() {
             let code = if has_ended {
                 Code::BlockCostExceeded
@@ -132,6 +164,10 @@ impl Ledger {
         let wallets = TableDelta(
             records.filter(|(index, record)| *record != previous_wallets[*index as usize]).collect(),
         );
+        let records = (0..).zip(self.trade_sequences.iter().copied());
+        let trade_sequences = TableDelta(
+            records.filter(|(index, record)| *record != previous_sequences[*index as usize]).collect(),
+        );
         let (block_id, hash) = (block.get_id(), Hash::ZERO);
         let result =
             BlockResult { parent_result_hash: hash, block_id, state_hash: hash, receipts_hash: hash };
@@ -139,7 +175,7 @@ impl Ledger {
             block,
             result,
             receipts,
-            delta: Arc::new(StateDelta { wallets, ..StateDelta::default() }),
+            delta: Arc::new(StateDelta { wallets, trade_sequences, ..StateDelta::default() }),
         }
     }
 }

@@ -138,7 +138,7 @@ impl Network {
         origin: usize,
         transaction: PendingTransaction,
     ) -> Result<(), OutboxError> {
-        let sender = build_sender(self.get_nonce(transaction.envelope.wallet.0));
+        let sender = build_sender(self.ledger.get_nonce(transaction.envelope.get_sequence()));
         self.mempools[origin].get_outbox().lock().insert(transaction, sender)
     }
 

@@ -113,7 +113,7 @@ pub(super) fn append_updates(
             (_, arrival) => {
                 let cause = match body.as_ref().map(|body| &body.instruction) {
                     None => "scheduled",
-                    Some(Instruction::FreezeSeat { .. }) => "frozen",
+                    Some(Instruction::FreezeSeat { .. } | Instruction::FreezeWallet { .. }) => "frozen",
                     // An eviction directly precedes a placement that crosses no order.
                     Some(Instruction::ReplaceQuotes { .. }) if own_instruction.is_none() => match events
                         .peek()

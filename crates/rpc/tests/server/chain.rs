@@ -441,7 +441,7 @@ impl Node for TestChain {
         Ok((account.0 < self.genesis_account_count).then_some(INITIAL_BALANCE))
     }
 
-    fn read_genesis_nonce(&self, _: WalletId) -> mesa_storage::Result<u64> {
+    fn read_genesis_nonce(&self, _: mesa_types::SequenceId) -> mesa_storage::Result<u64> {
         Ok(self.controls.lock().genesis_nonce)
     }
 

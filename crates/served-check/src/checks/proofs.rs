@@ -26,14 +26,27 @@ fn compare_hashes(name: &str, actual: &[u8], expected: &Hash) -> CheckResult {
 }
 
 /// Returns the root to which the `path` of `proof` leads from `leaf` at `index`.
-fn compute_root(proof: &Value, mut index: u32, leaf: Hash) -> CheckResult<Hash> {
-    let (path, mut node) = (read_base64(proof, "path")?, leaf);
+fn compute_root(proof: &Value, index: u32, leaf: Hash) -> CheckResult<Hash> {
+    Ok(hash_path(&read_base64(proof, "path")?, index, leaf))
+}
+
+fn hash_path(path: &[u8], mut index: u32, mut node: Hash) -> Hash {
     for siblings in path.as_chunks::<96>().0 {
         let (before, after) = siblings.split_at(index as usize % 4 * 32);
         node = blake3::hash(&[before, &node, after].concat()).into();
         index /= 4;
     }
-    Ok(node)
+    node
+}
+
+/// Computes the root in `commit(holds)` from `proof`, unless that is malformed or not of the encoded `wallet`.
+fn compute_holds_root(proof: &[u8], wallet: &[u8]) -> Option<Hash> {
+    let (record, rest) = proof.split_first_chunk::<32>().filter(|_| proof.starts_with(wallet))?;
+    let (index, rest) = rest.split_first_chunk()?;
+    let (rest, holds_root) = rest.split_last_chunk::<32>()?;
+    let (path, length) = rest.split_last_chunk::<4>()?;
+    let root = hash_path(path, u32::from_le_bytes(*index), *record);
+    Some(blake3::hash(&[&b"mesa-trade-sequences"[..], holds_root, length, &root].concat()).into())
 }
 
 /// Verifies the `confirmation` of `answer`. It is inconclusive if the auditor may not have seen the set of its slot.
@@ -160,6 +173,14 @@ pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) ->
         if let Some(policy) = proof.get("policy") {
             check_policy_proof(policy, &record, &state)?;
         }
+    }
+    if proof.get("tradeSequence").is_some() {
+        let root = compute_holds_root(&read_base64(proof, "tradeSequence")?, &leaf[..4]);
+        compare_hashes(
+            "the holds' root in state",
+            &get_commitment(&state, 3)[4..],
+            &root.unwrap_or_default(),
+        )?;
     }
     if proof.get("catalog").is_some() {
         let commitments = compute_catalog_commitments(&read_base64(proof, "catalog")?);

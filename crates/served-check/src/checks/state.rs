@@ -6,6 +6,7 @@ use mesa_api::methods::{
     GetOrders, GetWallet,
 };
 use mesa_auditor::Table;
+use mesa_auditor::records::TRADE_NONCES;
 use mesa_auditor::records::{Hold, Market, Order, Seat};
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
@@ -151,6 +152,10 @@ fn check_wallet(session: &mut Session, view: View, id: u32) -> CheckResult {
                 "threshold": policy.threshold, "requiresApproval": policy.requires_approval != 0});
         }
         _ => expected["policy"] = Value::Null,
+    }
+    if let Some(sequence) = session.window.find_trade_sequence(id, answer.height) {
+        expected["tradeNonce"] = Some(sequence.nonce).filter(|nonce| *nonce > TRADE_NONCES.start).into();
+        expected["isTradeKeyGranted"] = (sequence.is_granted != 0).then_some(true).into();
     }
     if let Some(mut accounts) = session.window.list_accounts(&wallet, answer.height) {
         accounts.sort_by_key(|(_, account)| account.asset);

@@ -54,7 +54,14 @@ fn a_correct_server_passes_across_forks_and_magnitudes() {
 
 #[test]
 fn a_store_that_loses_the_changes_to_any_table_is_reported() {
-    let faults: [StoreFault; 6] = [
+    let faults: [StoreFault; 7] = [
+        |block| {
+            Arc::make_mut(&mut block.delta)
+                .trade_sequences
+                .0
+                .iter_mut()
+                .for_each(|(_, sequence)| sequence.nonce = mesa_types::FIRST_TRADE_NONCE)
+        },
         |block| {
             Arc::make_mut(&mut block.delta).accounts.0.iter_mut().for_each(|(_, account)| account.held = 0)
         },

@@ -7,7 +7,7 @@ use bytemuck::Pod;
 use mesa_types::Governance;
 use mesa_types::state::{Global, Market};
 
-use super::file::{EXTENDED_VERSION, encode_governance, select_version, write_table};
+use super::file::{EXTENDED_VERSION, TRADE_SEQUENCE_VERSION, encode_governance, select_version, write_table};
 use crate::background::PacedWriter;
 use crate::error::Result;
 use crate::state::BaseState;
@@ -22,6 +22,7 @@ pub(crate) struct SnapshotCapture {
     global: Global,
     governance: Option<Arc<Governance>>,
     policy_count: u32,
+    trade_sequence_count: u32,
     markets: Vec<Market>,
     /// The record count of each captured table, in file order.
     table_lengths: Vec<u32>,
@@ -46,6 +47,7 @@ impl SnapshotCapture {
             global: *state.global.read(),
             governance: state.governance.read().clone(),
             policy_count: state.policies.start_capture(),
+            trade_sequence_count: state.trade_sequences.start_capture(),
             markets,
             table_lengths,
         }
@@ -53,7 +55,11 @@ impl SnapshotCapture {
 
     /// Writes the snapshot file.
     pub fn write(&self, state: &BaseState, writer: &mut PacedWriter<'_>) -> Result<()> {
-        let version = select_version(self.policy_count as usize, self.governance.as_deref());
+        let version = select_version(
+            self.policy_count as usize,
+            self.governance.as_deref(),
+            self.trade_sequence_count as usize,
+        );
         writer.append_bytes(&self.header.encode(version))?;
         writer.append_bytes(bytemuck::bytes_of(&self.global))?;
         let (lengths, market_lengths) = self.table_lengths.split_at(4);
@@ -66,11 +72,14 @@ impl SnapshotCapture {
             copy_table(&book.seats, lengths[0], writer)?;
             copy_table(&book.orders, lengths[1], writer)?;
         }
-        if version == EXTENDED_VERSION {
+        if version >= EXTENDED_VERSION {
             copy_table(&state.policies, self.policy_count, writer)?;
             write_table(&encode_governance(self.governance.as_deref()), &mut |bytes| {
                 writer.append_bytes(bytes)
             })?;
+        }
+        if version >= TRADE_SEQUENCE_VERSION {
+            copy_table(&state.trade_sequences, self.trade_sequence_count, writer)?;
         }
         Ok(())
     }

@@ -1,11 +1,13 @@
 //! Snapshot files (specification, section 7).
 
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use mesa_types::state::{
-    Account, Asset, Global, Hold, Market, MarketTables, Order, Policy, Seat, StateTables, Wallet,
+    Account, Asset, Global, Hold, Market, MarketTables, Order, Policy, Seat, StateTables, TradeSequence,
+    Wallet,
 };
 use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot};
 
@@ -16,6 +18,8 @@ const MAGIC: [u8; 8] = *b"MESASNAP";
 const BASE_VERSION: u32 = 1;
 /// The version that ends with the policies and the governance record.
 pub(super) const EXTENDED_VERSION: u32 = 2;
+/// The version in which the trade sequences follow those.
+pub(super) const TRADE_SEQUENCE_VERSION: u32 = 3;
 const HEADER_BYTES: usize = 188;
 pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 /// Page faults dominate the time to read a large table, so it is read in parts of at least this size in parallel.
@@ -76,8 +80,18 @@ impl SnapshotHeader {
 }
 
 /// Returns the lowest format version that can hold a state.
-pub(super) fn select_version(policy_count: usize, governance: Option<&Governance>) -> u32 {
-    if policy_count == 0 && governance.is_none() { BASE_VERSION } else { EXTENDED_VERSION }
+pub(super) fn select_version(
+    policy_count: usize,
+    governance: Option<&Governance>,
+    trade_sequence_count: usize,
+) -> u32 {
+    if trade_sequence_count > 0 {
+        TRADE_SEQUENCE_VERSION
+    } else if policy_count == 0 && governance.is_none() {
+        BASE_VERSION
+    } else {
+        EXTENDED_VERSION
+    }
 }
 
 pub(super) fn encode_governance(governance: Option<&Governance>) -> Vec<u8> {
@@ -113,7 +127,7 @@ impl Snapshot {
                 orders: reader.read_table()?,
             });
         }
-        if reader.version == EXTENDED_VERSION {
+        if reader.version >= EXTENDED_VERSION {
             tables.policies = reader.read_table()?;
             let bytes = reader.read_table()?;
             if !bytes.is_empty() {
@@ -123,12 +137,20 @@ impl Snapshot {
                 tables.governance = Some(governance.into());
             }
         }
+        if reader.version >= TRADE_SEQUENCE_VERSION {
+            tables.trade_sequences = reader.read_table()?;
+        }
         reader.check_end()?;
         Ok(Self { header, tables })
     }
 
     /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
     pub(crate) fn check_length(path: &Path) -> Result<u64> {
+        Ok(Self::locate_trade_sequences(path)?.end)
+    }
+
+    /// Returns the byte range of the trade sequences, which end the file at `path`.
+    pub(super) fn locate_trade_sequences(path: &Path) -> Result<Range<u64>> {
         let mut reader = SnapshotReader::open(path)?;
         reader.read_header()?;
         Self::check_layout(reader)
@@ -136,7 +158,7 @@ impl Snapshot {
 
     /// Whether the file at `path` has the layout of a known version, whatever version its header names.
     pub(crate) fn has_known_layout(path: &Path) -> Result<bool> {
-        for version in [BASE_VERSION, EXTENDED_VERSION] {
+        for version in BASE_VERSION..=TRADE_SEQUENCE_VERSION {
             match Self::check_layout(SnapshotReader { version, ..SnapshotReader::open(path)? }) {
                 Err(error) if error.is_damage() => {}
                 result => return result.map(|_| true),
@@ -145,7 +167,7 @@ impl Snapshot {
         Ok(false)
     }
 
-    fn check_layout(mut reader: SnapshotReader) -> Result<u64> {
+    fn check_layout(mut reader: SnapshotReader) -> Result<Range<u64>> {
         reader.offset = FIRST_TABLE_OFFSET;
         reader.skip_table::<Wallet>()?;
         reader.skip_table::<Account>()?;
@@ -155,11 +177,14 @@ impl Snapshot {
             reader.skip_table::<Seat>()?;
             reader.skip_table::<Order>()?;
         }
-        if reader.version == EXTENDED_VERSION {
+        if reader.version >= EXTENDED_VERSION {
             reader.skip_table::<Policy>()?;
             reader.skip_table::<u8>()?;
         }
-        reader.check_end().map(|()| reader.length)
+        let has_sequences = reader.version >= TRADE_SEQUENCE_VERSION;
+        let sequence_count = if has_sequences { reader.skip_table::<TradeSequence>()? } else { 0 };
+        reader.check_end()?;
+        Ok(reader.length - u64::from(sequence_count) * size_of::<TradeSequence>() as u64..reader.length)
     }
 
     /// Replaces the file at `path`, atomically and durably.
@@ -172,7 +197,8 @@ impl Snapshot {
         };
         let tables = &self.tables;
         let markets: Vec<Market> = tables.markets.iter().map(|tables| tables.market).collect();
-        let version = select_version(tables.policies.len(), tables.governance.as_deref());
+        let version =
+            select_version(tables.policies.len(), tables.governance.as_deref(), tables.trade_sequences.len());
         append(&self.header.encode(version))?;
         append(bytemuck::bytes_of(&tables.global))?;
         write_table(&tables.wallets, &mut append)?;
@@ -184,9 +210,12 @@ impl Snapshot {
             write_table(&market.seats, &mut append)?;
             write_table(&market.orders, &mut append)?;
         }
-        if version == EXTENDED_VERSION {
+        if version >= EXTENDED_VERSION {
             write_table(&tables.policies, &mut append)?;
             write_table(&encode_governance(tables.governance.as_deref()), &mut append)?;
+        }
+        if version >= TRADE_SEQUENCE_VERSION {
+            write_table(&tables.trade_sequences, &mut append)?;
         }
         file.publish_file(path).map(drop)
     }
@@ -226,7 +255,7 @@ impl SnapshotReader {
 
     fn read_header(&mut self) -> Result<SnapshotHeader> {
         let (version, header) = self.decode_header()?;
-        check_version(&self.file.path, version.clamp(BASE_VERSION, EXTENDED_VERSION), version)?;
+        check_version(&self.file.path, version.clamp(BASE_VERSION, TRADE_SEQUENCE_VERSION), version)?;
         self.version = version;
         Ok(header)
     }

@@ -1,12 +1,14 @@
 //! Reads single records of the genesis snapshot, which has the balances and nonces that precede all history.
 
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Wallet};
-use mesa_types::{AccountId, WalletId};
+use mesa_types::state::{Account, TradeSequence, Wallet};
+use mesa_types::{AccountId, FIRST_TRADE_NONCE, SequenceId, WalletId};
+use rustc_hash::FxHashMap;
 
 use super::file::FIRST_TABLE_OFFSET;
 use crate::checksum::{compute_checksum, extend_checksum};
@@ -20,7 +22,10 @@ const TABLE_LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 /// The file has no checksums, so they are computed while it is verified, and each read is compared with them.
 pub struct GenesisSnapshot {
     file: NamedFile,
-    length: u64,
+    /// The byte range of the trade sequences, which end the file.
+    trade_sequence_range: Range<u64>,
+    /// Those records have no order, so the first lookup reads them all.
+    trade_nonces: OnceLock<FxHashMap<WalletId, u64>>,
     page_checksums: Arc<OnceLock<Result<Vec<u32>>>>,
     /// The lengths of the wallet and account tables. Each would take another page per read.
     table_lengths: OnceLock<[u32; 2]>,
@@ -67,7 +72,8 @@ impl GenesisSnapshot {
         }
         let snapshot = Self {
             file,
-            length: Snapshot::check_length(path)?,
+            trade_sequence_range: Snapshot::locate_trade_sequences(path)?,
+            trade_nonces: OnceLock::new(),
             page_checksums: Arc::default(),
             table_lengths: OnceLock::new(),
         };
@@ -95,11 +101,25 @@ impl GenesisSnapshot {
         Ok(record.map(|record| record.balance))
     }
 
-    /// Returns the first nonce of `wallet` on this chain, which is 0 if it was opened later.
-    pub fn read_nonce(&self, wallet: WalletId) -> Result<u64> {
+    /// Returns the first nonce of `sequence` on this chain.
+    pub fn read_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Result<u64> {
+        if is_trade {
+            return Ok(self.read_trade_nonces()?.get(&wallet).copied().unwrap_or(FIRST_TRADE_NONCE));
+        }
         let record =
             self.read_record::<Wallet>(FIRST_TABLE_OFFSET, self.read_table_lengths()?[0], wallet.0)?;
         Ok(record.map_or(0, |record| record.nonce))
+    }
+
+    fn read_trade_nonces(&self) -> Result<&FxHashMap<WalletId, u64>> {
+        if let Some(nonces) = self.trade_nonces.get() {
+            return Ok(nonces);
+        }
+        let records: Vec<TradeSequence> =
+            bytemuck::pod_collect_to_vec(&self.read_bytes(self.trade_sequence_range.clone())?);
+        Ok(self
+            .trade_nonces
+            .get_or_init(|| records.iter().map(|record| (record.wallet, record.nonce)).collect()))
     }
 
     fn read_table_lengths(&self) -> Result<[u32; 2]> {
@@ -117,9 +137,13 @@ impl GenesisSnapshot {
     }
 
     fn read_value<R: Pod>(&self, offset: u64) -> Result<R> {
+        Ok(bytemuck::pod_read_unaligned(&self.read_bytes(offset..offset + size_of::<R>() as u64)?))
+    }
+
+    fn read_bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let page_checksums = self.page_checksums.wait().as_ref().map_err(Clone::clone)?;
-        let start = offset - offset % PAGE_BYTES;
-        let end = (offset + size_of::<R>() as u64).next_multiple_of(PAGE_BYTES).min(self.length);
+        let start = range.start - range.start % PAGE_BYTES;
+        let end = range.end.next_multiple_of(PAGE_BYTES).min(self.trade_sequence_range.end);
         let mut bytes = vec![0; (end - start) as usize];
         self.file.read_into(&mut bytes, start)?;
         for (page, index) in bytes.chunks(PAGE_BYTES as usize).zip((start / PAGE_BYTES) as usize..) {
@@ -128,6 +152,6 @@ impl GenesisSnapshot {
                 return Err(StorageError::from_corruption(&self.file.path, reason));
             }
         }
-        Ok(bytemuck::pod_read_unaligned(&bytes[(offset - start) as usize..][..size_of::<R>()]))
+        Ok(bytes[(range.start - start) as usize..(range.end - start) as usize].to_vec())
     }
 }

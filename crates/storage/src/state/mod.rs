@@ -12,9 +12,12 @@ pub(crate) mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, StateTables, Wallet};
-use mesa_types::{Governance, MarketId, StateDelta};
+use mesa_types::state::{
+    Account, Asset, Global, Hold, Market, Order, Policy, Seat, StateTables, TradeSequence, Wallet,
+};
+use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
 use self::shared_vector::SharedVector;
@@ -49,6 +52,9 @@ pub(crate) struct BaseState {
     pub global: RwLock<Global>,
     pub governance: RwLock<Option<Arc<Governance>>>,
     pub policies: Table<Policy>,
+    pub trade_sequences: Table<TradeSequence>,
+    /// The index of each record in `trade_sequences`, which never changes.
+    trade_sequence_indexes: RwLock<FxHashMap<WalletId, u32>>,
     pub wallets: Table<Wallet>,
     pub accounts: Table<Account>,
     pub assets: Table<Asset>,
@@ -63,11 +69,14 @@ impl BaseState {
     pub fn new(height: u64, tables: StateTables) -> Self {
         let markets = SharedVector::new(tables.markets.iter().map(|tables| tables.market).collect());
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
+        let sequence_wallets = tables.trade_sequences.iter().map(|sequence| sequence.wallet);
         Self {
             height: height.into(),
             global: tables.global.into(),
             governance: tables.governance.into(),
             policies: Table::new(tables.policies),
+            trade_sequence_indexes: RwLock::new(sequence_wallets.zip(0..).collect()),
+            trade_sequences: Table::new(tables.trade_sequences),
             wallets: Table::new(tables.wallets),
             accounts: Table::new(tables.accounts),
             assets: Table::new(tables.assets),
@@ -110,6 +119,10 @@ impl BaseState {
             self.governance.write().clone_from(&delta.governance);
         }
         self.policies.apply_delta(&delta.policies);
+        for (index, sequence) in delta.trade_sequences.list_from(self.trade_sequences.records.get_length()) {
+            self.trade_sequence_indexes.write().insert(sequence.wallet, *index);
+        }
+        self.trade_sequences.apply_delta(&delta.trade_sequences);
         self.wallets.apply_delta(&delta.wallets);
         self.accounts.apply_delta(&delta.accounts);
         self.assets.apply_delta(&delta.assets);

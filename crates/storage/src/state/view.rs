@@ -3,8 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Asset, Global, Market, MarketDelta, Policy, TableDelta, Wallet};
-use mesa_types::{AccountId, AssetId, Governance, MarketId, StateDelta, WalletId};
+use mesa_types::state::{
+    Account, Asset, Global, Market, MarketDelta, Policy, TableDelta, TradeSequence, Wallet,
+};
+use mesa_types::{AccountId, AssetId, Governance, MarketId, SequenceId, StateDelta, WalletId};
 
 use super::pins::HeightPin;
 use super::shared_vector::SharedVector;
@@ -88,9 +90,32 @@ impl<'a> StateView<'a> {
         get_record(&self.shared.base.wallets.records, deltas.map(|delta| &delta.wallets), id.0)
     }
 
-    /// Returns the next nonce of each of `wallets`.
-    pub fn get_nonces(&self, wallets: &[WalletId]) -> Vec<Option<u64>> {
-        wallets.iter().map(|id| Some(self.get_wallet(*id)?.nonce)).collect()
+    /// Returns the trade sequence of `wallet`, or the one that would be opened.
+    pub fn get_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
+        let indexes = self.shared.base.trade_sequence_indexes.read();
+        let mut appended =
+            self.iter_deltas().flat_map(|delta| delta.trade_sequences.list_from(indexes.len()));
+        let record = match indexes.get(&wallet) {
+            Some(index) => self.get_trade_sequence_at(*index),
+            None => appended.find_map(|(_, sequence)| (sequence.wallet == wallet).then_some(*sequence)),
+        };
+        record.unwrap_or(TradeSequence::new(wallet))
+    }
+
+    /// Iterates over the table of trade sequences.
+    pub fn iter_trade_sequences(&self) -> impl Iterator<Item = TradeSequence> {
+        (0..).map_while(|index| self.get_trade_sequence_at(index))
+    }
+
+    fn get_trade_sequence_at(&self, index: u32) -> Option<TradeSequence> {
+        let deltas = self.iter_deltas().map(|delta| &delta.trade_sequences);
+        get_record(&self.shared.base.trade_sequences.records, deltas, index)
+    }
+
+    /// Returns the next nonce of `sequence`, if its wallet exists.
+    pub fn get_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Option<u64> {
+        let record = self.get_wallet(wallet)?;
+        Some(if is_trade { self.get_trade_sequence(wallet).nonce } else { record.nonce })
     }
 
     /// Returns an account.

@@ -225,6 +225,9 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
     let market = Market { next_sequence: height, ..Market::default() };
     // The fixture's heights have no record of snapshot version 2.
     let is_due = |period| height > 20 && height.is_multiple_of(period);
+    let sequence_index = (state.trade_sequences.len() as u32).min(height as u32 % 7);
+    let mut sequence = mesa_types::state::TradeSequence::new(WalletId(6 - sequence_index));
+    sequence.nonce += height;
     let policy = mesa_types::state::Policy::new(&[WalletId(height as u32)], 1, false);
     let set = ValidatorSet { number: height as u32, start_slot: Slot(0), min_fee: 0, members: Vec::new() };
     StateDelta {
@@ -233,6 +236,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         assets,
         holds,
         markets: vec![MarketDelta { id: MarketId(id), market, seats, orders }],
+        trade_sequences: TableDelta(Vec::from_iter(is_due(2).then_some((sequence_index, sequence)))),
         policies: TableDelta(Vec::from_iter(
             is_due(3).then_some(((state.policies.len() as u32).min(height as u32 % 5), policy)),
         )),

@@ -22,9 +22,9 @@ fn a_file_round_trips_and_every_other_length_is_an_error() {
         std::fs::write(&path, &bytes[..length]).unwrap();
         assert!(matches!(Snapshot::read(&path), Err(StorageError::Corrupt { .. })), "length {length}");
     }
-    bytes[8] = 3;
+    bytes[8] = 4;
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 2, actual: 3, .. })));
+    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 3, actual: 4, .. })));
 }
 
 #[test]
@@ -103,6 +103,9 @@ fn genesis_records_are_read_only_from_the_verified_bytes() {
     let (directory, mut snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(0, 0).build_snapshot(0));
     snapshot.tables.wallets = vec![Wallet { nonce: 7, ..Wallet::default() }];
     snapshot.tables.accounts = (0..2000).map(|balance| Account { balance, ..Account::default() }).collect();
+    snapshot.tables.trade_sequences =
+        (0..300).rev().map(WalletId).map(mesa_types::state::TradeSequence::new).collect();
+    snapshot.tables.trade_sequences[299].nonce += 5;
     let path = directory.path().join("genesis.snapshot");
     snapshot.write(&path).unwrap();
     let open_snapshot = |header: &SnapshotHeader, verdict: std::result::Result<(), String>| {
@@ -113,16 +116,21 @@ fn genesis_records_are_read_only_from_the_verified_bytes() {
     };
     assert!(open_snapshot(&SnapshotHeader { chain_id: ChainId::ZERO, ..snapshot.header }, Ok(())).is_err());
     let rejected = open_snapshot(&snapshot.header, Err("wrong state hash".into())).unwrap();
-    assert!(rejected.read_nonce(WalletId(0)).unwrap_err().is_damage());
+    assert!(rejected.read_nonce(WalletId(0).into()).unwrap_err().is_damage());
 
     let genesis = open_snapshot(&snapshot.header, Ok(())).unwrap();
-    assert_eq!([0, 1].map(|index| genesis.read_nonce(WalletId(index))), [Ok(7), Ok(0)]);
+    assert_eq!([0, 1].map(|index| genesis.read_nonce(WalletId(index).into())), [Ok(7), Ok(0)]);
+    let sequences = [0, 300].map(|index| mesa_types::SequenceId { wallet: WalletId(index), is_trade: true });
+    assert_eq!(
+        sequences.map(|sequence| genesis.read_nonce(sequence).unwrap() - mesa_types::FIRST_TRADE_NONCE),
+        [5, 0]
+    );
     for index in 0..=2000 {
         assert_eq!(genesis.read_balance(AccountId(index)), Ok((index < 2000).then_some(index.into())));
     }
     std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     assert!(genesis.read_balance(AccountId(5)).unwrap_err().is_damage());
-    assert!(genesis.read_nonce(WalletId(0)).unwrap_err().is_damage());
+    assert!(genesis.read_nonce(WalletId(0).into()).unwrap_err().is_damage());
 }
 
 /// Starts a node that writes a snapshot every 30 blocks, and waits for those at `heights`.
@@ -195,12 +203,12 @@ fn a_later_format_is_refused_and_a_changed_version_is_damage() {
     let node = start_with_snapshots(path.path(), &model, build_config(), &[30]);
     let snapshot_path = node.directory.get_snapshot_path(30);
     let mut bytes = std::fs::read(&snapshot_path).unwrap();
-    bytes[8] = 3;
+    bytes[8] = 4;
     std::fs::write(&snapshot_path, &bytes).unwrap();
     assert_eq!(node.directory.list_snapshots(), Ok(Vec::new()));
     bytes.extend(b"a further table");
     std::fs::write(&snapshot_path, &bytes).unwrap();
-    assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 3, .. })));
+    assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 4, .. })));
 }
 
 /// A directory in place of a sidecar interrupts the removal at that file, as a kill can.

@@ -34,7 +34,12 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
     for index in 0..=state.wallets.len().max(state.accounts.len()) {
         let (id, wallet) = (index as u32, state.wallets.get(index).copied());
         assert_eq!(view.get_wallet(WalletId(id)), wallet);
-        assert_eq!(view.get_nonces(&[WalletId(id)]), [wallet.map(|wallet| wallet.nonce)]);
+        assert_eq!(view.get_nonce(WalletId(id).into()), wallet.map(|wallet| wallet.nonce));
+        let sequence = state.trade_sequences.iter().find(|sequence| sequence.wallet.0 == id).copied();
+        assert_eq!(
+            view.get_trade_sequence(WalletId(id)),
+            sequence.unwrap_or(mesa_types::state::TradeSequence::new(WalletId(id)))
+        );
         assert_eq!(view.get_account(AccountId(id)), state.accounts.get(index).copied());
         let account_count = wallet.map_or(0, |wallet| wallet.last_account.0.wrapping_add(1));
         let expected: Vec<_> =

@@ -1,13 +1,14 @@
 //! One wallet's client. Each round submits transactions in an unusual way, and then drives them to a final status.
 
 pub mod guardians;
+mod trade_keys;
 
 use std::time::Duration;
 
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetNonces, GetOrders, StreamTransactions, Submit};
 use mesa_api::{Commitment, EventInfo, ReadOptions, ServerMessage, TransactionStatus};
-use mesa_types::{Code, Envelope, Instruction, Leg, ShortList, Slot, TransactionBody};
+use mesa_types::{Code, Envelope, FIRST_TRADE_NONCE, Instruction, Leg, ShortList, Slot, TransactionBody};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Deserialize;
@@ -32,6 +33,7 @@ pub struct Writer<'a> {
     generator: InstructionGenerator<'a>,
     rng: StdRng,
     next_nonce: u64,
+    next_trade_nonce: u64,
     /// The lowest balance in a `fee` event. Nothing credits the fee account, so it is the current one between rounds.
     fee_balance: u64,
 }
@@ -40,7 +42,15 @@ impl<'a> Writer<'a> {
     pub fn new(session: &'a Session, wallet_index: usize, mut rng: StdRng) -> Self {
         let generator = InstructionGenerator::new(&session.setup, wallet_index, StdRng::from_rng(&mut rng));
         let fee_balance = session.setup.wallets[wallet_index].accounts[0].balance;
-        Self { session, wallet_index, generator, rng, next_nonce: 0, fee_balance }
+        Self {
+            session,
+            wallet_index,
+            generator,
+            rng,
+            next_nonce: 0,
+            next_trade_nonce: FIRST_TRADE_NONCE,
+            fee_balance,
+        }
     }
 
     /// Runs rounds until the workload ends. On return, every signed nonce is consumed in a finalized block.
@@ -50,6 +60,9 @@ impl<'a> Writer<'a> {
         while self.session.is_running() {
             if has_guardian && self.rng.random_ratio(1, 15) {
                 self.run_guardian_round().await;
+            }
+            if self.session.rules_version.get_version() >= 5 && self.rng.random_ratio(1, 15) {
+                self.run_trade_key_round().await;
             }
             let transactions = match self.rng.random_range(0..100) {
                 0..2 => self.sign_unpaid_exit().await,

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::Write;
 
 use mesa_api::TransactionRecord;
-use mesa_types::WalletId;
+use mesa_types::{WalletId, is_trade_nonce};
 
 use super::StateDirectory;
 
@@ -19,9 +19,13 @@ fn parse_line(line: &str) -> Option<(u64, u64)> {
 }
 
 impl StateDirectory {
-    /// Logs the nonce and the height of a proven `record`.
+    /// Logs the wallet nonce and the height of a proven `record`.
     pub fn log_nonce(&self, record: &TransactionRecord) {
-        let (Some(wallet), Some(nonce)) = (record.wallet, record.nonce) else { return };
+        let (Some(wallet), Some(nonce)) =
+            (record.wallet, record.nonce.filter(|nonce| !is_trade_nonce(*nonce)))
+        else {
+            return;
+        };
         let path = self.get_nonce_log_path(wallet);
         let append_line = || {
             let mut file = File::options().append(true).create(true).open(&path)?;

@@ -51,14 +51,14 @@ impl Contents {
             return Some(format!("Payout {id} was interrupted; run it again to pay its other rows"));
         }
         let transaction = &self.attempts.first()?.transaction;
-        if transaction.is_revocation() {
+        let instruction = Transaction::decode(&transaction.bytes).ok()?.body.instruction;
+        if matches!(instruction, Instruction::RevokeTradeKey { .. }) {
             return Some(format!(
                 "Transaction {} only revokes the trade key; if it is from `rotate-key` or `set-trade-key`, the new \
                  key is not set, so run that again",
                 transaction.id
             ));
         }
-        let instruction = Transaction::decode(&transaction.bytes).ok()?.body.instruction;
         matches!(instruction, Instruction::FreezeAccount { .. } | Instruction::FreezeSeat { .. }).then(|| {
             "A freeze or an unfreeze was interrupted; run it again, so that it covers every deposit".into()
         })
@@ -126,14 +126,14 @@ impl StateDirectory {
     ) -> anyhow::Result<()> {
         let instruction = clear_generated_fields(instruction.clone());
         // At most one transaction per nonce applies, even if the expiry is false. Resolving it instead takes a `noop`,
-        // whose fee or signers may be unavailable. A revocation behind a nonce gap must not delay the next one.
+        // whose fee or signers may be unavailable.
         let is_replaced = async |transaction: &SignedTransaction| {
             let (state, earlier) =
                 (client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?, transaction.envelope);
+            let chain_nonce = state.value.get_nonce(earlier.get_sequence().is_trade);
             anyhow::Ok(
-                [state.value.nonce, own_nonce.unwrap_or(state.value.nonce)] == [earlier.nonce; 2]
-                    && earlier.expiry_slot <= state.context.slot
-                    || earlier.nonce > state.value.nonce && transaction.is_revocation(),
+                [chain_nonce, own_nonce.unwrap_or(chain_nonce)] == [earlier.nonce; 2]
+                    && earlier.expiry_slot <= state.context.slot,
             )
         };
         for directory in self.predecessors.iter().chain([self]) {
@@ -175,27 +175,19 @@ impl StateDirectory {
         Ok(())
     }
 
-    /// Cancels the transactions of the wallet's interrupted commands that can still apply.
+    /// Cancels the transactions of the wallet's interrupted commands that can still apply, if they are in its sequence.
     pub async fn end_interrupted(&self, wallet: &Wallet) -> anyhow::Result<()> {
-        self.cancel_interrupted(wallet, false).await
-    }
-
-    /// Like [`Self::end_interrupted`], but does not wait for an earlier revocation behind a nonce gap to expire.
-    pub async fn end_interrupted_before_revocation(&self, wallet: &Wallet) -> anyhow::Result<()> {
-        self.cancel_interrupted(wallet, true).await
-    }
-
-    async fn cancel_interrupted(&self, wallet: &Wallet, ignores_revocations: bool) -> anyhow::Result<()> {
         let (_lock, journals) = self.open_interrupted(wallet.get_id())?;
         for mut journal in journals {
             let method = GetWallet { wallet: wallet.get_id() };
             let state = wallet.get_client().read(&method, ReadOptions::CONFIRMED).await?;
-            wallet.observe_chain_nonce(state.value.nonce);
+            let chain_nonce = state.value.get_nonce(wallet.get_sequence().is_trade);
+            wallet.observe_chain_nonce(chain_nonce);
             let can_apply = |transaction: &SignedTransaction| {
                 let Envelope { nonce, expiry_slot, .. } = transaction.envelope;
-                let is_ignored =
-                    ignores_revocations && nonce > state.value.nonce && transaction.is_revocation();
-                nonce >= state.value.nonce && expiry_slot > state.context.slot && !is_ignored
+                transaction.envelope.get_sequence() == wallet.get_sequence()
+                    && nonce >= chain_nonce
+                    && expiry_slot > state.context.slot
             };
             eprintln!("warning: {}", journal.describe_interruption());
             if journal.contents.list_unresolved().iter().any(can_apply) {

@@ -1,6 +1,6 @@
 // Reads what a signed transaction asked for (specification, section 3). A failed one has no events that tell.
 
-const LATEST_VERSION = 2;
+const LATEST_VERSION = 4;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
 const LEG_BYTES = 16;
@@ -35,6 +35,9 @@ const KINDS = [
   "key recovery",
   "order reduction",
   "order",
+  "trade key change",
+  "trade key revocation",
+  "wallet freeze or unfreeze",
 ];
 
 // Returns the `kind` of the instruction and its `legs`. A leg lacks `from` or `to` if that side is not an account.

@@ -1,25 +1,26 @@
-//! The policy table. A policy is read under its wallet's lock, and written only with exclusive access.
+//! A table of 32-byte records that are their own Merkle leaves, with a journal of its writes.
 
-use mesa_types::Hash;
-use mesa_types::state::{Policy, PolicyProof, TableCommitment, TableDelta};
+use bytemuck::Pod;
+use mesa_types::merkle::MerklePath;
+use mesa_types::state::{TableCommitment, TableDelta};
 
 use crate::merkle::MerkleTree;
 use crate::table::Table;
 use crate::undo::{Journal, list_indexes};
 
-pub(crate) struct Policies {
-    table: Table<Policy>,
+pub(crate) struct LeafTable<R> {
+    table: Table<R>,
     tree: MerkleTree,
-    journal: Journal<Policy>,
+    journal: Journal<R>,
 }
 
-impl Policies {
-    pub(crate) fn new(records: &[Policy]) -> Self {
+impl<R: Pod + PartialEq + Sync> LeafTable<R> {
+    pub(crate) fn new(records: &[R]) -> Self {
         let mut table = Table::from_records(records);
         Self { tree: MerkleTree::build_tree(&mut table), table, journal: Journal::new(records.len()) }
     }
 
-    pub(crate) fn as_table(&self) -> &Table<Policy> {
+    pub(crate) fn as_table(&self) -> &Table<R> {
         &self.table
     }
 
@@ -27,21 +28,21 @@ impl Policies {
         self.tree.get_commitment()
     }
 
-    pub(crate) fn prove_policy(&self, index: u32, markets_root: Hash) -> PolicyProof {
-        let path = self.tree.get_path(index, |index| bytemuck::cast(self.table.read(index)));
-        PolicyProof { policy: self.table.read(index), path, policy_count: self.table.len(), markets_root }
+    /// Returns the siblings of the record at `index`, as of the last commit.
+    pub(crate) fn get_path(&self, index: u32) -> MerklePath {
+        self.tree.get_path(index, |index| bytemuck::cast(self.table.read(index)))
     }
 
-    /// Writes `policy` at `index`, or appends it if that is `None`. Returns its index.
-    pub(crate) fn store_policy(&mut self, index: Option<u32>, policy: &Policy) -> u32 {
-        let index = index.unwrap_or_else(|| self.table.push(&Policy::default()));
+    /// Writes `record` at `index`, or appends it if that is `None`. Returns its index.
+    pub(crate) fn store_record(&mut self, index: Option<u32>, record: &R) -> u32 {
+        let index = index.unwrap_or_else(|| self.table.push(&R::zeroed()));
         self.journal.priors.push((index, self.table.read(index)));
-        self.table.write(index, policy);
+        self.table.write(index, record);
         index
     }
 
     /// Hashes the changes since the last commit, and returns them with their undo.
-    pub(crate) fn commit_changes(&mut self) -> (TableDelta<Policy>, Journal<Policy>) {
+    pub(crate) fn commit_changes(&mut self) -> (TableDelta<R>, Journal<R>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let delta = journal.compute_delta(|index| self.table.read(index));
         self.tree.update_table(&mut self.table, &list_indexes(&delta));
@@ -49,7 +50,7 @@ impl Policies {
     }
 
     /// Reverts the latest commit.
-    pub(crate) fn roll_back(&mut self, journal: &Journal<Policy>) {
+    pub(crate) fn roll_back(&mut self, journal: &Journal<R>) {
         journal.priors.iter().rev().for_each(|(index, prior)| self.table.write(*index, prior));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;

@@ -1,7 +1,7 @@
-//! One wallet's pending transactions, separated into those that can run and those behind a nonce gap.
+//! One sequence's pending transactions, separated into those that can run and those behind a nonce gap.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use mesa_types::{Slot, TransactionId, WalletId};
@@ -21,15 +21,6 @@ pub(super) struct Totals {
     pub sponsored_fees: SponsoredFees,
     /// The part of `sponsored_fees` that is behind a nonce gap.
     pub blocked_sponsored_fees: SponsoredFees,
-    /// The wallet and nonce of each pending key change.
-    key_changes: BTreeSet<(WalletId, u64)>,
-}
-
-impl Totals {
-    /// Returns the nonce of the first pending key change of `wallet`.
-    pub fn find_key_change(&self, wallet: WalletId) -> Option<u64> {
-        self.key_changes.range((wallet, 0)..=(wallet, u64::MAX)).next().map(|(_, nonce)| *nonce)
-    }
 }
 
 /// The pending fees of each sponsor. It has no entry of 0.
@@ -59,7 +50,7 @@ impl SponsoredFees {
     }
 }
 
-pub(super) struct WalletQueue {
+pub(super) struct SequenceQueue {
     pub confirmed_nonce: u64,
     /// The slot in which `confirmed_nonce` last rose.
     pub progress_slot: Slot,
@@ -79,14 +70,14 @@ pub(super) struct WalletQueue {
     pub append_slot: Slot,
     /// How many blocked transactions may be appended to the lane. Consumed nonces raise it.
     pub blocked_allowance: u64,
-    /// Whether the outbox's schedule lists the wallet.
+    /// Whether the outbox's schedule lists the sequence.
     pub is_scheduled: bool,
     /// The runnable transactions below this nonce have waited for `backlog_window_count` windows.
     backlog_end_nonce: u64,
     backlog_window_count: u64,
 }
 
-impl WalletQueue {
+impl SequenceQueue {
     pub fn new(confirmed_nonce: u64, confirmed_slot: Slot) -> Self {
         Self {
             confirmed_nonce,
@@ -126,9 +117,6 @@ impl WalletQueue {
     pub fn insert(&mut self, transaction: PendingTransaction, totals: &mut Totals) {
         let (envelope, unit_count) = (transaction.envelope, transaction.count_units());
         totals.ids.insert(transaction.id, (envelope.wallet, envelope.nonce));
-        if transaction.is_key_change() {
-            totals.key_changes.insert((envelope.wallet, envelope.nonce));
-        }
         totals.unit_count += unit_count;
         self.unit_count += unit_count;
         match transaction.get_sponsor() {
@@ -169,7 +157,6 @@ impl WalletQueue {
     /// Subtracts a transaction that has left both containers.
     fn release_transaction(&mut self, transaction: &PendingTransaction, totals: &mut Totals) {
         totals.ids.remove(&transaction.id);
-        totals.key_changes.remove(&(transaction.envelope.wallet, transaction.envelope.nonce));
         totals.unit_count -= transaction.count_units();
         self.unit_count -= transaction.count_units();
         match transaction.get_sponsor() {
@@ -196,14 +183,9 @@ impl WalletQueue {
 
     /// Drops the transactions with `nonce` or a higher one.
     pub fn drop_from(&mut self, nonce: u64, totals: &mut Totals) {
-        self.drop_from_except(nonce, None, totals);
-    }
-
-    /// Like [`Self::drop_from`], but keeps `kept_nonce`.
-    pub fn drop_from_except(&mut self, nonce: u64, kept_nonce: Option<u64>, totals: &mut Totals) {
         let nonces = self.iter_descending().map(|pending| pending.envelope.nonce);
         let nonces: Vec<_> = nonces.take_while(|pending_nonce| *pending_nonce >= nonce).collect();
-        for nonce in nonces.into_iter().filter(|nonce| Some(*nonce) != kept_nonce) {
+        for nonce in nonces {
             self.drop_nonce(nonce, totals);
         }
     }

@@ -1,0 +1,46 @@
+# Rules version 5: trade nonces, one freeze, and client fields
+
+## A trade key could outrun its revocation
+
+A trade key shared its wallet's nonces. [The earlier fix](bug-busy-trade-key.md) gave key changes priority in the outbox and the packer, and made the clients sign up to 16,384 nonces ahead.
+A faster key still won, an abandoned revocation could remove a later key, and a key could spend the funds for the revocation's fee.
+
+**Rule.** A wallet has two nonce sequences, and its trade key can use exactly one. `grant_trade_key` gives it the trade nonces. A key from `set_trade_key` keeps the wallet nonces, and the owner then signs `revoke_trade_key` with a trade nonce.
+The revocation names its key and is an exit. It consumes a nonce like any transaction, so statuses and proofs need no special case.
+
+Trade nonces start at 2^52. The top bit of the `u64` was the first idea, but the API sends nonces as JSON numbers, which JavaScript rounds above 2^53. The history's index by (wallet, nonce) did not change.
+
+| Where the second nonce is stored | Verdict |
+| --- | --- |
+| A new field of the wallet | 8 bytes in each of 200M wallets and in each copy of the state, for a feature that few use |
+| A wallet record of its own for the key | The mempool and all lookups would stay as they are. But the sender would differ from the seat's owner, which released clients refuse in a receipt, and every rule that names a wallet would need an exception |
+| A 24-byte hash of the key and the nonce in `trade_key` | No new table, but `getWallet` could no longer return the key |
+| A longer policy record | Its leaf is the raw record, so a hashed leaf would be ambiguous with it |
+| **A table of 32-byte records, keyed by wallet** | Chosen. Its root wraps that of the holds, the only one that no released client opens |
+
+**Deleted:** the outbox's displacement and early sends, the packer's priority, and the nonce skipping with its fee budget and its special expiry, in both clients and the commands.
+What remains in each is "revoke, then sign once more" for a superseded key change. Until a network approves version 5, it therefore has no way past a hostile shared key except a guardian's recovery.
+
+**Not done.** A second grant of the same key does not start a new range of nonces. Executed transactions never repeat, but unexecuted and unexpired ones become valid again, as after `set_trade_key`.
+A jump would break the rule that every lower nonce has a receipt, on which the proof of `superseded` depends.
+No proof shows that a trade sequence is absent. A client that resolves an expired first revocation consumes its nonce with a failing one instead, which needs a fee.
+
+## A freeze took several transactions
+
+`freeze_wallet` freezes an account and its wallet's seats in every market of the asset. Listing the markets in the instruction would leave the race with a new deposit.
+
+A wrong assumption: a registry write does not exclude all other transactions. The scheduler only joins the registry's writers, and runs the other components first. So the access list now joins a `freeze_wallet` to every market that the block uses.
+
+A wallet can have 20,000 orders in each of 1,024 markets. Failing above a limit would let the holder prevent the freeze. The instruction cancels whole seats until it has reached 4,096 orders, and suspends the others, whose orders are then stale and leave at the end of a block.
+A receipt thus has at most 25,121 events. The cost bound counts 1,025 of them, about 90 transfers, so the fee is 51 units.
+
+## Salts and reservations
+
+Transaction versions 3 and 4 end with `salt` and `reserved_nonce_count`. Every real field is undecodable for released clients, and unlike a new instruction it would be in every payment.
+Such a client then cannot capture the hold, shows the payment as `unknown` without a counterparty, and does not see another payout's reservation.
+So both clients always read the fields, and write them in transactions that need version 5 anyway. Other transactions get them with `uses_transaction_version_3`. Once no earlier client is supported, that becomes the default, and the declared reads can go.
+
+## Left as limits
+
+- **A stolen key of a wallet that requires approval consumes nonces**, of either sequence, if a faulty leader packs it. Only a rejection would keep the nonce. Leaders would have to track every policy, and `set_guardians` would become a barrier in the makers' order, which is part of the lanes' wire format. No other record changes, and the guardians recover the wallet with their own nonces.
+- **Replays raise a lane's limit**, and **many wallets fill half of the hold table**: see [bug-unpaid-work.md](bug-unpaid-work.md). Each now has a passing test of its bound.
