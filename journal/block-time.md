@@ -2,23 +2,51 @@
 
 ## Block time
 
-Records carried their leader's timestamp. With one of four clocks two days ahead, 7 of 30 rows of a statement were dated after its end. Headers cannot change for old blocks, so the
-served time must be a function of stored headers. It must also be known at confirmation, because `submitAndWait` returns it.
+Records first carried their leader's timestamp. With one of four clocks two days ahead, 7 of 30 rows of a statement were dated after its end.
+The time must be equal everywhere, and known at confirmation, because `submitAndWait` returns it.
+
+### Rules versions 1 to 4: a median
+
+Without a rule change, the time had to be a function of stored headers. These options were compared by reasoning:
 
 | Option | Why not |
 | --- | --- |
-| The median of the blocks on both sides, as `findHeight` had | Needs later blocks, so a record's time would change |
+| The median of the blocks on both sides | Needs later blocks, so a record's time would change |
 | The median of the preceding window | Lags by half a window (1.3 s at 40 validators), and descends when a faulty leader switches from ahead to behind |
-| The running maximum of that median | Monotonic in every case, but needs the whole history or a new stored column |
+| The running maximum of that median | Needs the whole history or a new stored column |
 | Extrapolating each timestamp by slots | Skipped slots pass faster than real time, so it overshoots |
-| **Extrapolating by heights, and the maximum of the last window's medians** | Chosen |
+| Extrapolating by heights, and the maximum of the last window's medians | Chosen then, and still read for those blocks |
 
-The options were compared by reasoning. The tests run five attacks by a third of 4, 7, 40 and 64 leaders: the time ascends, and is off by at most 1 ms per block of the window when
-blocks take 1 ms more than a slot. With the clock two days ahead on a real cluster, all 30 rows are in the period.
+A median of past headers cannot tell an outage from a wrong clock, and counts blocks, not stake. Each repair added a mechanism: empty blocks after outages, corrected clocks, and an ACK rule with four waivers
+(`bug-outage-misdates-payments.md`, `bug-wrong-clock-sets-block-times.md`, `bug-forged-timestamps.md`). That came to 636 lines with 825 of tests, and five expected failures remained.
+Recurring pauses misdated payments by over 10 s, and recurring restarts kept blocks empty. A record also needed up to 513 headers, which a recovered chain may lack.
 
-What remains: the first half window after an outage is dated at its start, since one leader's jump cannot be told from a wrong clock. A chain's first window has too few clocks.
-The time can descend if honest clocks step back by more than a window lasts.
-Leaders later took over the first of these limits, and a minority's wrong clocks: see `bug-outage-misdates-payments.md` and `bug-wrong-clock-sets-block-times.md`.
+### Rules version 5: the ACK quorum checks the header
+
+| Option | Result |
+| --- | --- |
+| The median of timestamps in the ACKs, as in CometBFT's BFT time | Needs no synchronized clocks, but ACKs would differ and no longer aggregate. The next block would carry the time, so it would again lag an outage. Not built |
+| A stake-weighted median of the leaders' last timestamps | Fixes the counting, but not outages. Not built |
+| **The header's timestamp, checked by each ACK** | Chosen. It needs no message and no wait, and replaces a mutex and two medians per block with two clock reads |
+
+The price is that transactions need a quorum of synchronized clocks. With one of four validators down, a second one that *starts* with a wrong clock now stops payments, which the corrected clocks survived.
+The details were compared by reasoning, except where a number is given:
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Must the time rise? | Strictly: after a leader that is 1.9 s ahead, the next ones would have to wait or creep further ahead | It may repeat |
+| May a block with transactions repeat a time that is ahead? | No: one start of a quorum in the wrong year would stop the ledger for that year, and a successor chain inherits the time. A leader whose clock is behind would also lose its windows | Yes. The ancestor that set the time has passed the upper bound, so the proof holds |
+| When does a leader fall back to an empty block? | After every timeout: adds a slot to each dead leader's cost. After n/3 + 3: 336 timeouts with 1,000 validators. Only by the count: one block per six windows | After five, and again after each window that confirmed only its fallback block. With two of four clocks an hour ahead, the simulator confirms 5 blocks per second |
+| Which clock judges a block? | The one at the ACK: a block that waits for a confirmation (C4) would expire | The one at the block's arrival |
+| May a wrong clock ack by the chain's time, or ack everything? | It would survive the case above. But a delay looks like a clock that is ahead, so the bound would depend on the network's timing. After a common backward step, one lying leader could set any time for good | No. The correction only dates its own blocks, which others check |
+| What follows a step? | Following it: a common forward step is permanent. Refusing all transactions: one bad NTP server stops the ledger | Continue on `CLOCK_BOOTTIME`, and report it |
+| When is a step taken after all? | If it leads closer to the last block's time: an outage of half a backward step then takes it on all validators, and they refuse its correction | While the clock has never agreed with the chain, or once a confirmed block agrees only with the system clock |
+| Where is the first time of version 5 bounded? | As a validity rule: a snapshot's headers need not cover 513 blocks, so validators could disagree | As an ACK rule (U5). A validator without the headers abstains |
+| What do upgraded validators do under version 4? | Keeping the corrected clocks: 636 lines for a few hours. No check: a forger could push the median ahead and postpone the activation | The same A4 on the headers. Timestamps are even, because the earlier build samples only those |
+
+A wrong guess: that fallback blocks would come at the early timeout's pace. A validator that has completed no window since its start has no margin, so each window takes the whole timeout, and finalization takes 7 s.
+
+`time_descents.rs`, `pruned_time.rs` and the statement's search for outliers remain, because stored medians can fall. The scan for descents ends at the first block of version 5.
 
 ## Statements
 

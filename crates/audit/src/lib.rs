@@ -11,5 +11,6 @@ mod sets;
 mod source;
 
 pub use answers::{audit_validator, require_compared_answers};
+pub use mesa_served_check::Clock;
 pub use replay::{EncodedBlock, Finding, Replay, Report, StartError};
 pub use source::{AuditError, Progress, audit_history};

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use mesa_api::encoding::Base64;
 use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Genesis, Hash, Head, ValidatorSet, Vote};
-use mesa_served_check::{Feed, Source};
+use mesa_served_check::{Clock, Feed, Source};
 use rayon::prelude::*;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,7 @@ pub struct Report {
 /// The state of an audit.
 pub struct Replay {
     genesis: Genesis,
+    clock: Clock,
     auditor: Auditor,
     report: Report,
     replayed_entry_count: u64,
@@ -98,7 +99,7 @@ fn compare_hashes(subject: &str, actual: &[u8], expected: &Hash) -> Result<(), S
 impl Replay {
     /// Starts at the snapshot that `auditor` has loaded. A snapshot other than the genesis is not trusted: every
     /// later result hash depends on it, so the first confirmation verifies it.
-    pub fn new(genesis: Genesis, mut auditor: Auditor) -> Result<Self, StartError> {
+    pub fn new(genesis: Genesis, clock: Clock, mut auditor: Auditor) -> Result<Self, StartError> {
         auditor.set_genesis(genesis.get_validators());
         let (head, genesis_head) = (auditor.get_head(), genesis.get_head());
         if head.chain_id != genesis_head.chain_id {
@@ -110,6 +111,7 @@ impl Replay {
         let report = Report { start_height: head.height, ..Report::default() };
         Ok(Self {
             genesis,
+            clock,
             auditor,
             report,
             replayed_entry_count: 0,
@@ -214,6 +216,8 @@ impl Replay {
             ));
         }
         self.rules_version = header.version;
+        self.clock.check_order(&header)?;
+        self.clock.add_header(&header);
         if self.recent_heads.len() > MAX_RECENT_BLOCKS {
             return Err(format!("none of the preceding {MAX_RECENT_BLOCKS} blocks was finalized"));
         }

@@ -55,9 +55,14 @@ fn append_block(chain: &mut Chain, amount: u64) -> EncodedBlock {
 }
 
 fn append_versioned_block(chain: &mut Chain, version: u8, amount: u64) -> EncodedBlock {
+    append_dated_block(chain, version, 0, amount)
+}
+
+fn append_dated_block(chain: &mut Chain, version: u8, timestamp_ms: u64, amount: u64) -> EncodedBlock {
     let parent = chain.auditor.get_head();
     let entry = chain.sign_draft(&chain.draft_transaction(1, encode_transfer(4, 7, amount)));
-    let (header, payload) = build_versioned_block(version, &parent, 10 * (parent.height + 1), &[entry]);
+    let (mut header, payload) = build_versioned_block(version, &parent, 10 * (parent.height + 1), &[entry]);
+    header[81..89].copy_from_slice(&timestamp_ms.to_le_bytes());
     let result = chain
         .auditor
         .execute_block(&chain.auditor.get_checker().check_block(&header, &payload).unwrap())
@@ -112,6 +117,7 @@ impl History {
     fn start_replay(&self, height: usize) -> Result<Replay, StartError> {
         Replay::new(
             Genesis::parse_json(self.genesis_json.as_bytes()).unwrap(),
+            mesa_audit::Clock::from_genesis_json(self.genesis_json.as_bytes()).unwrap(),
             self.load_chain(height).auditor,
         )
     }
@@ -259,6 +265,23 @@ async fn a_falling_rules_version_is_found() {
     let (outcome, _) = history.audit_once(0).await;
     let Err(AuditError::Finding(finding)) = outcome else { panic!("{outcome:?}, expected a finding") };
     assert_eq!((finding.height, &*finding.cause), (4, "its rules version is 1, expected at least 2"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_falling_time_is_found_from_rules_version_5() {
+    // Blocks of version 4 are one slot apart, and the median ignores the last one's timestamp.
+    let medians = (1..=64).map(|height| (4, 20 * height)).chain([(4, 0), (5, 1_299)]);
+    let chains = [(vec![(4, 9_000), (4, 1_000), (5, 9_500), (5, 9_499)], 9_500), (medians.collect(), 1_300)];
+    for (headers, min_time_ms) in chains {
+        let history = History::build_chain();
+        let mut chain = history.load_chain(0);
+        let blocks =
+            headers.iter().map(|(version, time_ms)| append_dated_block(&mut chain, *version, *time_ms, 1));
+        let finding = history.start_replay(0).unwrap().replay_blocks(&Vec::from_iter(blocks)).unwrap_err();
+        let expected =
+            format!("its time is {}, expected at least the preceding block's {min_time_ms}", min_time_ms - 1);
+        assert_eq!((finding.height, finding.cause), (headers.len() as u64, expected));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -27,6 +27,8 @@ pub struct Faults {
     pub split_last_block: bool,
     /// As leader, raise the rules version without any approval.
     pub raise_rules_version: bool,
+    /// Unless it is 0: as leader, add this to the clock, and ack every timestamp.
+    pub timestamp_offset_ms: i64,
     /// Rules that are not enforced.
     pub removed_rules: Vec<SafetyRule>,
 }
@@ -52,6 +54,10 @@ impl Faults {
 
     pub(crate) fn get_proposal_delay(&self) -> Duration {
         if cfg!(feature = "fault-injection") { self.proposal_delay } else { Duration::ZERO }
+    }
+
+    pub(crate) fn get_timestamp_offset_ms(&self) -> i64 {
+        if cfg!(feature = "fault-injection") { self.timestamp_offset_ms } else { 0 }
     }
 
     /// Reads a switch. It is constant `false` in default builds, so the compiler removes the faulty code.
@@ -83,9 +89,16 @@ impl std::str::FromStr for Faults {
             "withhold-blocks" => faults.withhold_blocks = true,
             "split-last-block" => faults.split_last_block = true,
             _ => {
-                let delay_ms = name.strip_prefix("slow-leader:").and_then(|delay_ms| delay_ms.parse().ok());
-                faults.proposal_delay =
-                    Duration::from_millis(delay_ms.ok_or_else(|| UnknownFault(name.into()))?);
+                let build_error = |_| UnknownFault(name.into());
+                match name.split_once(':') {
+                    Some(("slow-leader", delay_ms)) => {
+                        faults.proposal_delay = Duration::from_millis(delay_ms.parse().map_err(build_error)?)
+                    }
+                    Some(("forged-timestamps", offset_ms)) => {
+                        faults.timestamp_offset_ms = offset_ms.parse().map_err(build_error)?
+                    }
+                    _ => return Err(UnknownFault(name.into())),
+                }
             }
         }
         Ok(faults)

@@ -9,6 +9,7 @@ use mesa_types::{
     Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, Hash, SetProof, Slot, ValidatorId,
 };
 
+use crate::clock::ClockFault;
 use crate::message::{Message, Proposal};
 use crate::safety_state::{HaltReason, SafetyState};
 use crate::window::Window;
@@ -138,7 +139,9 @@ pub struct BlockTemplate {
     pub parent_id: BlockId,
     /// The highest confirmed ancestor.
     pub confirmed_id: BlockId,
-    /// The payload limit. It is 0 when B3 requires an empty block.
+    /// The header's timestamp (P6).
+    pub timestamp_ms: u64,
+    /// The payload limit. It is 0 when B3 or P6 requires an empty block.
     pub max_payload_bytes: usize,
     /// The ancestors that [`Output::Confirmed`] has not reported, oldest first. The last one is the parent.
     pub pending_ancestors: Vec<Block>,
@@ -146,19 +149,14 @@ pub struct BlockTemplate {
 
 impl BlockTemplate {
     /// Completes the block. It hashes the payload, so call it off the consensus thread.
-    pub fn build_block(
-        &self,
-        chain_id: &ChainId,
-        payload: Bytes,
-        timestamp_ms: u64,
-    ) -> Result<Block, BlockError> {
+    pub fn build_block(&self, chain_id: &ChainId, payload: Bytes) -> Result<Block, BlockError> {
         let header = BlockHeader {
             rules_version: self.rules_version,
             slot: self.slot,
             height: self.height,
             parent_id: self.parent_id,
             confirmed_id: self.confirmed_id,
-            timestamp_ms,
+            timestamp_ms: self.timestamp_ms,
             payload_hash: Hash::ZERO,
         };
         Block::from_payload(chain_id, header, payload)
@@ -231,6 +229,8 @@ pub struct Status {
     pub halt: Option<HaltReason>,
     /// Whether `halt` is that of an earlier process, and this one has yet to execute its block.
     pub is_replaying_vetoed_block: bool,
+    /// What is wrong with the clocks (K1, K2). It is `None` during a start or a catch-up.
+    pub clock_fault: Option<ClockFault>,
     /// The rules versions.
     pub rules: RulesStatus,
     /// Totals since this start.
@@ -278,6 +278,8 @@ pub struct Counters {
     pub invalid_signature_count: u64,
     /// Proposals that broke a validity rule.
     pub invalid_block_count: u64,
+    /// Current blocks whose timestamps were refused at their arrival (A4).
+    pub refused_timestamp_count: u64,
     /// Block and range requests sent.
     pub repair_request_count: u64,
     /// Local vetoes.

@@ -12,6 +12,7 @@ mod activation;
 mod aggregator;
 mod authenticator;
 mod budget;
+mod clock;
 mod config;
 #[cfg(feature = "fault-injection")]
 mod derivation;
@@ -31,13 +32,13 @@ mod stored_evidence;
 mod sum_verifier;
 mod timeout_rule;
 mod timers;
-mod timestamp_check;
 mod tree;
 mod verification;
 pub mod window;
 
 pub use activation::Announcement;
 pub use authenticator::{Authenticator, CommitteeAuthenticator, SetAuthenticators};
+pub use clock::{ClockFault, ClockReading, ClockSource};
 pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Restore, RestoreError};
 #[cfg(feature = "fault-injection")]
 pub use derivation::Derivation;
@@ -65,5 +66,4 @@ pub use stored_evidence::EvidenceVerifier;
 pub use sum_verifier::SumVerifier;
 pub use timeout_rule::TimeoutRule;
 pub use timers::Timer;
-pub use timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 pub use window::Window;

@@ -3,15 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_types::block_time::BlockTimeRule;
 use mesa_types::validator_set::MIN_DELAY_WINDOWS;
 use mesa_types::{BlockHeader, ChainId, Genesis, Hash, SetProof, Slot, ValidatorId, ValidatorSet};
 
+use crate::config::MAX_FULL_MESH_VALIDATORS;
 use crate::schedule::Schedule;
 use crate::stake::StakeTable;
 use crate::window::{Window, get_first_slot, get_window};
 
 /// The confirmation count at which a block becomes the root (L1).
 pub const TOWER_DEPTH: u64 = 32;
+/// How far a block's timestamp may be from a validator's clock at its arrival (A4).
+const CLOCK_TOLERANCE_MS: u64 = 2_000;
+/// An overlay relays a block over several hops, so its tolerance is longer by this many window timeouts.
+const OVERLAY_TOLERANCE_TIMEOUTS: u64 = 4;
 
 /// One validator set, with its derived tables.
 #[derive(Debug)]
@@ -44,12 +50,19 @@ pub struct Protocol {
     pub(crate) max_block_bytes: usize,
     pub(crate) tower_depth: u64,
     pub(crate) min_delay_windows: u64,
+    pub(crate) clock_tolerance_ms: u64,
+    /// The time of the genesis block, which is that of the predecessor chain's last block, or 0.
+    pub(crate) genesis_time_ms: u64,
+    pub(crate) median_rule: BlockTimeRule,
 }
 
 impl Protocol {
     /// Derives the parameters from a validated `genesis`.
     pub fn new(genesis: &Genesis) -> Self {
         let epoch_length = genesis.epoch_length_windows;
+        let is_overlay = genesis.validators.len() > MAX_FULL_MESH_VALIDATORS;
+        let relay_time_ms =
+            if is_overlay { OVERLAY_TOLERANCE_TIMEOUTS * genesis.window_timeout_ms } else { 0 };
         Self {
             chain_id: genesis.compute_chain_id(),
             genesis_result_hash: genesis.compute_result().compute_hash(),
@@ -61,6 +74,9 @@ impl Protocol {
             max_block_bytes: genesis.max_block_bytes as usize,
             tower_depth: TOWER_DEPTH,
             min_delay_windows: MIN_DELAY_WINDOWS.into(),
+            clock_tolerance_ms: CLOCK_TOLERANCE_MS + relay_time_ms,
+            genesis_time_ms: genesis.predecessor.as_ref().map_or(0, |predecessor| predecessor.block_time_ms),
+            median_rule: BlockTimeRule::new(genesis),
         }
     }
 
@@ -102,6 +118,11 @@ impl Protocol {
     /// Returns the chain id.
     pub fn get_chain_id(&self) -> ChainId {
         self.chain_id
+    }
+
+    /// Returns how far the time of a block with transactions may be from a correct clock at its arrival (A4).
+    pub fn get_clock_tolerance(&self) -> Duration {
+        Duration::from_millis(self.clock_tolerance_ms)
     }
 
     fn get_membership(&self, window: Window) -> &Membership {

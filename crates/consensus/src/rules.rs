@@ -1,6 +1,6 @@
 //! The safety rules as pure functions of the [`SafetyState`] and of facts about one block.
 //!
-//! Nothing here depends on time, on who leads, or on fault injection. A check returns every rule that it finds
+//! Nothing here reads a clock, or depends on who leads or on fault injection. A check returns every rule that it finds
 //! violated, so a mutation test can overlook one of them from outside (`Faults::permits`).
 
 use mesa_types::{BlockId, Slot};
@@ -24,6 +24,12 @@ pub enum SafetyRule {
     GapNeedsTimeoutCertificate,
     /// A3: the parent is at or above every `high_slot`.
     ParentReachesHighSlot,
+    /// A4: a timestamp that advances the time is not ahead of the clock.
+    TimeIsNotAhead,
+    /// A4: only an empty block that repeats its parent's time is behind the clock.
+    TimeIsNotBehind,
+    /// U5: the first time of rules version 5 is not below the last median.
+    TimeFollowsMedian,
     /// V1: vote only for a certified block.
     VoteNeedsCertificate,
     /// V1: a certificate obtained after a TIMEOUT gives no vote.
@@ -105,6 +111,24 @@ pub(crate) fn check_switch_proof(block: &BlockFacts) -> Violations {
             Some(high_slot) => require(block.parent_slot >= high_slot, SafetyRule::ParentReachesHighSlot),
             None => require(false, SafetyRule::GapNeedsTimeoutCertificate),
         }
+}
+
+/// What A4 reads about a valid block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeFacts {
+    pub timestamp_ms: u64,
+    /// The local clock when the block arrived.
+    pub arrival_time_ms: u64,
+    pub repeats_parent_time: bool,
+    pub is_empty: bool,
+}
+
+/// A4, for a block without a certificate.
+pub(crate) fn check_timestamp(block: &TimeFacts, tolerance_ms: u64) -> Violations {
+    let is_ahead = block.timestamp_ms.saturating_sub(block.arrival_time_ms) > tolerance_ms;
+    let is_behind = block.arrival_time_ms.saturating_sub(block.timestamp_ms) > tolerance_ms;
+    require(!is_ahead || block.repeats_parent_time, SafetyRule::TimeIsNotAhead)
+        | require(!is_behind || (block.repeats_parent_time && block.is_empty), SafetyRule::TimeIsNotBehind)
 }
 
 /// V1: whether the block at `slot` becomes votable now.

@@ -88,7 +88,7 @@ impl EvidenceVerifier {
         let mut insert_block = |block: &Block, leader| {
             let proposal =
                 Proposal { block: block.clone(), leader, signature: Signature::ZERO, proofs: Arc::default() };
-            tree.insert(proposal, Duration::ZERO).is_ok()
+            tree.insert(proposal, Duration::ZERO, 0).is_ok()
         };
         Some(blocks.iter().all(|(block, signers)| signers.iter().any(|signer| insert_block(block, *signer))))
     }

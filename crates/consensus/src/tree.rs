@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_types::block::FIRST_RULES_VERSION;
+use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
 use mesa_types::{Block, BlockId, Hash, Slot, ValidatorId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -45,6 +46,11 @@ pub(crate) struct Node {
     pub proposal: Option<Proposal>,
     /// When the block arrived, or for our own block, when it was due.
     pub received_at: Duration,
+    /// The host's uptime when the block joined the tree.
+    pub arrival_uptime_ms: u64,
+    pub timestamp_ms: u64,
+    /// Whether `timestamp_ms` equals the parent's.
+    pub repeats_timestamp: bool,
     /// Our own result, once both executors have agreed.
     pub result_hash: Option<Hash>,
     /// Once it is executed: the first slot of the last validator set that its chain scheduled since the core's start, or 0.
@@ -117,6 +123,9 @@ impl BlockTree {
             leader: ValidatorId(0),
             proposal: None,
             received_at: Duration::ZERO,
+            arrival_uptime_ms: 0,
+            timestamp_ms: header.map_or(protocol.genesis_time_ms, |header| header.timestamp_ms),
+            repeats_timestamp: false,
             result_hash: Some(restore.base_result_hash),
             set_start_slot: Slot(0),
             is_acked: true,
@@ -256,9 +265,14 @@ impl BlockTree {
         parent.reputation.get_leader(&self.protocol, window, root_slot)
     }
 
-    /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B4.
+    /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B5.
     /// Whether its `confirmed` ancestor really is confirmed is left to the ACK rule.
-    pub fn insert(&mut self, proposal: Proposal, received_at: Duration) -> Result<&mut Node, LinkError> {
+    pub fn insert(
+        &mut self,
+        proposal: Proposal,
+        received_at: Duration,
+        arrival_uptime_ms: u64,
+    ) -> Result<&mut Node, LinkError> {
         let header = *proposal.block.get_header();
         let parent = self.get(header.parent_id).ok_or(LinkError::MissingParent)?;
         let (follows_parent, leader) = if is_first_slot(header.slot) {
@@ -274,6 +288,11 @@ impl BlockTree {
         }
         if header.rules_version < parent.rules_version {
             return Err(LinkError::BrokenRule("U1"));
+        }
+        // The time of a parent below rules version 5 is a median, which is left to the ACK rule (U5).
+        let is_parent_time = parent.rules_version >= HEADER_TIME_RULES_VERSION || parent.height == 0;
+        if is_parent_time && header.get_time_ms().is_some_and(|time_ms| time_ms < parent.timestamp_ms) {
+            return Err(LinkError::BrokenRule("B5"));
         }
         let mut candidates =
             self.iter_entries(parent).take_while(|(height, ..)| *height >= parent.confirmed_height);
@@ -297,6 +316,9 @@ impl BlockTree {
             leader,
             proposal: Some(proposal),
             received_at,
+            arrival_uptime_ms,
+            timestamp_ms: header.timestamp_ms,
+            repeats_timestamp: header.timestamp_ms == parent.timestamp_ms,
             result_hash: None,
             set_start_slot: Slot(0),
             is_acked: false,

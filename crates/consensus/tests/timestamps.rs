@@ -1,4 +1,4 @@
-//! Rule A4: a refused timestamp costs its block the ACK, but cannot stop the chain.
+//! Rules A4 and B5 at their boundaries. The simulator's `block_times` tests run them in networks.
 
 mod common;
 
@@ -6,57 +6,97 @@ use std::sync::Arc;
 
 use common::*;
 use mesa_consensus::*;
-use mesa_types::{BlockHeader, SignatureScheme, Slot, ValidatorId};
+use mesa_types::{Genesis, SignatureScheme};
 
-struct RefusingCheck;
+const NOW_MS: u64 = 1_800_000_000_000;
+const ENTRY_LENGTH: usize = 10;
 
-impl TimestampCheck for RefusingCheck {
-    fn record_confirmed(&self, _: &BlockHeader) {}
+struct FixedClock;
 
-    fn permits_block(&self, _: ValidatorId, _: &BlockHeader, _: &[u64]) -> bool {
-        false
+impl ClockSource for FixedClock {
+    fn read_clocks(&self) -> ClockReading {
+        ClockReading { uptime_ms: 0, system_time_ms: NOW_MS }
     }
 }
 
-fn start_harness(rules_version: u8) -> Harness {
-    let mut harness =
-        Harness::new(SignatureScheme::Ed25519, 4, |config| config.supported_rules_version = rules_version);
-    harness.core.set_timestamp_check(Arc::new(RefusingCheck));
+fn start_from_genesis(genesis: Genesis) -> Harness {
+    let mut harness = Harness::from_genesis(genesis, |config| config.initial_rules_version = 5);
+    harness.core.set_clock_source(Arc::new(FixedClock));
     harness.finish_start()
 }
 
-#[test]
-fn a_refused_block_is_acked_once_it_is_certified() {
+fn start_harness(validator_count: usize) -> Harness {
+    start_from_genesis(build_genesis(SignatureScheme::Ed25519, &vec![1; validator_count]))
+}
+
+/// Signs a child of `parent`, or of genesis, in the next slot. Its timestamp is `offset_ms` after the clock.
+fn sign_child(harness: &Harness, parent: Option<&Proposal>, offset_ms: i64, entry_length: usize) -> Proposal {
+    let slot = parent.map_or(4, |parent| parent.block.get_header().slot.0 + 1);
+    let timestamp_ms = NOW_MS.saturating_add_signed(offset_ms);
+    harness.sign_block(&BlockTemplate { timestamp_ms, ..harness.build_template(slot, parent) }, entry_length)
+}
+
+/// Returns a harness that has acked a first block `offset_ms` after its clock, because that block is certified.
+fn start_with_certified_block(offset_ms: i64) -> (Harness, Proposal) {
     let mut harness = start_harness(4);
-    let proposal = harness.sign_block(&harness.build_template(4, None), 0);
+    let proposal = sign_child(&harness, None, offset_ms, ENTRY_LENGTH);
     assert!(!has_ack(&harness.receive_proposal(&proposal)));
     assert!(has_ack(&harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal)))));
+    (harness, proposal)
 }
 
 #[test]
-fn no_timestamp_is_refused_after_eight_timeouts_before_rules_version_4() {
-    assert_refusals_end(3, 8);
-}
-
-/// Forgers with under 1/3 of the stake may lead 8 consecutive windows.
-#[test]
-fn timestamps_are_refused_for_128_timeouts_from_rules_version_4() {
-    assert_refusals_end(4, 128);
-}
-
-fn assert_refusals_end(rules_version: u8, timeout_count: u64) {
-    let mut harness = start_harness(rules_version);
-    for window in 1..=timeout_count {
-        harness.receive_proposal(&harness.sign_block(&harness.build_template(4 * window, None), 0));
-        assert_eq!(harness.core.get_status().last_acked_slot, Slot::GENESIS, "window {window}");
-        harness.advance_time(10_000);
-        for peer in 1..4 {
-            let signed = harness.sign_statement(peer, Timeout { window, high_slot: Slot::GENESIS });
-            let certificate = Arc::new(BlockCertificate::Genesis(harness.get_genesis_id()));
-            harness.receive_message(peer, Message::Timeout(signed, certificate));
+fn a_timestamp_is_acked_only_within_the_tolerance() {
+    for (validator_count, tolerance_ms) in [(4, 2_000), (65, 2_800)] {
+        for offset_ms in [-tolerance_ms - 1, -tolerance_ms, tolerance_ms, tolerance_ms + 1, i64::MAX] {
+            let (mut harness, expected) = (start_harness(validator_count), offset_ms.abs() <= tolerance_ms);
+            let proposal = sign_child(&harness, None, offset_ms, 0);
+            assert_eq!(has_ack(&harness.receive_proposal(&proposal)), expected, "offset_ms = {offset_ms}");
+            assert_eq!(harness.core.get_status().counters.refused_timestamp_count, u64::from(!expected));
         }
     }
-    let slot = 4 * (timeout_count + 1);
-    harness.receive_proposal(&harness.sign_block(&harness.build_template(slot, None), 0));
-    assert_eq!(harness.core.get_status().last_acked_slot, Slot(slot));
+}
+
+#[test]
+fn only_an_empty_block_may_repeat_an_outdated_time() {
+    for (offset_ms, entry_length, expected) in
+        [(-9_000, 0, true), (-9_000, ENTRY_LENGTH, false), (-8_999, 0, false)]
+    {
+        let (mut harness, parent) = start_with_certified_block(-9_000);
+        let child = sign_child(&harness, Some(&parent), offset_ms, entry_length);
+        assert_eq!(
+            has_ack(&harness.receive_proposal(&child)),
+            expected,
+            "{offset_ms} ms, {entry_length} bytes"
+        );
+    }
+}
+
+#[test]
+fn a_time_that_is_ahead_may_be_repeated_but_not_advanced() {
+    for (offset_ms, expected) in [(9_000, true), (9_001, false)] {
+        let (mut harness, parent) = start_with_certified_block(9_000);
+        let child = sign_child(&harness, Some(&parent), offset_ms, ENTRY_LENGTH);
+        assert_eq!(has_ack(&harness.receive_proposal(&child)), expected, "offset_ms = {offset_ms}");
+    }
+}
+
+/// The child's confirmation would confirm the parent.
+#[test]
+fn a_current_child_of_a_refused_block_is_not_acked() {
+    let mut harness = start_harness(4);
+    let parent = sign_child(&harness, None, -9_000, ENTRY_LENGTH);
+    let child = sign_child(&harness, Some(&parent), 0, 0);
+    assert!(!has_ack(&harness.receive_proposal(&parent)));
+    assert!(!has_ack(&harness.receive_proposal(&child)));
+    assert!(harness.core.has_block(child.block.get_id()));
+}
+
+#[test]
+fn a_time_below_the_parents_is_invalid() {
+    let mut harness = start_harness(4);
+    let parent = sign_child(&harness, None, 0, 0);
+    assert!(has_ack(&harness.receive_proposal(&parent)));
+    assert!(!has_ack(&harness.receive_proposal(&sign_child(&harness, Some(&parent), -1, 0))));
+    assert_eq!(harness.core.get_status().counters.invalid_block_count, 1);
 }

@@ -1,4 +1,4 @@
-//! Serves block times and searches them. [`BlockTimeRule`] defines them.
+//! Serves block times and searches them. [`mesa_types::block_time`] defines them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 /// Exceeds two windows plus the distance from the confirmed block to the finalized one.
 const CACHED_BLOCK_COUNT: usize = 1024;
 
-/// The header timestamps of the latest confirmed blocks.
+/// The header timestamps of the latest confirmed blocks whose times are medians.
 #[derive(Default)]
 struct RecentTimestamps {
     end_height: u64,
@@ -32,6 +32,9 @@ impl BlockClock {
 
     /// Keeps the timestamp of a confirmed block, so that the times of recent blocks need no read of the store.
     pub fn record_header(&self, header: &BlockHeader) {
+        if let Some(time_ms) = header.get_time_ms() {
+            return self.cache_time(header.height, time_ms);
+        }
         let recent = &mut *self.recent.lock();
         if recent.end_height != header.height {
             recent.timestamps.clear();
@@ -48,26 +51,16 @@ impl BlockClock {
         if let Some((_, time)) = self.cached_times.lock()[cache_index].filter(|entry| entry.0 == height) {
             return Ok(time);
         }
-        let heights = self.rule.list_input_heights(height);
-        let timestamps = match self.copy_recent_timestamps(&heights) {
-            Some(timestamps) => timestamps,
-            None => store.read_timestamps(heights.clone())?,
+        let time_ms = match self.copy_recent_timestamps(&self.rule.list_input_heights(height)) {
+            Some(timestamps) if !timestamps.is_empty() => self.rule.compute_time(&timestamps),
+            _ => store.read_block_time(height)?,
         };
-        if timestamps.is_empty() || timestamps.len() as u64 != heights.end - heights.start {
-            return Err(StorageError::HistoryUnavailable {
-                first_height: heights.start,
-                last_height: height,
-            });
-        }
-        let time = self.rule.compute_time(&timestamps);
-        self.cached_times.lock()[cache_index] = Some((height, time));
-        Ok(time)
+        self.cache_time(height, time_ms);
+        Ok(time_ms)
     }
 
-    /// Like [`Self::get_time`], but from only those blocks that this process has confirmed, so it reads no disk.
-    pub fn get_recent_time(&self, height: u64) -> Option<u64> {
-        let timestamps = self.copy_recent_timestamps(&self.rule.list_input_heights(height))?;
-        (!timestamps.is_empty()).then(|| self.rule.compute_time(&timestamps))
+    fn cache_time(&self, height: u64, time_ms: u64) {
+        self.cached_times.lock()[height as usize % CACHED_BLOCK_COUNT] = Some((height, time_ms));
     }
 
     /// Finds the lowest height up to `last_height` from which on every time is at least `timestamp_ms`.
@@ -77,18 +70,25 @@ impl BlockClock {
         timestamp_ms: u64,
         last_height: u64,
     ) -> mesa_storage::Result<Option<u64>> {
-        // Times ascend only from the first full window on.
+        // Medians ascend only from the first full window on.
         let is_reached = |height: u64| {
-            (height..=height.max(self.rule.window.min(last_height))).try_fold(true, |is_reached, height| {
+            let is_unordered =
+                height < self.rule.window && store.find_median_end(height..height + 1)? > height;
+            let last_height = if is_unordered { self.rule.window.min(last_height) } else { height };
+            (height..=last_height).try_fold(true, |is_reached, height| {
                 Ok(is_reached && self.get_time(store, height)? >= timestamp_ms)
             })
         };
-        // The heights without a time: each gap, and the blocks after it whose windows reach into it.
         let end_height = last_height + 1;
         let gaps = store.list_history_gaps().into_iter().filter(|gap| gap.start < end_height);
-        let gaps = gaps.map(|gap| gap.start..(gap.end + 2 * self.rule.window - 2).min(end_height));
         let (mut start, mut preceding_gap) = (1, None::<Range<u64>>);
         for gap in gaps.chain(std::iter::once(end_height..end_height)) {
+            // The medians after a gap have no time while their windows reach into it.
+            if let Some(preceding_gap) = &mut preceding_gap {
+                let input_end_height = start + self.rule.get_input_count() as u64 - 1;
+                start = store.find_median_end(start..input_end_height.min(gap.start))?;
+                preceding_gap.end = start;
+            }
             let (mut low, mut high) = (start, gap.start);
             while low < high {
                 let middle = low.midpoint(high);
@@ -103,7 +103,7 @@ impl BlockClock {
             if low < gap.start {
                 return Ok(Some(low));
             }
-            (start, preceding_gap) = (gap.end, Some(gap));
+            (start, preceding_gap) = (gap.end.min(end_height), Some(gap));
         }
         Ok(None)
     }

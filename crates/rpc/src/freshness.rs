@@ -31,7 +31,8 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-fn read_uptime() -> Duration {
+/// Reads a monotonic clock that includes suspensions of the host.
+pub fn read_uptime() -> Duration {
     clock_gettime(CLOCK).try_into().expect("the uptime is not negative")
 }
 
@@ -309,9 +310,8 @@ impl Backend {
     /// Returns the time from the latest block's time to its confirmation here, plus the offset between the two clocks.
     fn measure_lag_ms(&self) -> Option<i128> {
         let progress_time = self.stall_detector.progress_time.load(Ordering::SeqCst);
-        let height = self.confirmed_tip.borrow().height;
-        let block_time_ms = self.block_clock.get_recent_time(height)?;
-        Some(i128::from(progress_time / 1000) - i128::from(block_time_ms))
+        let tip = *self.confirmed_tip.borrow();
+        (tip.height > 0).then(|| i128::from(progress_time / 1000) - i128::from(tip.timestamp_ms))
     }
 
     /// Verifies the tip after a stall, after a catch-up, and when the lag has grown by the stall timeout, even if no

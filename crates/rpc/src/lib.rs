@@ -45,6 +45,7 @@ mod websocket;
 
 pub use client::Resource;
 pub use config::RpcConfig;
+pub use freshness::read_uptime;
 pub use internal_session::InternalSession;
 pub use listener::serve_routes;
 pub use node::{Admission, Node, PendingStatus, Refusal, Unavailable};

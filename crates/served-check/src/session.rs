@@ -101,7 +101,7 @@ impl Session {
         connection: Box<dyn Connection>,
     ) -> Result<Self, GenesisError> {
         let (genesis, clock) =
-            (Genesis::parse_verified_json(genesis_json)?, Clock::new(serde_json::from_slice(genesis_json)?));
+            (Genesis::parse_verified_json(genesis_json)?, Clock::from_genesis_json(genesis_json)?);
         let (window, kinds, last_request) = (Window::default(), Kinds::new(), Value::Null);
         Ok(Self {
             feed,

@@ -33,6 +33,7 @@ impl Simulation {
         };
         if *is_honest {
             self.checkers.check_effect(index, self.now, disk, running.guard.get_finalized(), &effect)?;
+            self.block_times.check_effect(self.now, &effect)?;
         }
         match effect {
             Effect::Transmit(outbound) => {

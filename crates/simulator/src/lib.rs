@@ -28,6 +28,7 @@ mod signatures;
 mod simulation;
 mod state_sync;
 mod store;
+mod system_clocks;
 mod threads;
 mod transport;
 mod validator_sets;

@@ -62,15 +62,13 @@ impl Simulation {
 
     pub(crate) fn build_block(&mut self, index: usize, template: &BlockTemplate) {
         let process = &self.processes[index];
-        let timestamp_ms = process.read_clock(self.now).as_millis() as u64;
         let is_censoring = process.behaviors.iter().any(|behavior| behavior.is_censoring());
         let max_payload_bytes = if is_censoring { 0 } else { template.max_payload_bytes };
         let running = self.get_running(index);
-        let packed = running.mempool.pack_block(
-            &BlockTemplate { max_payload_bytes, ..template.clone() },
-            timestamp_ms,
-            |parts| parts.iter().map(|frames| verify_entries(frames)).collect(),
-        );
+        let packed =
+            running.mempool.pack_block(&BlockTemplate { max_payload_bytes, ..template.clone() }, |parts| {
+                parts.iter().map(|frames| verify_entries(frames)).collect()
+            });
         let payload = running.router.record_packed(packed).get_payload().clone();
         let padding_limit =
             self.scenario.padded_block_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
@@ -82,7 +80,7 @@ impl Simulation {
         let payload = [payload, padding.finish()].concat();
         let duration =
             self.scenario.packing_duration + self.scenario.costs.payload.packing * payload.len() as u32;
-        let block = template.build_block(&self.protocol.get_chain_id(), payload.into(), timestamp_ms);
+        let block = template.build_block(&self.protocol.get_chain_id(), payload.into());
         let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
         self.schedule_local(index, self.now + duration, LocalEvent::Post(Box::new(event)));
     }

@@ -54,6 +54,7 @@ impl Simulation {
         if self.processes[index].running.as_ref().is_none_or(|running| running.frozen_until > self.now) {
             return Ok(());
         }
+        self.processes[index].system_clock.advance_to(self.now);
         let reading = self.processes[index].read_clock(self.now);
         if is_due(self.get_running(index).receipts.get_next_deadline(), reading) {
             self.handle_receipt_event(index, ReceiptEvent::Tick)?;

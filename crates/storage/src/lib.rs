@@ -6,7 +6,6 @@
 //!   be rebuilt from a snapshot and the log.
 
 mod background;
-mod block_time;
 mod chain;
 mod checksum;
 mod config;
@@ -27,7 +26,6 @@ mod store;
 mod time_descents;
 mod workers;
 
-pub use block_time::BlockTimeRule;
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
@@ -41,6 +39,7 @@ pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::stored_rows::find_last_history_block;
 pub use history_reader::HistoryReader;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
+pub use mesa_types::block_time::BlockTimeRule;
 pub use records::*;
 pub use set_proofs::{read_set_proofs, write_set_proofs};
 pub use snapshot::file::{Snapshot, SnapshotHeader};

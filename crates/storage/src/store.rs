@@ -73,6 +73,7 @@ impl ChainStore {
         let shared = Shared {
             directory: directory.clone(),
             history: History::open(directory, log.clone(), &config, maintenance_sender)?,
+            median_bounds: Default::default(),
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,
             log,
             hooks,

@@ -1,4 +1,4 @@
-//! Records where block times fall, so that a search by time can tell whether it has one answer
+//! Records where the block times of rules versions 1 to 4 fall, so that a search can tell whether it has one answer
 //! (`journal/bug-unsorted-stored-times.md`). The record is derived from the history, and is rebuilt if it is lost.
 
 use std::ops::{Range, RangeInclusive};
@@ -78,7 +78,7 @@ impl TimeDescents {
 
     /// The number of blocks below a height whose timestamps give its time and its parent's.
     fn get_input_count(&self) -> u64 {
-        2 * self.rule.window - 1
+        self.rule.get_input_count() as u64
     }
 
     /// Lists, in pieces, the stored heights up to `last_height` that can be scanned and have not been.
@@ -89,7 +89,8 @@ impl TimeDescents {
         for gap in shared.history.list_gaps(stored_height).into_iter().chain(damaged) {
             skipped.insert_interval((gap.start, gap.end + self.get_input_count()), 0);
         }
-        let ranges = skipped.list_uncovered(1 + self.get_input_count()..last_height + 1);
+        let end_height = shared.median_bounds.get_max_end_height().min(last_height + 1);
+        let ranges = skipped.list_uncovered(1 + self.get_input_count()..end_height);
         ranges.into_iter().flat_map(|Range { start, end }| {
             (start..end)
                 .step_by(HEIGHTS_PER_SCAN as usize)
@@ -98,14 +99,15 @@ impl TimeDescents {
     }
 
     /// Confirmed blocks never change, so scans may overlap and run concurrently.
-    fn scan_heights(&self, shared: &Shared, heights: Range<u64>, record: &Mutex<Record>) -> Result<()> {
-        let input_heights = heights.start - self.get_input_count()..heights.end;
+    fn scan_heights(&self, shared: &Shared, heights: Range<u64>) -> Result<()> {
+        let input_heights =
+            heights.start - self.get_input_count()..shared.find_median_end(heights.clone())?;
         let timestamps = shared.read_timestamps(input_heights.clone())?;
         if timestamps.len() as u64 != input_heights.end - input_heights.start {
             return Err(describe_unavailable(&input_heights));
         }
         let descents = self.rule.list_descents(&timestamps);
-        let record = &mut *record.lock();
+        let record = &mut *self.record.lock();
         record.scanned_heights.insert_interval((heights.start, heights.end), 0);
         for (index, descent) in descents {
             record.descents.insert_interval(descent, input_heights.start + index as u64);
@@ -126,7 +128,7 @@ impl TimeDescents {
         loop {
             for heights in self.list_unscanned(shared, shared.get_history_height()) {
                 // The scrub repairs damage, and a later pass then succeeds.
-                if self.scan_heights(shared, heights.clone(), &self.record).is_ok() {
+                if self.scan_heights(shared, heights.clone()).is_ok() {
                     unsaved_count += heights.end - heights.start;
                 }
                 if unsaved_count >= MAX_HEIGHTS_PER_SEARCH / 2 {
@@ -156,17 +158,13 @@ impl ChainStore {
         if unscanned.iter().map(|heights| heights.end - heights.start).sum::<u64>() > MAX_HEIGHTS_PER_SEARCH {
             return Err(describe_unavailable(&unscanned[0]));
         }
-        // The restart procedure may drop the latest blocks, so they stay out of the record.
-        let latest = Mutex::default();
-        unscanned.into_iter().try_for_each(|heights| index.scan_heights(shared, heights, &latest))?;
+        unscanned.into_iter().try_for_each(|heights| index.scan_heights(shared, heights))?;
         let gaps = self.list_history_gaps();
         let first_height = gaps.first().filter(|gap| gap.start == 1).map_or(1, |gap| gap.end);
-        Ok([&index.record, &latest].into_iter().find_map(|record| {
-            let descents = &record.lock().descents.0;
-            let (start, end, height) =
-                descents.get(descents.partition_point(|descent| descent.1 < time_ms))?;
-            (*start < time_ms && *height >= first_height).then(|| start + 1..=*end)
-        }))
+        let descents = &index.record.lock().descents.0;
+        let descent = descents.get(descents.partition_point(|descent| descent.1 < time_ms));
+        let descent = descent.filter(|(start, _, height)| *start < time_ms && *height >= first_height);
+        Ok(descent.map(|(start, end, _)| start + 1..=*end))
     }
 }
 

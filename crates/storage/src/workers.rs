@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub base: BaseState,
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
+    pub median_bounds: crate::history::block_time::MedianBounds,
     pub time_descents: TimeDescents,
     pub pins: HeightPins,
     pub changes: ChangeIndexes,

@@ -36,7 +36,7 @@ pub struct BlockHeader {
     pub parent_id: BlockId,
     /// The highest ancestor that the leader knew to be confirmed.
     pub confirmed_id: BlockId,
-    /// The leader's Unix time. It has no effect on execution.
+    /// The leader's Unix time, which is the block's time from rules version 5. It has no effect on execution.
     pub timestamp_ms: u64,
     /// The hash of the payload.
     pub payload_hash: Hash,

@@ -2,6 +2,7 @@
 //! `docs/specification.md`. Every crate except the auditor shares these types.
 
 pub mod block;
+pub mod block_time;
 pub mod catalog;
 pub mod confirmation;
 pub mod cost;

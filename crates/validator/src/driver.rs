@@ -208,10 +208,10 @@ impl Driver {
             }
             Effect::ServeStored { to, heights } => drop(self.block_requests.try_send((to, heights))),
             Effect::BuildPayload(template) => self.mempool.request_payload(template),
-            Effect::BlockStored(leader, block) => {
+            Effect::BlockStored(_, block) => {
                 self.timer.record_arrival(block.get_header());
                 self.metrics.latency.post_event(TraceEvent::Stored(block.clone()));
-                self.mempool.notify_block_stored(leader, block);
+                self.mempool.notify_block_stored(block);
             }
             Effect::ViewChanged(view) => {
                 #[cfg(feature = "fault-injection")]

@@ -3,25 +3,24 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView};
-use mesa_crypto::{Committee, SetHistory};
+use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_network::NetworkHandle;
 use mesa_replica::{LatencyCause, TraceEvent};
 use mesa_rpc::{Admission, RpcServer};
-use mesa_storage::{BlockTimeRule, ChainStore, ReadLevel};
+use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
 use crate::Tuning;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
-use crate::leader_clock::{LeaderClock, SharedClock};
 use crate::mempool_frames::FrameQueue;
 use crate::metrics::{Metrics, Stage};
 use crate::routing::PeerSender;
@@ -39,7 +38,7 @@ pub(crate) enum Event {
     WakeUp,
     /// A batch of this origin has an invalid signature.
     InvalidBatch(ValidatorId),
-    BlockStored(ValidatorId, Block),
+    BlockStored(Block),
     ViewChanged(LeaderView),
     BuildPayload(BlockTemplate),
     CommitteeChanged(Arc<Committee>),
@@ -56,8 +55,6 @@ struct SharedState {
     awaits_submission: AtomicBool,
     awaits_frame: AtomicBool,
     counters: Mutex<LaneCounters>,
-    #[cfg(feature = "fault-injection")]
-    forged_offset_ms: std::sync::atomic::AtomicI64,
 }
 
 /// The other threads' side of the mempool.
@@ -81,12 +78,6 @@ impl MempoolHandle {
         *self.shared.counters.lock()
     }
 
-    /// Adds `offset_ms` to the timestamp of each of our next blocks.
-    #[cfg(feature = "fault-injection")]
-    pub fn forge_timestamps(&self, offset_ms: i64) {
-        self.shared.forged_offset_ms.store(offset_ms, Ordering::Relaxed);
-    }
-
     /// A closed queue means that the thread has reported a fatal error.
     pub fn post_event(&self, event: Event) {
         let _ = self.events.send(event);
@@ -104,8 +95,8 @@ impl MempoolHandle {
         }
     }
 
-    pub fn notify_block_stored(&self, leader: ValidatorId, block: Block) {
-        self.post_event(Event::BlockStored(leader, block));
+    pub fn notify_block_stored(&self, block: Block) {
+        self.post_event(Event::BlockStored(block));
     }
 
     pub fn notify_view_changed(&self, view: LeaderView) {
@@ -170,23 +161,6 @@ pub(crate) fn create_mempool(
     Mempool::new(config, outbox, wallets)
 }
 
-pub(crate) fn read_system_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
-
-/// Builds the clock on the timestamps of the confirmed blocks.
-pub(crate) fn create_clock(identity: &Identity, store: &ChainStore) -> SharedClock {
-    let rule = BlockTimeRule::new(&identity.genesis);
-    let is_overlay = identity.genesis.validators.len() > mesa_consensus::MAX_FULL_MESH_VALIDATORS;
-    let mut clock = LeaderClock::new(rule, is_overlay, identity.validator, read_system_time_ms());
-    let heights = rule.list_input_heights(store.get_position(ReadLevel::Confirmed).height);
-    // If the history lacks them, the clock waits for the timestamps of new blocks.
-    for (height, timestamp_ms) in heights.clone().zip(store.read_timestamps(heights).unwrap_or_default()) {
-        clock.record_confirmed(height, timestamp_ms);
-    }
-    SharedClock { clock: Arc::new(Mutex::new(clock)), sets: identity.sets.clone() }
-}
-
 pub(crate) struct MempoolService {
     pub validator: ValidatorId,
     pub handle: MempoolHandle,
@@ -197,8 +171,6 @@ pub(crate) struct MempoolService {
     pub verifier: ArrivalVerifier,
     pub metrics: Arc<Metrics>,
     pub mempool: Mempool,
-    pub clock: Arc<Mutex<LeaderClock>>,
-    pub sets: SetHistory,
 }
 
 impl MempoolService {
@@ -286,17 +258,7 @@ impl MempoolService {
             #[cfg(feature = "fault-injection")]
             Event::InjectFault(fault, slot) => self.mempool.inject_fault(fault, slot),
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
-            Event::BlockStored(leader, block) => {
-                let (header, committee) =
-                    (block.get_header(), self.sets.get_committee(block.get_header().slot));
-                self.clock.lock().record_proposal(
-                    read_system_time_ms(),
-                    committee.get_stakes(),
-                    leader,
-                    header,
-                );
-                self.mempool.insert_block(block);
-            }
+            Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.mempool.change_view(view),
             Event::CommitteeChanged(committee) => self.mempool.set_committee(committee),
             Event::BuildPayload(template) => {
@@ -321,7 +283,6 @@ impl MempoolService {
                     }
                 }
                 Action::Deliver { leader, proposal } => self.peer_sender.deliver_proposal(leader, proposal),
-                Action::ReportOmission(_) if self.clock.lock().excuses_omissions() => {}
                 Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
@@ -332,25 +293,9 @@ impl MempoolService {
         }
     }
 
-    fn build_block(&mut self, mut template: BlockTemplate) {
+    fn build_block(&mut self, template: BlockTemplate) {
         let start = Instant::now();
-        let mut clock = self.clock.lock();
-        for header in template.pending_ancestors.iter().map(Block::get_header) {
-            clock.record_timestamp(header.height, header.timestamp_ms);
-        }
-        let committee = self.sets.get_committee(template.slot);
-        let timing =
-            clock.plan_block(read_system_time_ms(), committee.get_stakes(), template.slot, template.height);
-        drop(clock);
-        let timestamp_ms = timing.timestamp_ms;
-        #[cfg(feature = "fault-injection")]
-        let timestamp_ms =
-            timestamp_ms.saturating_add_signed(self.handle.shared.forged_offset_ms.load(Ordering::Relaxed));
-        if timing.is_suspended {
-            template.max_payload_bytes = 0;
-        }
-        let packed =
-            self.mempool.pack_block(&template, timestamp_ms, |parts| self.verifier.verify_now(parts));
+        let packed = self.mempool.pack_block(&template, |parts| self.verifier.verify_now(parts));
         self.inbox.post_local(Input::PayloadReady(self.peer_sender.routes.record_packed(packed)));
         self.metrics.observe_stage(Stage::Pack, start.elapsed());
     }

@@ -20,11 +20,12 @@ use crate::detached_blocks::DetachedBlocks;
 use crate::driver::{Driver, LogProgress};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
+use crate::host_clock::HostClock;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::incident_log::run_pending_rebuild;
 use crate::membership::{Membership, SetServer};
-use crate::mempool_service::{MempoolHandle, MempoolService, create_clock, create_mempool};
+use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
 use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
@@ -100,8 +101,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let approval = RulesApproval { data_directory: config.data_directory.clone(), inbox: inbox.clone() };
     let base_header = restore.headers.first().copied();
     let mut core = Core::new(core_config, authenticator, restore, Duration::ZERO)?;
-    let shared_clock = create_clock(&identity, &store);
-    core.set_timestamp_check(Arc::new(shared_clock.clone()));
+    core.set_clock_source(Arc::new(HostClock));
     let node = Arc::new(ValidatorNode {
         chain_id,
         validator,
@@ -175,8 +175,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         peer_sender: peer_sender.clone(),
         inbox: inbox.clone(),
         metrics: metrics.clone(),
-        clock: shared_clock.clock,
-        sets: identity.sets.clone(),
         mempool: create_mempool(
             &identity,
             &config.tuning,

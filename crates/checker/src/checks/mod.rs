@@ -1,6 +1,7 @@
 //! One named check per promise. `docs/promises.md` maps the promises to these names.
 
 mod absence;
+mod block_times;
 mod chain;
 mod proofs;
 mod reads;
@@ -41,7 +42,7 @@ const CHECKS: &[(&str, Check)] = &[
     ("early_outcomes", streams::check_early_outcomes),
     ("stream_order", streams::check_stream_order),
     ("rules_version", chain::check_rules_version),
-    ("block_times", chain::check_block_times),
+    ("block_times", block_times::check_block_times),
     ("lookup_verdicts", absence::check_lookup_verdicts),
     ("absence", absence::check_absence),
     ("heartbeats", subscriptions::check_heartbeats),

@@ -1,6 +1,7 @@
 //! Plants one violation at a time in the recorded history of a real cluster, and expects its check to fail.
 
 mod editing;
+mod header_times;
 
 use std::path::Path;
 

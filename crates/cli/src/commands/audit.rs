@@ -74,7 +74,7 @@ fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments, json: &[u8]) ->
     let describe_snapshot = || format!("cannot start from {}", snapshot_path.display());
     let auditor = Auditor::load_snapshot_file(&snapshot_path).with_context(describe_snapshot)?;
     eprintln!("loaded the state at height {}", auditor.get_head().height);
-    Replay::new(genesis, auditor).with_context(describe_snapshot)
+    Replay::new(genesis, mesa_audit::Clock::from_genesis_json(json)?, auditor).with_context(describe_snapshot)
 }
 
 fn format_report(report: &Report) -> String {

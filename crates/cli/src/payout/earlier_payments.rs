@@ -112,9 +112,17 @@ impl EarlierPayment {
 
 /// Computes the time of the block at `height` from proven headers.
 async fn prove_block_time(client: &Client, height: u64) -> anyhow::Result<u64> {
+    let prove_headers = async |heights| {
+        let headers = client.get_verified_headers(heights).await;
+        headers.with_context(|| format!("no validator proves the time of height {height}"))
+    };
+    if let Some(time_ms) =
+        prove_headers(height..height + 1).await?.first().and_then(|header| header.get_time_ms())
+    {
+        return Ok(time_ms);
+    }
     let rule = BlockTimeRule::new(&client.get_genesis().genesis);
-    let headers = client.get_verified_headers(rule.list_input_heights(height)).await;
-    let headers = headers.with_context(|| format!("no validator proves the time of height {height}"))?;
+    let headers = prove_headers(rule.list_input_heights(height)).await?;
     Ok(rule.compute_time(&Vec::from_iter(headers.iter().map(|header| header.timestamp_ms))))
 }
 

@@ -125,7 +125,7 @@ impl Core {
         }
         // A halted validator reads its whole log without executing it, so it must not keep all of it.
         if !self.is_backlogged() {
-            match self.tree.insert(proposal.clone(), Duration::ZERO) {
+            match self.tree.insert(proposal.clone(), Duration::ZERO, self.timestamps.clock.read_uptime_ms()) {
                 Ok(node) => {
                     // The log does not say which blocks we promised to serve.
                     node.is_acked = true;
@@ -247,7 +247,8 @@ impl Core {
         if self.tree.get(proposal.block.get_id()).is_some() {
             return false;
         }
-        if self.tree.insert(proposal.clone(), received_at).is_ok() {
+        if self.tree.insert(proposal.clone(), received_at, self.timestamps.clock.read_uptime_ms()).is_ok() {
+            self.report_refused_timestamp(proposal.block.get_id());
             self.record_block_version(proposal.leader, proposal.block.get_header());
             self.outputs.push(Output::StoreProposal(proposal));
             true

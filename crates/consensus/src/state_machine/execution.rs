@@ -200,9 +200,7 @@ impl Core {
                 self.execution.reported_height = height;
                 self.execution.reported_slot = decided.block.get_header().slot;
                 self.execution.path.pop_front();
-                if let Some(check) = &self.voting.timestamp_check {
-                    check.record_confirmed(decided.block.get_header());
-                }
+                self.record_confirmed_timestamp(decided.block.get_id());
                 self.outputs.push(Output::Confirmed(decided));
             }
             let pending = &mut self.certificates.pending_confirmations;

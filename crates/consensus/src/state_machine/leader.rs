@@ -158,7 +158,10 @@ impl Core {
         // Timer latency does not accumulate, but a long delay is not made up with a burst.
         let scheduled_at =
             if self.now - due_at < self.protocol.slot_duration / 2 { due_at } else { self.now };
-        let (template, proofs) = self.build_template(slot, parent);
+        let parent_id = parent.id;
+        let uptime_ms = self.timestamps.clock.read_uptime_ms();
+        let parent = self.tree.get(parent_id)?;
+        let (template, proofs) = self.build_template(slot, parent, uptime_ms);
         if is_first_slot(slot) && !self.certificates.is_certified(parent) {
             self.leader.early_parent = Some((parent.slot, parent.id, parent.leader));
         }
@@ -262,7 +265,7 @@ impl Core {
         arrival.saturating_sub(self.leader.transit.get_duration().min(slot_duration)).min(block.received_at)
     }
 
-    fn build_template(&self, slot: Slot, parent: &Node) -> (BlockTemplate, Proofs) {
+    fn build_template(&self, slot: Slot, parent: &Node, uptime_ms: u64) -> (BlockTemplate, Proofs) {
         let tip = self.tree.get_confirmed_tip();
         let advances_confirmed = tip.height > parent.confirmed_height && tip.height <= parent.height;
         let confirmation = self.certificates.tip_confirmation.clone().filter(|_| advances_confirmed);
@@ -284,18 +287,20 @@ impl Core {
         let mut pending_ancestors: Vec<Block> = pending.map(Node::clone_block).collect();
         pending_ancestors.reverse();
         let height = parent.height + 1;
-        let max_payload_bytes = if self.faults.is_active(|faults| faults.censor) {
+        let timing = self.plan_timing(slot, parent, uptime_ms);
+        let max_payload_bytes = if timing.is_fallback || self.faults.is_active(|faults| faults.censor) {
             0
         } else {
             self.tree.get_payload_limit(height, confirmed_height)
         };
         (
             BlockTemplate {
-                rules_version: self.choose_rules_version(slot, parent),
+                rules_version: timing.rules_version,
                 slot,
                 height,
                 parent_id: parent.id,
                 confirmed_id,
+                timestamp_ms: timing.timestamp_ms,
                 max_payload_bytes,
                 pending_ancestors,
             },

@@ -42,7 +42,7 @@ impl Core {
             delay += self.protocol.slot_duration / 4;
         }
         if !twin_recipients.is_empty() {
-            let twin = self.sign_empty_block(BlockHeader { timestamp_ms: header.timestamp_ms ^ 1, ..header });
+            let twin = self.sign_empty_block(BlockHeader { timestamp_ms: header.timestamp_ms + 1, ..header });
             self.send_proposal_to(&twin_recipients, Proposal { proofs: proposal.proofs.clone(), ..twin });
         }
         match delay {

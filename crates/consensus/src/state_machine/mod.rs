@@ -19,6 +19,7 @@ mod recovery;
 mod repair;
 mod set_changes;
 mod timeouts;
+mod timestamps;
 mod upgrade;
 mod voting;
 
@@ -82,6 +83,7 @@ pub struct Core {
     repair: repair::Repair,
     timer: timeouts::WindowTimer,
     unlinked_stored_blocks: Vec<Proposal>,
+    timestamps: timestamps::Timestamps,
     upgrade: upgrade::Upgrade,
     voting: voting::Voting,
 }
@@ -129,6 +131,7 @@ impl Core {
             recovery: recovery::Recovery::new(&state, now),
             repair: repair::Repair::new(restore.first_stored_height),
             timer: Default::default(),
+            timestamps: timestamps::Timestamps::new(&protocol, &restore.headers),
             voting: voting::Voting::new(&state),
             config: Arc::new(config),
             protocol,
@@ -267,6 +270,7 @@ impl Core {
             is_catching_up: self.catch_up.is_active() || self.is_backlogged(),
             halt: self.state.halt.clone(),
             is_replaying_vetoed_block: self.disputes.awaits_replay,
+            clock_fault: self.timestamps.clock.get_fault().filter(|_| self.is_following_tip()),
             rules: self.get_rules_status(),
             counters,
             usage,

@@ -82,7 +82,7 @@ impl Core {
     }
 
     /// Returns the version of a child of `parent` that raises nothing.
-    fn get_inherited_version(&self, parent: &Node) -> u8 {
+    pub(super) fn get_inherited_version(&self, parent: &Node) -> u8 {
         match parent.height {
             0 => self.config.initial_rules_version.min(self.config.supported_rules_version),
             _ => parent.rules_version,

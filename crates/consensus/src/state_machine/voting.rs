@@ -1,7 +1,6 @@
 //! When to sign an ACK (A1 to A4) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use mesa_types::{BlockId, Slot, Vote};
 
@@ -11,15 +10,8 @@ use crate::message::Message;
 use crate::rules::{BlockFacts, SafetyRule, check_ack, check_votable, require};
 use crate::safety_state::SafetyState;
 use crate::statement::{Ack, Signed};
-use crate::timestamp_check::{MIN_RAISING_RULES_VERSION, TimestampCheck};
 use crate::tree::Node;
 use crate::window::{get_first_slot, get_window, is_last_slot};
-
-/// After this many TIMEOUTs without a confirmation, every timestamp is acked, so that no clock can stop the chain (A4).
-/// Faulty leaders must not be able to cause that many by themselves.
-const MAX_TIMESTAMP_TIMEOUTS: u32 = 128;
-/// The limit below [`MIN_RAISING_RULES_VERSION`], where the check may refuse correct leaders of release 0.3.0.
-const MAX_UNRAISED_TIMESTAMP_TIMEOUTS: u32 = 8;
 
 #[derive(Clone)]
 pub(super) struct Voting {
@@ -34,7 +26,6 @@ pub(super) struct Voting {
     pub voted_root_height: Option<u64>,
     /// The votes that went only to collectors, until their blocks are confirmed with our result.
     pub collected_votes: Vec<Signed<Vote>>,
-    pub timestamp_check: Option<Arc<dyn TimestampCheck>>,
 }
 
 impl Voting {
@@ -47,17 +38,11 @@ impl Voting {
             first_votable_slot: Slot(state.highest_certificate.get_slot().0 + 1),
             voted_root_height,
             collected_votes: Vec::new(),
-            timestamp_check: None,
         }
     }
 }
 
 impl Core {
-    /// Enables A4. Call it before the first input.
-    pub fn set_timestamp_check(&mut self, check: Arc<dyn TimestampCheck>) {
-        self.voting.timestamp_check = Some(check);
-    }
-
     pub(super) fn sign_acks(&mut self) {
         while self.can_sign() {
             // An ACK below the window of the highest certificate cannot help any later block.
@@ -93,27 +78,6 @@ impl Core {
             && self.is_set_known(get_window(node.slot))
             && !self.awaits_confirmation(node)
             && self.is_timestamp_permitted(node, parent)
-    }
-
-    /// A4.
-    fn is_timestamp_permitted(&self, node: &Node, parent: &Node) -> bool {
-        let (Some(check), Some(proposal)) = (&self.voting.timestamp_check, &node.proposal) else {
-            return true;
-        };
-        let header = proposal.block.get_header();
-        let max_timeout_count = if header.rules_version < MIN_RAISING_RULES_VERSION {
-            MAX_UNRAISED_TIMESTAMP_TIMEOUTS
-        } else {
-            MAX_TIMESTAMP_TIMEOUTS
-        };
-        if self.certificates.is_certified(node) || self.timer.get_backoff_steps() >= max_timeout_count {
-            return true;
-        }
-        let ancestors =
-            self.tree.iter_ancestors(parent).take_while(|node| node.height > self.execution.reported_height);
-        let timestamps =
-            ancestors.map_while(|node| Some(node.proposal.as_ref()?.block.get_header().timestamp_ms));
-        check.permits_block(node.leader, header, &Vec::from_iter(timestamps))
     }
 
     /// C4: shortly before the signing limit, ACKs alone must not end windows either.

@@ -145,6 +145,7 @@ impl Harness {
             parent_id: parent.map_or(self.get_genesis_id(), |parent| parent.block.get_id()),
             confirmed_id: parent
                 .map_or(self.get_genesis_id(), |parent| parent.block.get_header().confirmed_id),
+            timestamp_ms: parent.map_or(0, |parent| parent.block.get_header().timestamp_ms),
             max_payload_bytes: 0,
             pending_ancestors: Vec::new(),
         }
@@ -155,7 +156,7 @@ impl Harness {
         let mut payload = PayloadBuilder::default();
         payload.push(&vec![1; entry_length]);
         let payload = if entry_length == 0 { Bytes::new() } else { payload.finish() };
-        let block = template.build_block(&self.protocol.get_chain_id(), payload, 0).unwrap();
+        let block = template.build_block(&self.protocol.get_chain_id(), payload).unwrap();
         let window = get_window(template.slot);
         // The version of the block before the window selects the schedule, and genesis has the first version.
         let follows_genesis = template.height <= template.slot.0 % Slot::PER_WINDOW + 1 || window == 1;

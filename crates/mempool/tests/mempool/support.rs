@@ -265,14 +265,15 @@ impl Network {
             height: self.next_slot.0,
             parent_id: self.get_tip_id(),
             confirmed_id: self.confirmed_id,
+            timestamp_ms: 0,
             max_payload_bytes: self.max_payload_bytes,
             pending_ancestors: self.unconfirmed_blocks.iter().cloned().collect(),
         };
         let PackedBlock { block, layout } = match self.faulty_payload.take() {
             Some(payload) => {
-                PackedBlock { block: template.build_block(&self.chain_id, payload, 0).unwrap(), layout: None }
+                PackedBlock { block: template.build_block(&self.chain_id, payload).unwrap(), layout: None }
             }
-            None => self.mempools[leader.to_index()].pack_block(&template, 0, |parts| {
+            None => self.mempools[leader.to_index()].pack_block(&template, |parts| {
                 self.packing_verification_count +=
                     parts.iter().flat_map(|frames| Entries::new(frames)).count();
                 parts.iter().map(|frames| Entries::new(frames).all(has_valid_signatures)).collect()

@@ -153,6 +153,21 @@ impl TestChain {
         load_fault: fn(&mut StateTables),
         store_config: StoreConfig,
     ) -> Arc<Self> {
+        Self::with_stakes(name, wallet_count, first_nonce, load_fault, store_config, &[1])
+    }
+
+    /// The first of the `stakes` must be a quorum.
+    pub fn with_stakes(
+        name: &str,
+        wallet_count: u32,
+        first_nonce: u64,
+        load_fault: fn(&mut StateTables),
+        store_config: StoreConfig,
+        stakes: &[u64],
+    ) -> Arc<Self> {
+        let build_validator = |(seed, stake): (u8, &u64)| {
+            ValidatorKeys::from_seed([seed; 32]).to_validator_info(*stake, SignatureScheme::Ed25519)
+        };
         let mut tables = build_tables(wallet_count);
         tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
         let genesis = Genesis {
@@ -166,7 +181,7 @@ impl TestChain {
             window_timeout_ms: 100,
             epoch_length_windows: 100,
             max_block_bytes: 4 << 20,
-            validators: vec![derive_validator_keys().to_validator_info(1, SignatureScheme::Ed25519)],
+            validators: (1..).zip(stakes).map(build_validator).collect(),
         };
         let (chain_id, temporary_directory) = (genesis.compute_chain_id(), tempfile::tempdir().unwrap());
         let state = mesa_ledger::State::new(&tables, mesa_types::GenesisValidators::new(&genesis));

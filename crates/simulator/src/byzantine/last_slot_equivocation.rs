@@ -27,7 +27,7 @@ impl Behavior for LastSlotEquivocation {
             return vec![transmission];
         }
         let next_leader = context.router.get_predicted_leader(get_window(header.slot) + 1);
-        let variant_header = BlockHeader { timestamp_ms: header.timestamp_ms ^ 1, ..header };
+        let variant_header = BlockHeader { timestamp_ms: header.timestamp_ms + 1, ..header };
         let variant = context.sign_variant(original, variant_header, original.block.get_payload().clone());
         let build_transmission = |to| match Some(to) == next_leader {
             true => Transmission { to: Some(to), ..transmission.with_proposal(variant.clone()) },

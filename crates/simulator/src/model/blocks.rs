@@ -133,13 +133,18 @@ impl Universe {
                 height: parent.lineage.count_ones().into(),
                 parent_id: parent.id,
                 confirmed_id: entries[usize::from(shape.confirmed)].id,
+                timestamp_ms: parent
+                    .proposal
+                    .as_ref()
+                    .map_or(0, |parent| parent.block.get_header().timestamp_ms),
                 max_payload_bytes: 0,
                 pending_ancestors: Vec::new(),
             };
             // Ids break ties between the blocks of a slot, so they ascend by index under every rules version.
-            let block = (0..)
+            let block = (template.timestamp_ms..)
                 .map(|timestamp_ms| {
-                    template.build_block(&protocol.get_chain_id(), Bytes::new(), timestamp_ms)
+                    BlockTemplate { timestamp_ms, ..template.clone() }
+                        .build_block(&protocol.get_chain_id(), Bytes::new())
                 })
                 .map(|block| block.expect("an empty block is valid"))
                 .find(|block| usize::from(block.get_id().0[0] >> 4) == index)

@@ -198,6 +198,7 @@ impl<'a> StateTable<'a> {
             repair_peers: Vec::new(),
             uses_early_timeouts: false,
             supported_rules_version: self.bounds.rules_version,
+            initial_rules_version: self.bounds.rules_version,
             ..Config::new(protocol.clone(), self.universe.get_validator(0), NONCE)
         };
         let mut core =

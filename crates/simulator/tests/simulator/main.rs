@@ -1,6 +1,7 @@
 //! All simulations are in one binary, because `cargo test` runs binaries sequentially.
 
 mod activation;
+mod block_times;
 mod byzantine_latency;
 mod censorship;
 mod dissemination;

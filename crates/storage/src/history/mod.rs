@@ -3,6 +3,7 @@
 //! Heights between two volumes are a gap, which a state sync leaves and a backfill closes.
 
 pub(crate) mod block_file;
+pub(crate) mod block_time;
 mod block_verifier;
 mod chunk_cache;
 mod damage;

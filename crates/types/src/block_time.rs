@@ -1,21 +1,28 @@
-//! The time of a block, which a minority of the headers cannot move (`journal/block-time.md`).
+//! The time of a block (`journal/block-time.md`). From rules version 5, it is the header's timestamp.
 //!
-//! Each of the last `window` headers estimates a block's time: its timestamp, plus one slot duration per block in
-//! between. If most are honest, their median lies between two honest ones. A block's time is the highest of the last
-//! `window` medians, so a faulty leader that changes its offset cannot make it descend. Only headers at or below a
-//! height are read, so the time is known at confirmation, never changes, and is equal on every validator.
+//! An earlier block's time is derived from its ancestors. Each of the last `window` headers estimates it: its timestamp,
+//! plus one slot duration per block in between. The time is the highest of the last `window` medians of those estimates.
 
 use std::ops::Range;
 
-use mesa_types::{Genesis, Slot};
+use crate::{BlockHeader, Genesis, Slot};
 
+/// From this rules version, a block's time is its header's timestamp, and is never below its parent's time.
+pub const HEADER_TIME_RULES_VERSION: u8 = 5;
 /// The bounds of the window, in leader windows. Below the maximum, it covers the whole leader rotation.
 const MIN_LEADER_WINDOWS: u64 = 8;
 const MAX_LEADER_WINDOWS: u64 = 64;
 /// The longest rotation that unequal stakes cause, in leader windows per validator.
 const UNEQUAL_STAKE_ROTATION_FACTOR: u64 = 8;
 
-/// Derives block times from header timestamps.
+impl BlockHeader {
+    /// Returns the block's time, or `None` if [`BlockTimeRule`] derives it.
+    pub fn get_time_ms(&self) -> Option<u64> {
+        (self.rules_version >= HEADER_TIME_RULES_VERSION).then_some(self.timestamp_ms)
+    }
+}
+
+/// Derives the times of the blocks of rules versions 1 to 4 from header timestamps.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockTimeRule {
     /// An odd number of blocks.
@@ -35,6 +42,11 @@ impl BlockTimeRule {
             count => (count * factor).clamp(MIN_LEADER_WINDOWS, MAX_LEADER_WINDOWS) * Slot::PER_WINDOW + 1,
         };
         Self { window, slot_duration_ms: genesis.slot_duration_ms }
+    }
+
+    /// Returns the highest number of timestamps that one time depends on.
+    pub fn get_input_count(&self) -> usize {
+        2 * self.window as usize - 1
     }
 
     /// Returns the heights whose timestamps give the time of `height`.

@@ -1,0 +1,176 @@
+//! Dates our blocks (P6), and gathers the facts by which the others' timestamps are judged (A4, U5).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
+use mesa_types::{BlockHeader, BlockId, Slot};
+
+use super::Core;
+use crate::clock::{ClockSource, LocalClock};
+use crate::protocol::Protocol;
+use crate::rules::{SafetyRule, TimeFacts, check_timestamp, require};
+use crate::tree::Node;
+use crate::window::{get_next_slot, get_window, is_first_slot};
+
+/// After this many TIMEOUTs without a confirmation, a window starts with a fallback block (P6). Dead leaders rarely
+/// cause as many, and the block then delays transactions by one slot.
+const FALLBACK_TIMEOUT_COUNT: u32 = 5;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub(super) struct Timestamps {
+    pub clock: LocalClock,
+    /// The timestamps of the last reported blocks below rules version 5, newest first. They give the median of U5.
+    median_inputs: VecDeque<u64>,
+    next_warning_at: Duration,
+}
+
+impl Timestamps {
+    /// `headers` are those of the base and its ancestors.
+    pub fn new(protocol: &Protocol, headers: &[BlockHeader]) -> Self {
+        let timestamps = headers.iter().map(|header| header.timestamp_ms);
+        Self {
+            clock: LocalClock::default(),
+            median_inputs: timestamps.take(protocol.median_rule.get_input_count()).collect(),
+            next_warning_at: Duration::ZERO,
+        }
+    }
+}
+
+/// The fields of a block of ours that depend on the clock.
+pub(super) struct BlockTiming {
+    pub rules_version: u8,
+    pub timestamp_ms: u64,
+    /// Whether the block must be empty.
+    pub is_fallback: bool,
+}
+
+/// Whether a child of `parent` with `rules_version` is the first block whose time is not a median.
+fn ends_median_times(parent: &Node, rules_version: u8) -> bool {
+    parent.height > 0
+        && parent.rules_version < HEADER_TIME_RULES_VERSION
+        && rules_version >= HEADER_TIME_RULES_VERSION
+}
+
+impl Core {
+    /// Connects the host's clocks. Call it before the first input. Without it, the system time is always 0.
+    pub fn set_clock_source(&mut self, source: Arc<dyn ClockSource>) {
+        self.timestamps.clock = LocalClock::new(source, self.protocol.clock_tolerance_ms);
+    }
+
+    /// P6, for our block at `slot`.
+    pub(super) fn plan_timing(&self, slot: Slot, parent: &Node, uptime_ms: u64) -> BlockTiming {
+        if self.needs_fallback_block(slot, parent) {
+            let rules_version = self.get_inherited_version(parent);
+            return BlockTiming { rules_version, timestamp_ms: parent.timestamp_ms, is_fallback: true };
+        }
+        let clock_ms = self.timestamps.clock.get_proposal_time_ms(uptime_ms);
+        let is_reached = |time_ms: &u64| *time_ms <= clock_ms + self.protocol.clock_tolerance_ms;
+        let mut rules_version = self.choose_rules_version(slot, parent);
+        let mut min_time_ms = parent.timestamp_ms;
+        if ends_median_times(parent, rules_version) {
+            match self.compute_median_time(parent).filter(is_reached) {
+                Some(time_ms) => min_time_ms = time_ms,
+                None => rules_version = parent.rules_version,
+            }
+        }
+        if rules_version < HEADER_TIME_RULES_VERSION {
+            // A build without rules version 5 compares its clock only with even timestamps.
+            min_time_ms = clock_ms.max(Some(min_time_ms).filter(is_reached).unwrap_or(0)).next_multiple_of(2);
+        }
+        let timestamp_ms = match self.faults.get_timestamp_offset_ms() {
+            0 => clock_ms.max(min_time_ms),
+            offset_ms if rules_version < HEADER_TIME_RULES_VERSION => {
+                clock_ms.saturating_add_signed(offset_ms)
+            }
+            offset_ms => clock_ms.saturating_add_signed(offset_ms).max(parent.timestamp_ms),
+        };
+        BlockTiming { rules_version, timestamp_ms, is_fallback: false }
+    }
+
+    /// Once a window has ended with its fallback block, the next one starts with another.
+    fn needs_fallback_block(&self, slot: Slot, parent: &Node) -> bool {
+        let follows_fallback = parent.repeats_timestamp
+            && parent.get_payload_length() == 0
+            && is_first_slot(parent.slot)
+            && get_next_slot(parent.slot) < slot;
+        is_first_slot(slot) && (follows_fallback || self.timer.get_backoff_steps() >= FALLBACK_TIMEOUT_COUNT)
+    }
+
+    /// A4 and U5.
+    pub(super) fn is_timestamp_permitted(&self, node: &Node, parent: &Node) -> bool {
+        let ends_medians = ends_median_times(parent, node.rules_version);
+        let facts = TimeFacts {
+            timestamp_ms: node.timestamp_ms,
+            arrival_time_ms: self.timestamps.clock.get_time_ms(node.arrival_uptime_ms),
+            repeats_parent_time: node.repeats_timestamp && !ends_medians,
+            is_empty: node.get_payload_length() == 0,
+        };
+        let follows_median = !ends_medians
+            || self.compute_median_time(parent).is_some_and(|time_ms| time_ms <= node.timestamp_ms);
+        let violations = check_timestamp(&facts, self.protocol.clock_tolerance_ms)
+            | require(follows_median, SafetyRule::TimeFollowsMedian);
+        self.faults.permits(violations)
+            || self.certificates.is_certified(node)
+            || self.faults.get_timestamp_offset_ms() != 0
+    }
+
+    /// Computes the time of `node`, whose rules version is below 5. Returns `None` if the core has too few headers.
+    fn compute_median_time(&self, node: &Node) -> Option<u64> {
+        let (rule, reported_height) = (self.protocol.median_rule, self.execution.reported_height);
+        let input_count = rule.list_input_heights(node.height).count();
+        let unreported = self.tree.iter_ancestors(node).take_while(|node| node.height > reported_height);
+        let reported = self.timestamps.median_inputs.iter().copied();
+        let mut timestamps =
+            Vec::from_iter(unreported.map(|node| node.timestamp_ms).chain(reported).take(input_count));
+        timestamps.reverse();
+        let extends_reported = node.is_viable && node.height >= reported_height;
+        (extends_reported && timestamps.len() == input_count).then(|| rule.compute_time(&timestamps))
+    }
+
+    /// Counts and logs the new block `block_id` if it is current and its timestamp is refused.
+    pub(super) fn report_refused_timestamp(&mut self, block_id: BlockId) {
+        let Some(node) = self.tree.get(block_id) else { return };
+        if self.tree.get(node.parent_id).is_none_or(|parent| self.is_timestamp_permitted(node, parent))
+            || get_window(node.slot) < self.state.get_window()
+            || !self.is_following_tip()
+        {
+            return;
+        }
+        self.counters.refused_timestamp_count += 1;
+        if self.timestamps.next_warning_at <= self.now {
+            self.timestamps.next_warning_at = self.now + WARNING_INTERVAL;
+            let clock_ms = self.timestamps.clock.get_time_ms(node.arrival_uptime_ms);
+            tracing::warn!(
+                slot = node.slot.0,
+                leader = node.leader.0,
+                offset_ms = node.timestamp_ms.wrapping_sub(clock_ms) as i64,
+                "withholding the ACK of a block whose timestamp differs from the clock; unless the block was delayed, \
+                 compare the system clocks of its leader and of this host"
+            );
+        }
+    }
+
+    /// Records the block that [`Output::Confirmed`](crate::Output::Confirmed) reports next.
+    pub(super) fn record_confirmed_timestamp(&mut self, block_id: BlockId) {
+        let Some(node) = self.tree.get(block_id) else { return };
+        if node.rules_version < HEADER_TIME_RULES_VERSION {
+            self.timestamps.median_inputs.push_front(node.timestamp_ms);
+            self.timestamps.median_inputs.truncate(self.protocol.median_rule.get_input_count());
+        }
+        if self.is_following_tip() {
+            self.timestamps.clock.record_confirmed(
+                node.arrival_uptime_ms,
+                node.timestamp_ms,
+                node.repeats_timestamp,
+            );
+        }
+    }
+
+    /// Whether blocks arrive as they are proposed, and not from the log or by a catch-up.
+    pub(super) fn is_following_tip(&self) -> bool {
+        self.recovery.is_active() && !self.catch_up.is_active() && !self.is_backlogged()
+    }
+}
