@@ -43,7 +43,7 @@ fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::
 pub struct ArchiveLog {
     log: BlockLog,
     /// A new or damaged log has no marker until the archive has caught up, so a restart does not hide the damage.
-    has_marker: bool,
+    pub has_marker: bool,
     /// Whether the archive started without any block.
     pub was_empty: bool,
 }

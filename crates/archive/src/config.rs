@@ -30,6 +30,9 @@ pub struct ArchiveConfig {
     pub source_addresses: Vec<String>,
     /// The hash of a validator set. The archive starts only from sets that lead to it, whatever retired keys sign.
     pub trusted_set: Option<Hash>,
+    /// Results that the operator knows to be on the chain. Their ancestors are stored even if no later block links to them.
+    #[serde(default)]
+    pub trusted_results: Vec<mesa_sync::TrustedResult>,
     /// A validator's tuning. The keys about the mempool and peers have no effect.
     #[serde(default)]
     pub tuning: Tuning,

@@ -2,37 +2,30 @@
 //!
 //! Reports are signed together with a nonce, but one validator can report any height. The chain counts as current as of a time once it
 //! has reached the heights that over 1/3 of the stake reported after that time, because one of those reports is honest.
-//! A report counts only if the validator has the archive's block at its height, because a restart (rule R4) can abandon blocks.
+//! A report counts only if the validator has the archive's block at its height.
 
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use mesa_api::methods::{GetBlock, GetSignedHeight, GetSlot};
-use mesa_api::{
-    Commitment, Context, ErrorCode, ReadOptions, Response, ServedResponse, SignedHeight,
-    compute_height_digest,
-};
-use mesa_client::{ClientError, Connection};
+use mesa_api::methods::GetSignedHeight;
+use mesa_api::{Commitment, Context, Response, SignedHeight, compute_height_digest};
+use mesa_client::ClientError;
 use mesa_crypto::{Committee, SetHistory};
 use mesa_rpc::Unavailable;
 use mesa_storage::{ChainStore, ReadLevel};
+use mesa_sync::LocalChain;
 use mesa_types::{BlockId, ChainId, Hash, SigningDomain, Slot, ValidatorId};
-use mesa_validator::node_parts::LocalChain;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::error::Elapsed;
 
-use crate::sources::Endpoint;
+use crate::endpoint::Endpoint;
 
 /// The interval between requests for each validator's confirmed height, and before a failed request is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Every build that runs this rules version has `getSignedHeight`.
-const SIGNED_REPORT_RULES_VERSION: u8 = 4;
 
 /// By validator, when the archive sent the latest request whose reported height it has reached.
 type ReportTimes = Vec<Option<Instant>>;
@@ -63,49 +56,6 @@ fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> b
     let selected: u128 =
         stakes.iter().zip(flags).filter(|(_, flag)| *flag).map(|(stake, _)| u128::from(*stake)).sum();
     3 * selected > stakes.iter().copied().map(u128::from).sum()
-}
-
-/// Whether no intermediary on another host can alter the traffic to `address`.
-fn is_authenticated(address: &str) -> bool {
-    let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
-    let authority = location.split('/').next().unwrap_or_default();
-    matches!(scheme, "https" | "wss")
-        || authority.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-        || authority.strip_prefix("localhost:").is_some_and(|port| port.parse::<u16>().is_ok())
-}
-
-/// Requests the height and the block id of a validator of release 0.3.0, which signs no report. An intermediary can
-/// pose as one.
-async fn fetch_unsigned_report(
-    endpoint: &mut Endpoint,
-    address: &str,
-    store: &ChainStore,
-    commitment: Commitment,
-) -> anyhow::Result<(u64, BlockId)> {
-    let tip = store.read_summary(store.get_position(ReadLevel::Confirmed).height)?;
-    ensure!(
-        tip.is_none_or(|tip| tip.header.rules_version < SIGNED_REPORT_RULES_VERSION),
-        "{address} has no method getSignedHeight, expected it from rules version {SIGNED_REPORT_RULES_VERSION} on"
-    );
-    ensure!(
-        is_authenticated(address),
-        "{address} has no method getSignedHeight; upgrade that validator, or reach it through TLS or a loopback address"
-    );
-    // Without a minimum slot, a validator that is stale answers only after a quorum round, which covers finalized blocks.
-    let read_slot = |connection: Connection| async move {
-        connection.read_with_staleness(&GetSlot {}, commitment.into()).await
-    };
-    let ServedResponse { context: Context { height, .. }, stale, .. } =
-        endpoint.run_request(read_slot).await?;
-    ensure!(
-        stale.is_none() || commitment == Commitment::Finalized,
-        "{address} is stale, so it may lack confirmed blocks"
-    );
-    if height == 0 {
-        return Ok((0, BlockId::default()));
-    }
-    let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
-    Ok((height, endpoint.read(&GetBlock { height: Some(height) }, options).await?.value.id))
 }
 
 /// Checks that `addresses`, in the order of `stakes`, can show that the archive is current. A longer list is of a
@@ -174,7 +124,7 @@ impl Freshness {
     }
 
     /// Whether the validators whose `flags` are set, by id, have over 1/3 of the stake.
-    pub fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
+    fn includes_honest_validator(&self, flags: impl Iterator<Item = bool>) -> bool {
         includes_honest_stake(self.get_committee().get_stakes(), flags)
     }
 
@@ -289,26 +239,15 @@ impl Freshness {
             ReadLevel::Finalized => Commitment::Finalized,
         };
         let mut barriers = self.barrier_time.subscribe();
-        let (mut last_failure, mut is_unsigned) = (None, false);
+        let mut last_failure = None;
         loop {
             if level == ReadLevel::Finalized {
                 barriers.changed().await.expect("self owns the sender");
             }
-            let mut request_time = Instant::now();
-            // A finalized read covers every block that was finalized before it, unless a restart has abandoned that.
+            let request_time = Instant::now();
+            // A finalized read covers every block that was finalized before it.
             let min_height = if level == ReadLevel::Finalized { store.get_position(level).height } else { 0 };
-            // A validator of release 0.3.0 is asked for a signature again after a failure, as its upgrade causes.
-            let mut result = match is_unsigned {
-                true => fetch_unsigned_report(&mut endpoint, &address, &store, commitment).await,
-                false => self.fetch_signed_report(&mut endpoint, validator, commitment).await,
-            };
-            let code =
-                result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>()?.get_code());
-            if code == Some(ErrorCode::MethodNotFound) {
-                (request_time, is_unsigned) = (Instant::now(), true);
-                result = fetch_unsigned_report(&mut endpoint, &address, &store, commitment).await;
-            }
-            is_unsigned &= result.is_ok();
+            let result = self.fetch_signed_report(&mut endpoint, validator, commitment).await;
             if let (ReadLevel::Confirmed, Ok((height, _))) = (level, &result) {
                 self.first_reported_heights.lock()[index].get_or_insert(*height);
             }
@@ -370,7 +309,7 @@ impl Freshness {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use futures_util::FutureExt;
     use mesa_testnet::{NetworkDirectory, TestNetwork};
 
@@ -378,7 +317,7 @@ pub(crate) mod tests {
 
     const STAKES: [u64; 4] = [2, 2, 1, 1];
 
-    pub fn build_freshness() -> Freshness {
+    fn build_freshness() -> Freshness {
         let temporary = tempfile::tempdir().unwrap();
         let mut genesis =
             TestNetwork::new_local(4).write_genesis(&NetworkDirectory::new(temporary.path())).unwrap();
@@ -424,20 +363,6 @@ pub(crate) mod tests {
         assert!(!freshness.is_current());
         freshness.record_confirmed_report(0, Instant::now());
         assert!(freshness.is_current());
-    }
-
-    #[test]
-    fn only_tls_and_loopback_addresses_are_authenticated() {
-        for address in
-            ["wss://a.example", "https://10.0.0.1:1/a", "127.0.0.1:1", "ws://[::1]:1/", "localhost:1"]
-        {
-            assert!(is_authenticated(address), "{address}");
-        }
-        for address in
-            ["a.example:1", "ws://10.0.0.1:1", "http://127.0.0.1.example:1", "localhost:1@a.example"]
-        {
-            assert!(!is_authenticated(address), "{address}");
-        }
     }
 
     #[test]

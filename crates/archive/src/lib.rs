@@ -2,7 +2,7 @@
 //!
 //! A block passes through the modules in this order:
 //!
-//! 1. `sources` fetches it, has `fork_check` link it to the validators' chain, and verifies it against a confirmation.
+//! 1. `sources` fetches it, links it to the stored chain or to a result from `trusted_tip`, and verifies it.
 //! 2. `follower` syncs it to the `block_log`.
 //! 3. `execution` runs both executors on it, and `publisher` passes it to the chain store and to clients.
 //!
@@ -12,19 +12,17 @@
 
 pub mod block_log;
 mod config;
-mod conflict;
+mod endpoint;
 mod execution;
 mod follower;
-mod fork_check;
 mod freshness;
-mod header_links;
 mod monitor;
 mod node;
 mod publisher;
 mod sets;
 mod sources;
 mod startup;
-mod validator_chain;
+mod trusted_tip;
 
 pub use config::ArchiveConfig;
 pub use startup::run_archive;

@@ -7,14 +7,14 @@ use anyhow::Context;
 use crossbeam_channel::bounded;
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_sync::ReceiptCheck;
 use mesa_validator::node_parts::*;
 use tokio::sync::Semaphore;
 
 use crate::ArchiveConfig;
 use crate::block_log::{open_log, read_blocks};
-use crate::conflict::Conflict;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
-use crate::follower::{Follower, repair_history};
+use crate::follower::{Follower, read_conflict, repair_history};
 use crate::freshness::{Freshness, check_validator_addresses};
 use crate::monitor::ArchiveMonitor;
 use crate::node::ArchiveNode;
@@ -43,7 +43,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         config.validator_addresses.len(),
         rpc_config.stall_timeout,
     ));
-    if let Some(reason) = Conflict::Abandoned.read_reason(&config.data_directory)? {
+    if let Some(reason) = read_conflict(&config.data_directory)? {
         freshness.record_halt(reason);
     }
 
@@ -105,11 +105,11 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     runtime.spawn(server.clone().serve_connections(listener));
     freshness.start_polling(chain_id, &config.validator_addresses, &store, &handle);
 
-    let [sources, repair_sources] = [true, false]
-        .map(|omits_receipts| Sources::new(sets.clone(), freshness.clone(), config, omits_receipts));
+    let [sources, repair_sources] = [ReceiptCheck::Omit, ReceiptCheck::Verify]
+        .map(|receipt_check| Sources::new(sets.clone(), store.clone(), config, receipt_check));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
-    let (repair_freshness, repair_directory) = (freshness.clone(), config.data_directory.clone());
+    let repair_freshness = freshness.clone();
     let follower = Follower {
         data_directory: config.data_directory.clone(),
         log,
@@ -125,9 +125,8 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         follower.follow_chain(read_blocks(chain_id, records, history, tip.height + 1))
     })?;
     supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
-    supervisor.spawn_thread("repair", move || {
-        repair_history(&repair_directory, &store, &repair_freshness, repair_sources, &handle)
-    })?;
+    supervisor
+        .spawn_thread("repair", move || repair_history(&store, &repair_freshness, repair_sources, &handle))?;
     tracing::info!(rpc = %config.rpc_listen, "started");
 
     let error = fatal_errors.recv()?;

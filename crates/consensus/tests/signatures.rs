@@ -284,24 +284,3 @@ fn an_acked_change_without_a_certificate_lengthens_the_windows_before_its_start(
         assert_eq!(harness.core.get_status().counters.timeout_count, 1);
     }
 }
-
-/// Without `trusted_set`, the core starts from the genesis set, and takes the first proof that retired keys sign.
-#[test]
-#[should_panic(expected = "the core kept the forged set")]
-fn known_issue_retired_keys_give_a_forged_set_without_a_trusted_set() {
-    let mut harness = Harness::new(mesa_types::SignatureScheme::Ed25519, 4, |_| ());
-    harness.handle_input(Input::ReplayFinished);
-    let genuine = build_set_proof(&harness, 1..4, Slot(100));
-    let mut forged_set = genuine.set.clone();
-    forged_set.members[1].info.stake = 100;
-    let forged = prove_set(&harness, forged_set.clone(), 1..4, Slot(100));
-    harness.receive_message(1, Message::SetProof(Arc::new(forged)));
-    for peer in [2, 3] {
-        harness.receive_message(peer, Message::SetProof(Arc::new(genuine.clone())));
-    }
-    assert!(
-        *harness.core.get_protocol().get_latest_set() != forged_set
-            || harness.core.get_status().halt.is_some(),
-        "the core kept the forged set, expected the genuine set or a halt"
-    );
-}

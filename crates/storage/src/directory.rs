@@ -123,6 +123,11 @@ impl DataDirectory {
         self.get_log_path().join(format!("{OWNER_PREFIX}{}", owner.format_name()))
     }
 
+    /// Whether a node has ever been initialized or started in this directory.
+    pub fn has_chain(&self) -> Result<bool> {
+        Ok(!files::list_names(&self.get_log_path())?.is_empty() || !self.list_snapshot_heights()?.is_empty())
+    }
+
     /// Whether [`Self::bind_owner`] has recorded any owner.
     pub fn has_owner(&self) -> Result<bool> {
         Ok(files::list_names(&self.get_log_path())?.iter().any(|name| name.starts_with(OWNER_PREFIX)))

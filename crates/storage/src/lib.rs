@@ -7,6 +7,7 @@
 
 mod background;
 mod chain;
+mod checkpoints;
 mod checksum;
 mod config;
 mod direct_io;
@@ -26,6 +27,7 @@ mod store;
 mod time_descents;
 mod workers;
 
+pub use checkpoints::{CHECKPOINT_INTERVAL, Checkpoints, SHARED_CHECKPOINT_INTERVAL};
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
@@ -42,6 +44,7 @@ pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSaf
 pub use mesa_types::block_time::BlockTimeRule;
 pub use records::*;
 pub use set_proofs::{read_set_proofs, write_set_proofs};
+pub use snapshot::download::DownloadFile;
 pub use snapshot::file::{Snapshot, SnapshotHeader};
 pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};

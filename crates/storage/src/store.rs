@@ -74,6 +74,10 @@ impl ChainStore {
             directory: directory.clone(),
             history: History::open(directory, log.clone(), &config, maintenance_sender)?,
             median_bounds: Default::default(),
+            checkpoints: crate::Checkpoints::open(
+                directory,
+                (header.height, header.get_result().compute_hash()),
+            )?,
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,
             log,
             hooks,
@@ -358,6 +362,8 @@ impl ChainStore {
             if self.get_health().is_complete() { history.write_checkpoint(stop) } else { Ok(()) }
         });
         result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
+        let hashes = parts.iter().map(|parts| (parts.block.get_header().height, parts.result.compute_hash()));
+        self.shared.checkpoints.store_hashes(hashes);
         // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.
         let snapshot_height = self.shared.older_snapshot_height.load(Ordering::Relaxed);
         let is_unreplayable =

@@ -48,6 +48,7 @@ pub(crate) struct Shared {
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
     pub median_bounds: crate::history::block_time::MedianBounds,
+    pub checkpoints: crate::Checkpoints,
     pub time_descents: TimeDescents,
     pub pins: HeightPins,
     pub changes: ChangeIndexes,
@@ -154,6 +155,7 @@ impl Shared {
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;
+            self.checkpoints.store_hashes([(height, executed.result.compute_hash())]);
             self.log.add_finalized(height, executed.block.get_id());
             self.history_rules_version.store(executed.block.get_header().rules_version, Ordering::Relaxed);
             self.history_height.store(height, Ordering::Release);
@@ -165,6 +167,7 @@ impl Shared {
     }
 
     pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
+        self.restore_checkpoints()?;
         let mut next_compaction_sequence = 0;
         for () in requests {
             self.stop.check_signal()?;

@@ -106,7 +106,8 @@ impl LocalCluster {
             rpc_address: get_address(0),
             tuning: self.get_config(0).tuning.clone(),
         };
-        let (directory_index, config) = joining.write(&self.directory)?;
+        let (directory_index, mut config) = joining.write(&self.directory)?;
+        config.trusted_set = Some(self.read_latest_set_hash()?);
         self.validators.push(Validator {
             directory_index,
             config,
@@ -201,11 +202,29 @@ impl LocalCluster {
         command
             .args(["validator", "--config"])
             .arg(self.directory.get_config_path(self.validators[index].directory_index));
+        let Config { data_directory, trusted_set, .. } = self.get_config(index);
+        match fs::read_dir(data_directory.join("log")).is_ok_and(|mut entries| entries.next().is_some()) {
+            true => command.env_remove("MESA_TRUSTED_SET"),
+            false => {
+                let hash = trusted_set.map_or_else(|| self.read_latest_set_hash(), Ok)?;
+                command.env("MESA_TRUSTED_SET", hash.to_string())
+            }
+        };
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = spawn_child(command).with_context(|| format!("cannot run {}", self.program.display()))?;
         self.validators[index].child = Some(child);
         self.validators[index].is_retired = false;
         Ok(())
+    }
+
+    /// Returns the hash of the latest set that a validator of this directory has stored. An empty one needs it.
+    fn read_latest_set_hash(&self) -> anyhow::Result<mesa_types::Hash> {
+        let mut set = mesa_types::ValidatorSet::from_genesis(&self.directory.read_genesis()?);
+        for validator in &self.validators {
+            let proof = mesa_storage::read_set_proofs(&validator.config.data_directory)?.pop();
+            set = proof.filter(|proof| proof.set.number > set.number).map_or(set, |proof| proof.set.clone());
+        }
+        Ok(set.compute_hash())
     }
 
     /// Sends SIGKILL to a validator, if it is running, and waits until it has exited.

@@ -139,6 +139,7 @@ impl NetworkDirectory {
             peers_file: shared_directory.join(PEERS_FILE),
             bootstrap_peers: bootstrap_peers.to_vec(),
             trusted_set,
+            trusted_results: Vec::new(),
             key_file: "key.json".into(),
             data_directory: DATA_DIRECTORY.into(),
             peer_listen: listeners.peer,

@@ -8,13 +8,13 @@ use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
 use mesa_storage::{ChainStore, DataDirectory, HeightSet, ReadLevel};
+use mesa_sync::LocalChain;
 use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::Tuning;
-use crate::state_sync::LocalChain;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

@@ -23,7 +23,7 @@ use crate::execution::Execution;
 use crate::health::Health;
 use crate::inbox::Inbox;
 use crate::log_writer::read_entry;
-use crate::membership::{Membership, is_abandoned};
+use crate::membership::{Membership, is_unscheduled};
 use crate::mempool_service::MempoolHandle;
 use crate::metrics::{Metrics, Stage};
 use crate::read_barrier::ReadBarriers;
@@ -138,7 +138,7 @@ impl Driver {
             // The proof stays valid after a restart (rule R4), and the core cannot read the finalized state.
             // During the replay, that state is below the blocks that may contradict the proof.
             Event::Input(Input::Message { message: Message::SetProof(proof), .. })
-                if self.stored_records.is_some() || is_abandoned(&self.store, proof) =>
+                if self.stored_records.is_some() || is_unscheduled(&self.store, proof) =>
             {
                 return;
             }

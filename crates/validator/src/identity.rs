@@ -9,9 +9,9 @@ use mesa_consensus::Protocol;
 use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
 use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
-use mesa_types::{ChainId, Genesis, Hash, SignatureScheme, Slot, ValidatorId};
+use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
-use crate::membership::{Discovery, Retired, wait_for_trusted_set};
+use crate::membership::{Discovery, Retired, require_trusted_set};
 use crate::node_parts::NodeSettings;
 use crate::retirement::{RetirementRecord, check_statements};
 use crate::{Config, RestartRequired};
@@ -21,7 +21,6 @@ pub(crate) struct Identity {
     pub genesis: Genesis,
     pub chain_id: ChainId,
     pub sets: SetHistory,
-    pub trusted_set: Option<Hash>,
     pub validator: ValidatorId,
     pub keys: ValidatorKeys,
     pub peer_addresses: Vec<String>,
@@ -79,8 +78,8 @@ impl Identity {
         // `mesa recover retire` holds the directory's lock while it writes the record.
         RetirementRecord::open(&config.key_file)?.permit_signing(&identity.genesis, &key)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
-        if let Some(hash) = config.trusted_set {
-            wait_for_trusted_set(sets, hash, directory.get_path(), || Ok(discovery.sample_histories(sets)))?;
+        if let Some(hash) = require_trusted_set(config, sets, &directory)? {
+            discovery.wait_for_trusted_set(sets, hash, &directory)?;
         }
         let goal = format!("a validator set with key {key} of {}", config.key_file.display());
         let has_stake = |committee: &Committee| {
@@ -150,7 +149,6 @@ impl Identity {
             chain_id: genesis.compute_chain_id(),
             genesis,
             sets,
-            trusted_set: config.trusted_set,
             validator: ValidatorId(0),
             keys,
             peer_addresses,
@@ -233,7 +231,7 @@ mod tests {
             rules_version: None,
             predecessor: None,
             name: "test".into(),
-            state_hash: Hash::ZERO,
+            state_hash: Default::default(),
             scheme: SignatureScheme::Bls,
             slot_duration_ms: 10,
             window_timeout_ms: 200,

@@ -7,17 +7,13 @@ use mesa_types::Genesis;
 use crate::Tuning;
 pub use crate::identity::read_genesis;
 pub use crate::incident_log::run_pending_rebuild;
-pub use crate::membership::{discard_abandoned_sets, fetch_latest_set_hash, wait_for_trusted_set};
+pub use crate::membership::{discard_unscheduled_sets, fetch_latest_set_hash, wait_for_trusted_set};
 pub use crate::monitoring::{MetricSources, MonitoredNode, build_condition, run_monitoring};
 pub use crate::node::{MAX_QUEUED_PROOFS, build_rpc_config, request_proof};
 pub use crate::restore::{
     build_store_config, build_store_hooks, load_newest_snapshot, open_genesis_snapshot,
 };
 pub use crate::served_check::ServedCheck;
-pub use crate::state_sync::{
-    BatchBlock, Link, LinkKind, LinkedIds, LocalChain, check_adjacent_blocks, verify_batch,
-    verify_batch_without_receipts,
-};
 pub use crate::status::collect_process_status;
 pub use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 

@@ -213,6 +213,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         directory: directory.clone(),
         store: store.clone(),
         sets: identity.sets.clone(),
+        trusted_set: config.trusted_set,
+        trusted_results: config.trusted_results.clone(),
         validator,
         protocol,
         network: peer_sender.network.clone(),

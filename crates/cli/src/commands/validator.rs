@@ -19,10 +19,15 @@ pub struct Arguments {
     /// Initialize the data directory for a new network, then exit. Never use it to replace a lost disk.
     #[arg(long)]
     initialize: bool,
+    /// The current validator set's hash, from `mesa admin validators`. An empty data directory needs this option or the
+    /// configuration's `trusted_set`, which it overrides.
+    #[arg(long, env = "MESA_TRUSTED_SET", value_name = "HASH")]
+    trusted_set: Option<mesa_types::Hash>,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let config = Config::load(&arguments.config)?;
+    let mut config = Config::load(&arguments.config)?;
+    config.trusted_set = arguments.trusted_set.or(config.trusted_set);
     if arguments.initialize {
         mesa_validator::initialize_data_directory(&config)?;
         let result = serde_json::json!({ "data_directory": config.data_directory });

@@ -43,6 +43,15 @@ struct Archive {
     notify_socket_path: Option<std::path::PathBuf>,
 }
 
+/// Returns a line of a configuration that trusts the last block of the node at `address`.
+fn format_trusted_results(network: &PaymentCluster, address: &str) -> String {
+    let (method, options) =
+        (mesa_api::methods::GetBlock { height: None }, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS));
+    let read = async { Connection::connect(address).await?.read(&method, options).await };
+    let block = network.runtime.block_on(read).unwrap().value;
+    format!("trusted_results = [{{ height = {}, result_hash = '{}' }}]\n", block.height, block.result_hash)
+}
+
 impl Archive {
     fn new() -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -262,16 +271,19 @@ fn an_archive_survives_kills_and_damage_and_outlives_the_validators() {
 
 #[test]
 fn an_archive_stores_no_block_that_its_own_validators_did_not_confirm() {
-    let network = PaymentCluster::start(build_tuning());
+    let mut network = PaymentCluster::start(build_tuning());
+    network.wait_for_blocks(0, 1);
     let (other_cluster, mut archive) =
         (LocalCluster::create(PROGRAM, TestNetwork::new_local(4)).unwrap(), Archive::new());
+    // Not even its operator's trust makes it store a block of another chain.
+    archive.extra_settings = format_trusted_results(&network, &network.cluster.get_rpc_address(0));
     archive.start_process(&other_cluster, &network.cluster.list_rpc_addresses());
     let log_path = archive.get_path("log");
     let status = archive.wait_until_status(&network, |_| {
         std::fs::read_to_string(&log_path).unwrap().contains("no source supplies")
     });
     assert_eq!((status.confirmed_height, status.node.readiness), (0, Readiness::CatchingUp));
-    assert!(archive.read_log().contains("signature"), "{}", archive.read_log());
+    assert!(archive.read_log().contains("height 1 is invalid"), "{}", archive.read_log());
 }
 
 #[test]

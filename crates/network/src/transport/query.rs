@@ -8,13 +8,14 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_types::PublicKey;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::socket::open_socket;
-use super::tls::TlsIdentity;
+use super::tls::{TlsIdentity, get_peer_key};
 
 /// The ALPN name, which carries the version of the exchange.
 pub(super) const QUERY_PROTOCOL: &[u8] = b"mesa-query/1";
@@ -24,8 +25,8 @@ const MAX_QUERY_REPLY_BYTES: usize = 16 << 20;
 /// Returns the reply to a request. It runs on the connector thread, and must not block.
 pub(super) type QueryHandler = Box<dyn Fn(u64, IpAddr) -> Vec<u8> + Send + Sync>;
 
-/// Sends `request` to whichever validator listens at `address`.
-pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::Result<Vec<u8>> {
+/// Sends `request` to whichever validator listens at `address`, and returns its authenticated key and its reply.
+pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::Result<(PublicKey, Vec<u8>)> {
     let identity = TlsIdentity::new(rand::random()).map_err(io::Error::other)?;
     let mut config = Arc::unwrap_or_clone(identity.client_config);
     config.alpn_protocols = vec![QUERY_PROTOCOL.to_vec()];
@@ -43,7 +44,7 @@ pub async fn query_peer(address: &str, request: u64, timeout: Duration) -> io::R
         }
         let mut reply = vec![0; length];
         stream.read_exact(&mut reply).await?;
-        Ok(reply)
+        Ok((get_peer_key(stream.get_ref().1).map_err(io::Error::other)?, reply))
     };
     tokio::time::timeout(timeout, exchange).await?
 }

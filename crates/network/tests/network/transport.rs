@@ -128,7 +128,7 @@ fn peer_table_adds_replaces_and_retires_validators() {
 async fn query_is_answered_without_a_validator_key_and_opens_no_peer_connection() {
     let (config, listener) = build_configs(1).remove(0);
     let (address, node) = (config.addresses[0].clone().unwrap(), Node::start((config, listener)));
-    assert_eq!(query_peer(&address, 3, TEST_TIMEOUT).await.unwrap(), [0; 3]);
+    assert_eq!(query_peer(&address, 3, TEST_TIMEOUT).await.unwrap().1, [0; 3]);
     assert_eq!(node.handle.get_statistics().connections_established, 0);
 }
 

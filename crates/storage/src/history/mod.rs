@@ -372,6 +372,12 @@ impl History {
         })
     }
 
+    pub fn read_result_hash(&self, height: u64) -> Result<mesa_types::Hash> {
+        self.read_with_row(height, |volume, row| {
+            Ok(volume.files.read_metadata(row)?.summary.result.compute_hash())
+        })
+    }
+
     pub fn request_maintenance(&self) {
         // A full channel means that a request is already pending.
         let _ = self.maintenance_sender.try_send(());

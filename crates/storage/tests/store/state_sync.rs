@@ -53,3 +53,58 @@ fn a_complete_backfill_is_durable_before_a_later_block_is_finalized() {
     drop(node);
     assert_eq!(start_from_snapshot(path.path(), &model).store.list_history_gaps(), []);
 }
+
+#[test]
+fn checkpoints_are_restored_from_the_history_and_outlast_it() {
+    const HEIGHT: u64 = 2 * SHARED_CHECKPOINT_INTERVAL + 10;
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(1, 1).with_idle_blocks(HEIGHT + 9));
+    let get_hash = |height| Some(model.get_block(height).result.compute_hash());
+    let expected =
+        [None, get_hash(SHARED_CHECKPOINT_INTERVAL), get_hash(2 * SHARED_CHECKPOINT_INTERVAL), None];
+    let start_node =
+        || Node::start_with(path.path(), &model, build_config(), Some(HEIGHT), Box::new(|_| Ok(())));
+    let read_hashes = |node: &Node| node.store.get_checkpoints().read_hashes(0..4);
+    let backfill = |node: &Node, heights: std::ops::RangeInclusive<u64>| {
+        node.store
+            .backfill_blocks(&Vec::from_iter(heights.map(|height| model.build_stored_block(height))))
+            .unwrap();
+        node.store.flush().unwrap();
+    };
+    let node = start_node();
+    assert_eq!(node.store.get_checkpoints().find_hash(HEIGHT), get_hash(HEIGHT));
+    backfill(&node, 1..=5_000);
+    backfill(&node, 6_000..=HEIGHT);
+    assert_eq!(read_hashes(&node), expected);
+    drop(node);
+
+    // An earlier build kept no checkpoints, and did not link every block below a gap.
+    let file_path = path.path().join("checkpoints");
+    std::fs::remove_file(&file_path).unwrap();
+    let node = start_node();
+    wait_until(|| read_hashes(&node)[2] == expected[2]);
+    assert_eq!(read_hashes(&node)[1], None);
+    node.store.get_checkpoints().store_hashes([(SHARED_CHECKPOINT_INTERVAL, expected[1].unwrap())]);
+    drop(node);
+
+    std::fs::remove_dir_all(path.path().join("history")).unwrap();
+    assert_eq!(read_hashes(&start_node()), expected);
+    crate::history::invert_bytes(&file_path, [3, 16 * 36]);
+    assert_eq!(read_hashes(&start_node()), [None, None, expected[2], None]);
+}
+
+#[test]
+fn a_finalized_block_becomes_a_checkpoint() {
+    let (path, model) =
+        (tempfile::tempdir().unwrap(), ChainModel::new(1, 1).with_idle_blocks(CHECKPOINT_INTERVAL + 20));
+    let mut node = Node::start_with(
+        path.path(),
+        &model,
+        build_config(),
+        Some(CHECKPOINT_INTERVAL - 5),
+        Box::new(|_| Ok(())),
+    );
+    node.advance_to(&model, CHECKPOINT_INTERVAL + 20);
+    node.store.flush().unwrap();
+    let expected = model.get_block(CHECKPOINT_INTERVAL).result.compute_hash();
+    assert_eq!(node.store.get_checkpoints().find_hash(CHECKPOINT_INTERVAL), Some(expected));
+}

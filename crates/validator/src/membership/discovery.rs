@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use mesa_crypto::{SetHistory, SetProofError};
 use mesa_storage::DataDirectory;
-use mesa_types::{Confirmation, SetProof, ValidatorId};
+use mesa_sync::select_trusted_sets;
+use mesa_types::{Confirmation, Hash, PublicKey, SetProof, ValidatorId};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::runtime::Runtime;
@@ -167,41 +168,57 @@ impl Discovery {
         }
     }
 
-    /// Whether a peer proves another set with `number` than the known one, if that is known.
-    pub(super) fn has_conflicting_proof(&self, sets: &SetHistory, number: u32) -> bool {
-        let Some(known) = sets.list_proofs(number).into_iter().next() else { return false };
-        let previous = sets.get_committee(known.confirmation.vote.slot);
-        let replies = self.query_peers(sets, number).into_iter().flat_map(|(.., reply)| reply);
-        let mut proofs = replies.filter_map(|reply| reply.proofs.into_iter().next());
-        proofs.any(|proof| proof.set != known.set && previous.verify_successor(&proof).is_ok())
-    }
-
-    /// Returns the sets that each answering one of `addresses` proves from the genesis set of `sets`.
+    /// Returns the sets that each answering one of `addresses` proves from the genesis set of `sets`, with the key that it has.
     pub(super) fn fetch_histories(
         &self,
         sets: &SetHistory,
         addresses: &[String],
-    ) -> Vec<(String, SetHistory)> {
+    ) -> Vec<((String, PublicKey), SetHistory)> {
         let deadline = Instant::now() + HISTORY_TIMEOUT;
         let fetch_history = async |address: &String| {
-            let history = sets.copy_prefix(0);
+            let (history, mut first_key) = (sets.copy_prefix(0), None);
             loop {
                 let first_number = history.get_latest().get_set().number + 1;
-                for proof in query_proofs(address, first_number).await.ok()?.proofs {
+                let (key, reply) = query_proofs(address, first_number).await.ok()?;
+                if *first_key.get_or_insert(key) != key {
+                    return None;
+                }
+                for proof in reply.proofs {
                     history.append_proof(proof).ok()?;
                 }
                 if history.get_latest().get_set().number < first_number || Instant::now() >= deadline {
-                    return Some((address.clone(), history));
+                    return Some(((address.clone(), key), history));
                 }
             }
         };
         self.runtime.block_on(join_all(addresses.iter().map(fetch_history))).into_iter().flatten().collect()
     }
 
-    /// Returns the sets that each peer of one round proves.
-    pub fn sample_histories(&self, sets: &SetHistory) -> Vec<SetHistory> {
-        let addresses = Vec::from_iter(self.choose_targets(sets).into_keys());
-        self.fetch_histories(sets, &addresses).into_iter().map(|(_, history)| history).collect()
+    /// See [`super::wait_for_trusted_set`].
+    pub fn wait_for_trusted_set(
+        &self,
+        sets: &SetHistory,
+        trusted_hash: Hash,
+        directory: &DataDirectory,
+    ) -> anyhow::Result<()> {
+        // The answers that prove the trusted set accumulate, because a round asks only a few peers.
+        let mut histories = Vec::<(PublicKey, SetHistory)>::new();
+        super::wait_for_trusted_set(sets, trusted_hash, directory.get_path(), || {
+            let mut targets = self.choose_targets(sets);
+            if let Some((_, history)) = histories.iter().choose(&mut rand::rng()) {
+                targets.extend(self.choose_targets(history));
+            }
+            for ((_, key), history) in self.fetch_histories(sets, &Vec::from_iter(targets.into_keys())) {
+                // Of the peers without an id, one is kept for the addresses of the members.
+                let is_member =
+                    |key, history: &SetHistory| history.get_latest().find_validator(&key).is_some();
+                if history.find_number(trusted_hash).is_some() {
+                    histories.retain(|(other, history)| *other != key && is_member(*other, history));
+                    histories.push((key, history));
+                }
+            }
+            Ok(select_trusted_sets(trusted_hash, &histories, |key, committee| committee.find_validator(key)))
+        })
     }
 
     /// Returns the addresses of one round, each with the member that has it, if any.
@@ -230,15 +247,16 @@ impl Discovery {
     ) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
         self.runtime.block_on(join_all(self.choose_targets(sets).into_iter().map(
             async |(address, member)| {
-                let reply = query_proofs(&address, first_number).await;
+                let reply = query_proofs(&address, first_number).await.map(|(_, reply)| reply);
                 (address, member, reply)
             },
         )))
     }
 }
 
-async fn query_proofs(address: &str, first_number: u32) -> std::io::Result<Reply> {
-    borsh::from_slice(&mesa_network::query_peer(address, first_number.into(), QUERY_TIMEOUT).await?)
+async fn query_proofs(address: &str, first_number: u32) -> std::io::Result<(PublicKey, Reply)> {
+    let (key, bytes) = mesa_network::query_peer(address, first_number.into(), QUERY_TIMEOUT).await?;
+    Ok((key, borsh::from_slice(&bytes)?))
 }
 
 /// Returns the member that has `address`. Each lists its newest first, and that wins over another's previous one.

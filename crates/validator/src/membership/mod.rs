@@ -1,6 +1,5 @@
 //! Follows the validator set: stores its proofs, switches the peers, and ends the process of a removed validator.
 
-mod abandoned_sets;
 mod discovery;
 mod peers;
 mod trusted_set;
@@ -17,12 +16,10 @@ use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
-pub use self::abandoned_sets::discard_abandoned_sets;
-pub(crate) use self::abandoned_sets::is_abandoned;
-use self::abandoned_sets::{discard_sets, get_finalized_set_number};
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
-pub use self::trusted_set::{fetch_latest_set_hash, wait_for_trusted_set};
+pub use self::trusted_set::{discard_unscheduled_sets, fetch_latest_set_hash, wait_for_trusted_set};
+pub(crate) use self::trusted_set::{is_unscheduled, require_trusted_set};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
@@ -150,7 +147,7 @@ impl Membership {
             std::thread::sleep(window_timeout);
             {
                 let _guard = self.former_peers.lock();
-                discard_abandoned_sets(&self.identity.sets, store, &self.data_directory)?;
+                discard_unscheduled_sets(&self.identity.sets, store, &self.data_directory)?;
             }
             self.check_key_is_exclusive(store, health)?;
             self.update_handover(server, store);
@@ -169,18 +166,9 @@ impl Membership {
             if !has_left && progress_time.elapsed() < window_timeout * QUERY_WINDOW_TIMEOUTS {
                 continue;
             }
-            // With a wrong set, no later certificate verifies, so the finalized chain may never reach the proof.
-            // Retired keys can contradict the trusted set and its predecessors, which is no reason to discard them.
-            let trusted_number =
-                self.identity.trusted_set.and_then(|hash| self.identity.sets.find_number(hash));
-            let unfinalized_number = get_finalized_set_number(store).max(trusted_number.unwrap_or(0)) + 1;
-            if discovery.has_conflicting_proof(&self.identity.sets, unfinalized_number) {
-                let _guard = self.former_peers.lock();
-                discard_sets(&self.identity.sets, unfinalized_number, &self.data_directory)?;
-            }
             discovery.announced_addresses = server.take_announced_addresses();
             let round = discovery.fetch_sets(&self.identity.sets, |proof| {
-                let is_new = !is_abandoned(store, &proof) && self.adopt_set(proof.clone())?;
+                let is_new = !is_unscheduled(store, &proof) && self.adopt_set(proof.clone())?;
                 if is_new {
                     inbox.post_local(Input::SetProof(proof));
                 }

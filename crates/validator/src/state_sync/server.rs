@@ -8,25 +8,23 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use crossbeam_channel::RecvTimeoutError;
 use mesa_consensus::{HaltReason, Proposal};
+use mesa_network::{Channel, NetworkHandle};
 use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
 };
+use mesa_sync::protocol::{
+    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SnapshotOffer,
+    SyncMessage, TARGET_BATCH_BYTES, encode,
+};
+use mesa_sync::{LocalChain, MAX_CHECKPOINT_COUNT, MAX_RESULT_COUNT};
 use mesa_types::{BlockHeader, ChainId};
 
 use super::StateSync;
-use super::chain_conflict::LocalChain;
-use super::link::{PeerReceiver, SendFrame};
-use super::linked_ids::MAX_HEADER_COUNT;
-use super::protocol::{
-    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, Object, Reply, Request, SnapshotOffer, SyncMessage, encode,
-};
+use super::queues::PeerReceiver;
 use crate::health::Health;
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
-pub(super) const MAX_BATCH_BLOCKS: usize = 256;
-/// A batch ends with the block that takes it past this size.
-pub(super) const TARGET_BATCH_BYTES: usize = 3 << 20;
 const CACHED_OBJECT_COUNT: usize = 8;
 /// An unused object is dropped after this time, which also frees the disk space of a replaced snapshot.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,7 +64,7 @@ impl SyncServer {
         }
     }
 
-    pub fn serve_requests(mut self, requests: PeerReceiver<Request>, send_frame: SendFrame) {
+    pub fn serve_requests(mut self, requests: PeerReceiver<Request>, network: NetworkHandle) {
         loop {
             match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
                 Ok((peer, request)) => {
@@ -74,7 +72,7 @@ impl SyncServer {
                     let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
                     let byte_count = frame.len().max(std::mem::take(&mut self.loaded_bytes));
                     let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
-                    send_frame(peer, frame);
+                    network.send_frame(peer, Channel::Sync, frame);
                     std::thread::sleep(duration.saturating_sub(start.elapsed()));
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -135,17 +133,19 @@ impl SyncServer {
             Object::Sidecar { height } => encode(&self.directory.read_stored_snapshot(*height)?.sidecar),
             Object::Blocks { heights } => encode(&self.read_batch(heights.clone())?),
             Object::Headers { heights } => {
-                let heights = heights.clone().rev().take(MAX_HEADER_COUNT as usize);
+                let heights = heights.clone().rev().take(MAX_RESULT_COUNT as usize);
                 encode(&Vec::from_iter(heights.map_while(|height| self.read_header(height))))
             }
             Object::Results { heights } => {
-                let heights = heights.clone().rev().take(MAX_HEADER_COUNT as usize);
+                let heights = heights.clone().rev().take(MAX_RESULT_COUNT as usize);
                 encode(&Vec::from_iter(
                     heights.map_while(|height| Some(self.store.find_summary(height)?.result)),
                 ))
             }
-            Object::Reserved => anyhow::bail!("the object's tag is unused"),
-            Object::RestartSlot => encode(&None::<mesa_types::Slot>),
+            Object::Checkpoints { numbers } => {
+                let end_number = numbers.end.min(numbers.start.saturating_add(MAX_CHECKPOINT_COUNT));
+                encode(&self.store.get_checkpoints().read_hashes(numbers.start..end_number))
+            }
             Object::Offers => {
                 let build_offer = |height| {
                     Some(SnapshotOffer {

@@ -1,4 +1,4 @@
-//! An archive that stores blocks which a restart has abandoned (rule R4).
+//! An archive that meets blocks which the restart procedure of an earlier build has abandoned.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -134,13 +134,13 @@ fn a_restore_refuses_an_archive_that_has_halted_on_an_abandoned_chain() {
     let ForkedNetwork { mut network, mut old_archive, .. } = ForkedNetwork::create(build_tuning(), None);
     resume_validator(&mut network);
     old_archive.start_process(&network.cluster, &[]);
-    let expected = wait_until_halted(&mut old_archive, &network).node.halt_reason;
+    wait_until_halted(&mut old_archive, &network);
     network.cluster.kill_all().unwrap();
     old_archive.kill_process();
     let message = find_restore_error(&old_archive, "restored").expect("the restore used the abandoned chain");
-    assert!(message.contains("a restart has abandoned") && message.contains("--accept-height"), "{message}");
+    assert!(message.contains("another chain") && message.contains("--accept-height"), "{message}");
     old_archive.start_process(&network.cluster, &[]);
-    assert_eq!(old_archive.wait_until_status(&network, |_| true).node.halt_reason, expected);
+    assert_eq!(old_archive.wait_until_status(&network, |_| true).node.readiness, Readiness::Halted);
 
     // Nor does a new archive copy that chain while no validator can contradict it.
     let mut new_archive = Archive::new();
@@ -157,24 +157,13 @@ fn a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage() {
     old_archive.start_process(&network.cluster, &[]);
     let sources = [old_archive.get_address()];
     archive.start_process(&network.cluster, &sources);
-    // Without a validator, neither archive can tell which chain is the abandoned one.
-    let dispute_path = archive.get_path("data/disputed-chain");
-    let status = archive
-        .wait_until_status(&network, |status| status.node.halt_reason.is_some() || dispute_path.exists());
-    assert_eq!(status.node.halt_reason, None);
-    archive.kill_process();
-    let message = find_restore_error(&archive, "refused").expect("the restore ignored the other chain");
-    assert!(message.contains("may have abandoned"), "{message}");
+    wait_until_sources_fail(&mut archive, &network);
 
-    archive.start_process(&network.cluster, &sources);
     resume_validator(&mut network);
     wait_until_halted(&mut old_archive, &network);
     archive.assert_has_payments(&network);
-    archive.wait_until_status(&network, |_| !dispute_path.exists());
     network.cluster.kill_all().unwrap();
     wait_until_sources_fail(&mut archive, &network);
-    archive.kill_process();
-    assert_eq!(find_restore_error(&archive, "restored"), None);
 }
 
 /// Validator 0 is a quorum alone in the genesis set, and has half of the stake in the abandoned one.
@@ -258,8 +247,12 @@ fn a_new_archive_takes_shared_blocks_from_a_halted_one_after_the_genesis_quorum_
     wait_until_halted(&mut old_archive, &network);
 
     let proxy = start_pruned_proxy(&network, 1);
-    let validator_addresses = [network.cluster.get_rpc_address(0), proxy.address.clone()];
-    for extra_settings in [String::new(), format!("trusted_set = '{}'\n", set.compute_hash())] {
+    // Without `trusted_set`, most of the listed validators must answer.
+    for (removed_address, extra_settings) in [
+        (String::new(), String::new()),
+        (network.cluster.get_rpc_address(0), format!("trusted_set = '{}'\n", set.compute_hash())),
+    ] {
+        let validator_addresses = [removed_address, proxy.address.clone()];
         let mut archive = Archive::new();
         archive.extra_settings = extra_settings;
         archive.start_with_validators(&network.cluster, &validator_addresses, &[old_archive.get_address()]);
@@ -310,22 +303,97 @@ fn a_new_archive_takes_shared_blocks_whose_first_confirmation_is_of_an_abandoned
     let [validator_addresses, source_addresses] = [&validator, &source].map(|proxy| [proxy.address.clone()]);
     archive.start_with_validators(&network.cluster, &validator_addresses, &source_addresses);
     archive.assert_has_payments(&network);
+    assert_has_no_set_proof(&archive);
+}
+
+fn assert_has_no_set_proof(archive: &Archive) {
+    assert_eq!(mesa_storage::read_set_proofs(&archive.get_path("data")).unwrap(), []);
+    assert!(!archive.read_log().contains("stored a new validator set"));
+}
+
+static ABANDONED_PROOF: std::sync::OnceLock<Vec<u8>> = std::sync::OnceLock::new();
+
+fn add_abandoned_proof(proofs: &mut serde_json::Value) {
+    *proofs = serde_json::json!([Base64(ABANDONED_PROOF.get().unwrap().clone().into())]);
+}
+
+fn invalidate_confirmations(response: &mut serde_json::Value) {
+    let Ok(mut blocks) = serde_json::from_value::<Vec<RawBlock>>(response["result"]["value"].clone()) else {
+        return;
+    };
+    for confirmation in blocks.iter_mut().filter_map(|block| block.confirmation.as_mut()) {
+        confirmation.0.vote.root_id.0[0] ^= 1;
+    }
+    response["result"]["value"] = serde_json::json!(blocks);
+}
+
+/// Its confirmations do not verify with the genesis set, so the archive asks that source for proofs.
+#[test]
+fn a_new_archive_takes_no_proof_of_a_set_that_its_blocks_have_not_scheduled() {
+    let (mut network, mut archive) = (start_unequal_validators(), Archive::new());
+    let (data_path, shared_path) = (network.get_data_path(0), archive.get_path("shared"));
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &shared_path);
+    resume_validator(&mut network);
+    schedule_change(&network.cluster, "change", "--stake 1=7000", &[0]);
+    let read_proof = || mesa_storage::read_set_proofs(&data_path).unwrap().pop();
+    network.cluster.wait_until_status(0, |_| read_proof().is_some()).unwrap();
+    network.cluster.kill_all().unwrap();
+    ABANDONED_PROOF.set(read_proof().unwrap().encode()).unwrap();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&shared_path, &data_path).unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    resume_validator(&mut network);
+    network.confirm_payments(0);
+
+    let proxy = Proxy::start(&network.cluster.get_rpc_address(0), None);
+    let faults = Faults { alteration: Some(("getSetProofs", add_abandoned_proof)), ..Faults::default() };
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getRawBlocks", invalidate_confirmations)),
+        ..faults
+    });
+    archive.start_with_validators(&network.cluster, std::slice::from_ref(&proxy.address), &[]);
+    let log_path = archive.get_path("log");
+    archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("its confirmation is invalid")
+    });
+    proxy.set_faults(faults);
+    archive.assert_has_payments(&network);
+    assert_has_no_set_proof(&archive);
 }
 
 #[test]
-#[should_panic(expected = "the new archive serves an abandoned block")]
-fn known_issue_an_archive_copies_abandoned_blocks_while_no_validator_answers() {
+fn a_directory_that_an_earlier_build_marked_as_abandoned_stays_halted() {
+    let (mut network, mut archive) = (start_unequal_validators(), Archive::new());
+    archive.start_process(&network.cluster, &[]);
+    network.confirm_payments(0);
+    archive.assert_has_payments(&network);
+    for content in [r#"{"format_version":1,"reason":"a quorum confirmed a block at height 9"}"#, ""] {
+        archive.kill_process();
+        std::fs::write(archive.get_path("data/abandoned-chain"), content).unwrap();
+        archive.start_process(&network.cluster, &[]);
+        let reason = archive.wait_until_status(&network, |_| true).node.halt_reason.unwrap();
+        assert!(reason.contains("abandoned-chain"), "{reason}");
+        archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).unwrap_err();
+    }
+}
+
+#[test]
+fn an_archive_copies_no_abandoned_blocks_while_no_validator_answers() {
     let ForkedNetwork { mut network, mut old_archive, forked_height, .. } =
         ForkedNetwork::create(build_tuning(), None);
     let mut archive = Archive::new();
     old_archive.start_process(&network.cluster, &[]);
+    old_archive.wait_until_status(&network, |status| status.finalized_height >= forked_height);
     archive.start_process(&network.cluster, &[old_archive.get_address()]);
-    archive.wait_until_status(&network, |status| status.finalized_height >= forked_height);
+    wait_until_sources_fail(&mut archive, &network);
+    assert_eq!(archive.wait_until_status(&network, |_| true).confirmed_height, 0);
+
+    resume_validator(&mut network);
+    archive.assert_has_payments(&network);
     let (method, options) =
         (GetBlock { height: Some(forked_height) }, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS));
     let actual = archive.read_value(&network, &method, options).unwrap().id;
-
-    resume_validator(&mut network);
     network.assert_has_payments(0);
     let read_block = async {
         Connection::connect(&network.cluster.get_rpc_address(0)).await?.read(&method, options).await

@@ -96,15 +96,12 @@ fn an_intermediary_cannot_make_an_archive_serve_an_outdated_finalized_read() {
 
 fn replace_block_id(block: &mut Value) {
     block["id"] = "01".repeat(32).into();
-}
-
-fn reset_height(status: &mut Value) {
-    status["confirmedHeight"] = 0.into();
+    block["resultHash"] = "01".repeat(32).into();
 }
 
 /// The intermediaries make validators 0 to 2 answer as they would after a restart that has abandoned the blocks of 3.
 #[test]
-fn an_archive_takes_no_block_from_a_validator_that_the_others_contradict() {
+fn a_catch_up_takes_no_block_from_a_validator_that_the_others_contradict() {
     let (mut network, mut archive) = (PaymentCluster::start(build_tuning()), Archive::new());
     let upstreams = network.cluster.list_rpc_addresses();
     let proxies = Vec::from_iter(upstreams.iter().map(|upstream| Proxy::start(upstream, None)));
@@ -114,24 +111,18 @@ fn an_archive_takes_no_block_from_a_validator_that_the_others_contradict() {
     archive.start_with_validators(&network.cluster, &addresses, &[]);
     let response_alteration = Some(("getBlock", deny_method as Alteration));
     for faults in [
-        // They have other blocks, have not resumed, or have not confirmed the block of one that has.
+        // They have other blocks, or have not confirmed the block of one that has.
         Faults { alteration: Some(("getBlock", replace_block_id)), ..Faults::default() },
-        Faults { alteration: Some(("getStatus", reset_height)), response_alteration, ..Faults::default() },
         Faults { response_alteration, ..Faults::default() },
     ] {
         archive.assert_has_payments(&network);
+        archive.kill_process();
         set_faults(faults);
         network.confirm_payments(0);
         let height = network.get_last_payment_height();
         let assert_unstored = |status: &Status| {
             assert!(status.confirmed_height < height, "the archive has stored a block that the others deny");
         };
-        archive.wait_until_status(&network, |status| {
-            assert_unstored(status);
-            status.node.readiness != Readiness::Ready
-        });
-        // A start reports the next failure of all sources at once.
-        archive.kill_process();
         let log_path = archive.get_path("log");
         std::fs::remove_file(&log_path).unwrap();
         archive.start_with_validators(&network.cluster, &addresses, &[]);

@@ -316,9 +316,10 @@ fn a_restore_refuses_a_new_archive_that_has_reached_only_a_lagging_source() {
 
     let mut new_archive = Archive::new();
     lagging_archive.start_process(&network.cluster, &[]);
+    lagging_archive.wait_until_status(&network, |status| status.confirmed_height >= height);
+    new_archive.extra_settings = format_trusted_results(&network, &lagging_archive.get_address());
     new_archive.start_process(&network.cluster, &[lagging_archive.get_address()]);
-    let tip_height = height.max(lagging_archive.wait_until_status(&network, |_| true).confirmed_height);
-    new_archive.wait_until_status(&network, |status| status.confirmed_height >= tip_height);
+    new_archive.wait_until_status(&network, |status| status.confirmed_height >= height);
     new_archive.kill_process();
     let message = find_restore_error(&new_archive, "refused").expect("the log lacks finalized payments");
     assert!(message.contains("--accept-height"), "{message}");

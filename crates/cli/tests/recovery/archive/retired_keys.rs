@@ -6,10 +6,10 @@ use mesa_client::api::RawBlock;
 use mesa_consensus::Statement;
 use mesa_crypto::{Committee, SetHistory, ValidatorKeys};
 use mesa_storage::{read_set_proofs, write_set_proofs};
+use mesa_sync::select_trusted_sets;
 use mesa_testnet::{ChainParameters, NetworkDirectory};
 use mesa_types::validator_set::{SetOpening, wrap_assets_root};
 use mesa_types::{BlockResult, Confirmation, Hash, SetProof, ValidatorId, ValidatorSet, Vote};
-use mesa_validator::node_parts::wait_for_trusted_set;
 
 use super::forged_reports::deny_method;
 use super::forged_reports::proxy::{Faults, Proxy};
@@ -34,7 +34,7 @@ fn retire_genesis_set(network: &mut PaymentCluster, source: &mut Archive, min_sl
 }
 
 #[test]
-fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
+fn an_archive_takes_no_block_that_only_retired_keys_have_confirmed() {
     let (mut forged, mut forged_source) = (start_network(), Archive::new());
     forged.confirm_payments(0);
     forged_source.start_process(&forged.cluster, &[]);
@@ -57,13 +57,13 @@ fn an_archive_takes_only_ancestors_of_a_block_of_its_trusted_set() {
     archive.start_process(&genuine.cluster, &sources[..1]);
     let log_path = archive.get_path("log");
     let status = archive.wait_until_status(&genuine, |status| {
-        status.confirmed_height > 0
-            || std::fs::read_to_string(&log_path).unwrap().contains("remove trusted_set")
+        status.confirmed_height > 0 || std::fs::read_to_string(&log_path).unwrap().contains("trusted_results")
     });
     assert_eq!(status.confirmed_height, 0, "the archive serves blocks that only retired keys have confirmed");
 
     // The exchange of genuine blocks needs no validator.
     archive.kill_process();
+    archive.extra_settings += &format_trusted_results(&genuine, &genuine_source.get_address());
     archive.start_process(&genuine.cluster, &sources);
     archive.wait_until_status(&genuine, |status| status.finalized_slot > proof.set.start_slot);
     let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
@@ -89,7 +89,7 @@ pub(super) fn deny_first_page(response: &mut serde_json::Value) {
 }
 
 #[test]
-fn the_first_blocks_and_the_block_of_the_trusted_set_may_have_different_sources() {
+fn the_first_blocks_and_the_trusted_block_may_have_different_sources() {
     let (mut network, mut lagging_source, mut pruned_source) =
         (start_network(), Archive::new(), Archive::new());
     lagging_source.start_process(&network.cluster, &[]);
@@ -109,6 +109,7 @@ fn the_first_blocks_and_the_block_of_the_trusted_set_may_have_different_sources(
     std::fs::create_dir(archive.get_path("data")).unwrap();
     write_set_proofs(&archive.get_path("data"), std::slice::from_ref(&proof)).unwrap();
     archive.extra_settings = format!("trusted_set = '{}'\n", proof.set.compute_hash());
+    archive.extra_settings += &format_trusted_results(&network, &pruned_source.get_address());
     archive.start_process(&network.cluster, &[lagging_source.get_address(), proxy.address.clone()]);
     archive.wait_until_status(&network, |status| status.finalized_slot > proof.set.start_slot);
 }
@@ -137,8 +138,7 @@ fn append_set(history: &SetHistory, keys: &ValidatorKeys, set: ValidatorSet) -> 
 
 /// The hash of set 2 does not cover set 1, so the key of set 0 can sign another history that leads to it.
 #[test]
-#[should_panic(expected = "the stored sets reject a confirmation of the genuine set 1")]
-fn known_issue_retired_keys_forge_a_set_below_the_trusted_set() {
+fn retired_keys_forge_no_set_below_the_trusted_set() {
     let temporary = tempfile::tempdir().unwrap();
     let mut genesis =
         TestNetwork::new_local(1).write_genesis(&NetworkDirectory::new(temporary.path())).unwrap();
@@ -158,9 +158,15 @@ fn known_issue_retired_keys_forge_a_set_below_the_trusted_set() {
         let confirmation = append_set(&history, keys, trusted_set.clone());
         (history, confirmation)
     });
-    let fetch_histories = || Ok(vec![forged.clone(), genuine.clone()]);
-    wait_for_trusted_set(&stored, trusted_set.compute_hash(), temporary.path(), fetch_histories).unwrap();
-    stored
-        .verify_confirmation(&confirmation)
-        .expect("the stored sets reject a confirmation of the genuine set 1");
+    // The forging peers answer first, but only the other one has a key of the trusted set.
+    let histories = [(&retired_keys, forged.clone()), (&retired_keys, forged), (&current_keys, genuine)];
+    let select_sets = |histories| {
+        select_trusted_sets(trusted_set.compute_hash(), histories, |keys: &&ValidatorKeys, committee| {
+            committee.find_validator(&keys.get_public_key())
+        })
+    };
+    assert!(select_sets(&histories[..2]).is_none());
+    let sets = select_sets(&histories).unwrap();
+    sets.verify_confirmation(&confirmation)
+        .expect("the selected sets reject a confirmation of the genuine set 1");
 }

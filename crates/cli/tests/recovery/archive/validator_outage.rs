@@ -19,17 +19,13 @@ fn start_source(min_height: u64) -> (PaymentCluster, Archive, u64) {
 }
 
 #[test]
-fn one_unanswered_query_of_the_validators_covers_several_pages() {
+fn a_trusted_result_lets_an_archive_copy_several_pages_while_no_validator_answers() {
     let (mut network, source, height) = start_source(2 * MAX_PAGE_ITEMS as u64);
     network.cluster.kill_all().unwrap();
     let mut archive = Archive::new();
+    archive.extra_settings = format_trusted_results(&network, &source.get_address());
     archive.start_process(&network.cluster, &[source.get_address()]);
     archive.wait_until_status(&network, |status| status.confirmed_height >= height);
-    let log = archive.read_log();
-    let parse_count = |line: &str| line.split_once("block_count=")?.1.trim().parse::<usize>().ok();
-    let queries = log.lines().filter(|line| line.contains("no validator reports its chain"));
-    let block_counts = Vec::from_iter(queries.filter_map(parse_count));
-    assert!(block_counts.iter().any(|count| *count > MAX_PAGE_ITEMS), "blocks per query: {block_counts:?}");
 }
 
 #[test]
@@ -45,6 +41,7 @@ fn validators_with_empty_disks_do_not_stop_the_exchange_between_archives() {
         network.cluster.wait_until_status(index, |_| true).unwrap();
     }
     let (mut archive, height) = (Archive::new(), network.get_last_payment_height());
+    archive.extra_settings = format_trusted_results(&network, &source.get_address());
     archive.start_process(&network.cluster, &[source.get_address()]);
     archive.wait_until_status(&network, |status| status.confirmed_height >= height);
 }

@@ -51,7 +51,7 @@ fn get_stored_set(
     let mut command = Command::new(PROGRAM);
     command.args([subcommand, "--config"]).arg(config_path).stderr(File::create(&log_path).unwrap());
     let _node = Node(spawn_child(command).unwrap());
-    let is_waiting = || std::fs::read_to_string(&log_path).unwrap().contains("proves trusted_set");
+    let is_waiting = || std::fs::read_to_string(&log_path).unwrap().contains("trusted_set");
     forged.wait_until_status(0, |_| is_waiting() || read_set().is_some()).unwrap();
     genuine.start_stopped().unwrap();
     forged.wait_until_status(0, |_| read_set().is_some()).unwrap();
@@ -71,6 +71,17 @@ fn retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive() {
     assert!(run_join(&genuine, &[]).status.success());
     let config_path = directory.get_config_path(1);
     let config = Config { bootstrap_peers: addresses.to_vec(), ..Config::load(&config_path).unwrap() };
+    Config { trusted_set: None, ..config.clone() }.save(&config_path).unwrap();
+    for _ in 0..2 {
+        let output =
+            Command::new(PROGRAM).args(["validator", "--config"]).arg(&config_path).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("--trusted-set HASH"), "{output:?}");
+        assert_eq!(
+            read_set_proofs(&config.data_directory).unwrap(),
+            [],
+            "a start without trusted_set took a set"
+        );
+    }
     config.save(&config_path).unwrap();
     assert_eq!(get_stored_set("validator", &config_path, &mut genuine, &mut forged), set);
 
@@ -93,6 +104,22 @@ fn retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("--trusted-set"), "{output:?}");
     assert!(run_join(&genuine, &["--trusted-set", &set.compute_hash().to_string()]).status.success());
     assert_eq!(Config::load(&directory.get_config_path(2)).unwrap().trusted_set, Some(set.compute_hash()));
+}
+
+#[test]
+fn retired_keys_give_no_forged_set_to_an_archive_without_a_trusted_set() {
+    let ((mut genuine, set), (mut forged, _)) = (start_network(2), start_network(3));
+    let (config_path, port) =
+        (genuine.get_directory().get_path().join("archive.toml"), PortReservation::reserve_ports(1).unwrap());
+    let config = format!(
+        "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
+         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {:?}\ntuning.core_count = 1",
+        port.base_port,
+        genuine.list_rpc_addresses(),
+        forged.list_rpc_addresses(),
+    );
+    std::fs::write(&config_path, config).unwrap();
+    assert_eq!(get_stored_set("archive", &config_path, &mut genuine, &mut forged), set);
 }
 
 #[test]

@@ -1,0 +1,129 @@
+//! The file `checkpoints`, which has the result hash of every 256th height and is never pruned.
+//!
+//! ```text
+//! file   = header, as long as a record || record ...       record n is that of height 256 n
+//! header = magic:8 || version:u32 || zeros || crc:u32
+//! record = result_hash:32 || crc(chain_id, n, result_hash):u32
+//! ```
+//!
+//! A record with a wrong checksum is absent, and peers supply it. So a failed read or write is only logged.
+
+use std::ops::Range;
+
+use mesa_types::{ChainId, Hash};
+
+use crate::checksum::compute_checksum;
+use crate::error::Result;
+use crate::files::{self, Metadata, NamedFile};
+use crate::workers::Shared;
+use crate::{ChainStore, DataDirectory};
+
+/// The number of heights from one checkpoint to the next.
+pub const CHECKPOINT_INTERVAL: u64 = 256;
+/// The checkpoints at the multiples of this height are synced, restored from the history, and shared with peers.
+pub const SHARED_CHECKPOINT_INTERVAL: u64 = 4_096;
+const FILE_NAME: &str = "checkpoints";
+const RECORD_BYTES: usize = 36;
+
+/// Its framed encoding has [`RECORD_BYTES`].
+#[derive(Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct Header([u8; 20]);
+
+impl Metadata for Header {
+    const MAGIC: &'static [u8; 8] = b"MESACKPT";
+}
+
+/// The trusted result hashes that a node keeps apart from their blocks.
+pub struct Checkpoints {
+    /// `None` if it cannot be created, as on a full disk, which the node must still be able to prune.
+    file: Option<NamedFile>,
+    chain_id: ChainId,
+    /// The height and the result hash of the loaded snapshot, whose block the history may lack.
+    base: (u64, Hash),
+}
+
+impl Checkpoints {
+    pub(crate) fn open(directory: &DataDirectory, base: (u64, Hash)) -> Result<Self> {
+        let open_file = || {
+            let (file, mut bytes) =
+                (NamedFile::open_writable(&directory.get_path().join(FILE_NAME))?, [0; RECORD_BYTES]);
+            match file.read_into(&mut bytes, 0).and_then(|()| Header::decode_framed(&bytes, &file.path)) {
+                Err(error) if error.is_damage() => {
+                    file.write_at(&Header::default().encode_framed(), 0)?;
+                    files::sync_parent(&file.path)?;
+                }
+                result => result.map(drop)?,
+            }
+            Ok(file)
+        };
+        let file = match open_file() {
+            Err(error @ crate::StorageError::Version { .. }) => return Err(error),
+            result => result.inspect_err(|error| tracing::warn!(%error, "cannot open the checkpoints")).ok(),
+        };
+        Ok(Self { file, chain_id: directory.get_chain_id(), base })
+    }
+
+    fn encode_record(&self, number: u64, hash: Hash) -> Vec<u8> {
+        files::encode(&(hash, compute_checksum(&files::encode(&(self.chain_id, number, hash)))))
+    }
+
+    /// Returns the result hash at `height`, if that has a checkpoint or is the loaded snapshot's.
+    pub fn find_hash(&self, height: u64) -> Option<Hash> {
+        if height == self.base.0 { Some(self.base.1) } else { self.read_hash(height) }
+    }
+
+    fn read_hash(&self, height: u64) -> Option<Hash> {
+        let (number, mut record) = (find_record_number(height)?, [0; RECORD_BYTES]);
+        self.file.as_ref()?.read_into(&mut record, number * RECORD_BYTES as u64).ok()?;
+        let hash = Hash(*record.first_chunk()?);
+        (self.encode_record(number, hash) == record).then_some(hash)
+    }
+
+    /// Returns the hash at each of `numbers` times [`SHARED_CHECKPOINT_INTERVAL`].
+    pub fn read_hashes(&self, numbers: Range<u64>) -> Vec<Option<Hash>> {
+        numbers.map(|number| self.read_hash(number.checked_mul(SHARED_CHECKPOINT_INTERVAL)?)).collect()
+    }
+
+    /// Stores those of the trusted `hashes` whose heights are multiples of [`CHECKPOINT_INTERVAL`].
+    pub fn store_hashes(&self, hashes: impl IntoIterator<Item = (u64, Hash)>) {
+        let Some(file) = &self.file else { return };
+        let write_record = |needs_sync, (height, hash): (u64, Hash)| {
+            let Some(number) = find_record_number(height) else { return Ok(needs_sync) };
+            file.write_at(&self.encode_record(number, hash), number * RECORD_BYTES as u64)?;
+            Ok(needs_sync || height.is_multiple_of(SHARED_CHECKPOINT_INTERVAL))
+        };
+        let needs_sync = hashes.into_iter().try_fold(false, write_record);
+        if let Err(error) =
+            needs_sync.and_then(|needs_sync| if needs_sync { file.sync_data() } else { Ok(()) })
+        {
+            tracing::warn!(%error, "cannot store a checkpoint");
+        }
+    }
+}
+
+fn find_record_number(height: u64) -> Option<u64> {
+    (height > 0 && height.is_multiple_of(CHECKPOINT_INTERVAL)).then_some(height / CHECKPOINT_INTERVAL)
+}
+
+impl Shared {
+    /// Copies the absent checkpoints from the stored blocks above the highest gap. Earlier builds kept none, and could
+    /// store unlinked blocks below a gap. Call it before the first pruning.
+    pub(crate) fn restore_checkpoints(&self) -> Result<()> {
+        let last_height = self.get_history_height();
+        let first_height = self.history.list_gaps(last_height).last().map_or(1, |gap| gap.end);
+        let heights = (first_height.next_multiple_of(SHARED_CHECKPOINT_INTERVAL)..=last_height)
+            .step_by(SHARED_CHECKPOINT_INTERVAL as usize)
+            .take_while(|_| self.stop.check_signal().is_ok())
+            .filter(|height| self.checkpoints.read_hash(*height).is_none());
+        let read_entry = |height| Some((height, self.history.read_result_hash(height).ok()?));
+        self.checkpoints.store_hashes(heights.filter_map(read_entry));
+        self.stop.check_signal()
+    }
+}
+
+impl ChainStore {
+    /// Returns the checkpoints of the finalized chain.
+    pub fn get_checkpoints(&self) -> &Checkpoints {
+        &self.shared.checkpoints
+    }
+}

@@ -1,0 +1,108 @@
+//! Verifies a peer's blocks, receipts and confirmations against a result hash.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use mesa_crypto::SetHistory;
+use mesa_storage::{BlockSummary, StoredBlock};
+use mesa_types::{Block, BlockResult, Confirmation, Hash, ReceiptList};
+
+use crate::BatchBlock;
+
+/// What a verification does with the receipts of its blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReceiptCheck {
+    /// They must have their result's `receipts_hash`.
+    Verify,
+    /// They are dropped, because the caller computes its own.
+    Omit,
+}
+
+/// Checks that `blocks` are a prefix of `heights` on the chain that `confirmation` confirms. `results` are empty, or
+/// lead from the last block to the confirmed one.
+///
+/// That suffices only for new blocks of the current validator set. Older ones need [`verify_linked_blocks`].
+pub fn verify_batch(
+    sets: &SetHistory,
+    heights: &Range<u64>,
+    blocks: Vec<BatchBlock>,
+    (results, confirmation): (&[BlockResult], &Confirmation),
+    receipt_check: ReceiptCheck,
+) -> anyhow::Result<Vec<StoredBlock>> {
+    let last = blocks.last().context("the batch has no block")?;
+    // The vote's slot selects the set, so a retired one could otherwise confirm any later block.
+    let (slot, confirmed_slot) = (last.summary.header.slot, confirmation.vote.slot);
+    ensure!(
+        slot <= confirmed_slot,
+        "the last block has slot {slot}, expected at most its confirmation's {confirmed_slot}"
+    );
+    if last.confirmation.as_ref() != Some(confirmation) {
+        sets.verify_confirmation(confirmation)?;
+    }
+    let mut result_hash = confirmation.vote.result_hash;
+    for result in results.iter().skip(1).rev() {
+        ensure!(
+            result.compute_hash() == result_hash,
+            "the result of block {} is not confirmed",
+            result.block_id
+        );
+        result_hash = result.parent_result_hash;
+    }
+    verify_linked_blocks(sets, heights, blocks, result_hash, receipt_check)
+}
+
+/// Checks that `blocks` are a prefix of `heights`, that their results are a hash chain that ends with the trusted
+/// `result_hash`, and that every part of them is what their results name.
+pub fn verify_linked_blocks(
+    sets: &SetHistory,
+    heights: &Range<u64>,
+    blocks: Vec<BatchBlock>,
+    mut result_hash: Hash,
+    receipt_check: ReceiptCheck,
+) -> anyhow::Result<Vec<StoredBlock>> {
+    ensure!(
+        (1..=heights.end - heights.start).contains(&(blocks.len() as u64)),
+        "the batch for heights {heights:?} has {} blocks",
+        blocks.len()
+    );
+    for BlockSummary { result, .. } in blocks.iter().rev().map(|block| &block.summary) {
+        let actual = result.compute_hash();
+        ensure!(
+            actual == result_hash,
+            "the result of block {} is {actual}, expected {result_hash}",
+            result.block_id
+        );
+        result_hash = result.parent_result_hash;
+    }
+    let verify_height = |(height, block)| {
+        verify_block(sets, height, block, receipt_check)
+            .with_context(|| format!("the block at height {height} is invalid"))
+    };
+    heights.clone().zip(blocks).map(verify_height).collect()
+}
+
+/// Checks the parts of `block` against its verified result.
+fn verify_block(
+    sets: &SetHistory,
+    height: u64,
+    block: BatchBlock,
+    receipt_check: ReceiptCheck,
+) -> anyhow::Result<StoredBlock> {
+    let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
+    let block = Block::new(&sets.get_latest().get_chain_id(), header, payload.into())?;
+    ensure!((header.height, block.get_id()) == (height, result.block_id), "its result is of another block");
+    if let Some(confirmation) = &confirmation {
+        ensure!(
+            (confirmation.vote.slot, confirmation.vote.result_hash) == (header.slot, result.compute_hash()),
+            "its confirmation names another slot or result"
+        );
+        sets.verify_confirmation(confirmation).context("its confirmation is invalid")?;
+    }
+    if receipt_check == ReceiptCheck::Omit {
+        return Ok(StoredBlock { block, result, receipts: ReceiptList::default(), confirmation });
+    }
+    let receipts = ReceiptList::decode(receipts)?;
+    let (actual, expected) = (mesa_ledger::compute_receipts_hash(&receipts), result.receipts_hash);
+    ensure!(actual == expected, "its receipts have hash {actual}, expected {expected}");
+    Ok(StoredBlock { block, result, receipts, confirmation })
+}

@@ -1,0 +1,39 @@
+//! Fetches snapshots and history from untrusted peers, and accepts only what hashes link to a trusted result
+//! (`docs/storage.md`).
+//!
+//! The crate opens no file or socket, reads no clock, and takes its randomness from a seed.
+//!
+//! - [`SyncEngine`] is the client of the peer [`protocol`]. It installs snapshots, fetches checkpoints and backfills
+//!   history, through the traits of its [`SyncHost`].
+//! - [`ChainVerifier`] follows parent hashes from trusted results, and [`verify_linked_blocks`] checks the blocks.
+//!   An archive uses both with its own transport.
+//! - [`StakeTally`] and [`select_trusted_sets`] decide what over 1/3 of the stake reports.
+#![forbid(unsafe_code)]
+
+mod backfill;
+mod blocks;
+mod chain_verifier;
+mod checkpoints;
+mod client;
+mod engine;
+mod fetcher;
+mod local_chain;
+mod members;
+mod peer_results;
+mod peer_selector;
+pub mod protocol;
+mod snapshot_download;
+#[cfg(test)]
+mod tests;
+mod trust;
+
+pub use backfill::BackfillTarget;
+pub use blocks::{ReceiptCheck, verify_batch, verify_linked_blocks};
+pub use chain_verifier::{ChainVerifier, MAX_RESULT_COUNT, ResultSource, TrustedResult};
+pub use checkpoints::{CheckpointTarget, MAX_CHECKPOINT_COUNT};
+pub use client::{HostStatus, SyncConfig, SyncHost};
+pub use engine::{Input, Output, SyncEngine};
+pub use local_chain::{ChainConflict, LocalChain, check_adjacent_blocks};
+pub use protocol::BatchBlock;
+pub use snapshot_download::SnapshotTarget;
+pub use trust::{StakeTally, get_current_committee, select_trusted_sets};

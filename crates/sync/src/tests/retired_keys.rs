@@ -1,0 +1,56 @@
+//! Peers that have the keys of a retired set, and so can confirm other results for its genuine blocks.
+
+use mesa_types::validator_set::wrap_assets_root;
+
+use super::*;
+
+/// Returns the sets of `chain` with a successor that starts above its blocks, in which the ids have `stakes`.
+pub(super) fn build_changed_sets(chain: &Chain, stakes: &[u64]) -> SetHistory {
+    let set = ValidatorSet { number: 1, ..chain.build_committee(stakes, Slot(100_000)).get_set().clone() };
+    let mut opening = SetOpening::default();
+    opening.commitment.assets.root =
+        wrap_assets_root(&opening.assets_root, &opening.approvals_hash, &set.compute_hash());
+    let mut summary = chain.blocks[0].summary;
+    summary.result.state_hash = opening.commitment.compute_hash();
+    let (results, confirmation) = (vec![summary.result], chain.confirm_block(&summary));
+    let sets = chain.build_sets();
+    sets.append_proof(Arc::new(SetProof { set, opening, results, confirmation })).unwrap();
+    sets
+}
+
+/// Builds the blocks of [`Chain::with_height`] with other receipts from height 5 on.
+fn build_forged_chain(last_height: u64) -> Chain {
+    let mut chain = Chain::with_height(last_height);
+    let mut parent_result_hash = chain.blocks[3].summary.result.compute_hash();
+    for BatchBlock { summary, receipts, .. } in &mut chain.blocks[4..] {
+        let mut forged = ReceiptList::default();
+        forged.push(TransactionId([7; 32]), Code::Applied, 0, &[]);
+        let receipts_hash = mesa_ledger::compute_receipts_hash(&forged);
+        summary.result = BlockResult { parent_result_hash, receipts_hash, ..summary.result };
+        (*receipts, parent_result_hash) = (forged.as_bytes().to_vec(), summary.result.compute_hash());
+    }
+    chain
+}
+
+/// Backfills the heights 2 to 299, and returns those that remain. The target asserts each block's result.
+fn backfill_history(histories: &[Chain]) -> Vec<(u64, u64)> {
+    let target = PartialHistory::new(300, Some(2..300));
+    backfill_from(&target, histories, &build_changed_sets(&target.chain, &[1, 0]), &[])
+}
+
+#[test]
+fn a_backfill_stores_no_result_that_only_retired_keys_have_confirmed() {
+    assert_eq!(backfill_history(&[build_forged_chain(300), Chain::with_height(0)]), [(2, 299)]);
+    assert_eq!(
+        backfill_history(&[build_forged_chain(300), Chain::with_height(300), build_forged_chain(300)]),
+        []
+    );
+}
+
+#[test]
+fn retired_keys_forge_no_history_below_a_block_that_no_holder_has() {
+    assert_eq!(
+        backfill_history(&[Chain::with_gap(300, u64::MAX, 0..300), build_forged_chain(200)]),
+        [(2, 299)]
+    );
+}
