@@ -23,6 +23,8 @@ pub mod salvage;
 mod set_proofs;
 mod snapshot;
 mod state;
+#[cfg(feature = "fault-injection")]
+mod stepped_store;
 mod store;
 mod time_descents;
 mod workers;
@@ -49,4 +51,6 @@ pub use snapshot::file::{Snapshot, SnapshotHeader};
 pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;
+#[cfg(feature = "fault-injection")]
+pub use stepped_store::SteppedStore;
 pub use store::ChainStore;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use crossbeam_channel::{Sender, bounded};
+use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_types::{BlockId, Confirmation, ExecutedBlock};
 use parking_lot::Mutex;
 
@@ -15,6 +15,7 @@ use crate::error::{IoContext, Result, StorageError};
 use crate::history::History;
 use crate::history::block_file::BlockParts;
 use crate::history::scrub::Scrub;
+use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
@@ -31,6 +32,13 @@ const QUEUE_BLOCKS: usize = 256;
 struct Queues {
     state: Sender<Task>,
     history: Sender<Task>,
+}
+
+/// The inputs of the snapshot thread and the maintenance thread.
+pub(crate) struct BackgroundQueues {
+    pub captures: Receiver<SnapshotCapture>,
+    pub history: Sender<Task>,
+    pub maintenance_requests: Receiver<()>,
 }
 
 /// The confirmed and finalized state, the recent blocks and the history. One thread writes; any number read.
@@ -51,6 +59,31 @@ impl ChainStore {
         config: StoreConfig,
         hooks: StoreHooks,
     ) -> Result<Arc<Self>> {
+        let (first_height, write_rate) = (snapshot.header.height + 1, config.snapshot_bytes_per_second);
+        let (store, BackgroundQueues { captures, history, maintenance_requests }) =
+            Self::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
+        store.spawn_thread("storage-copy", move |shared| {
+            shared.run_snapshot_thread(captures, history, first_height, write_rate)
+        })?;
+        store.spawn_thread("storage-prune", move |shared| {
+            shared.run_maintenance_thread(maintenance_requests)
+        })?;
+        store.spawn_thread("storage-times", |shared| shared.time_descents.run_scans(shared))?;
+        if store.shared.history.config.scrub_bytes_per_second > 0 {
+            store.spawn_thread("storage-scrub", |shared| Scrub::new(shared).run_passes())?;
+        }
+        Ok(Arc::new(store))
+    }
+
+    /// Opens the store with only the two threads that consume finalized blocks.
+    pub(crate) fn start_block_threads(
+        directory: &DataDirectory,
+        log: LogReader,
+        snapshot: Snapshot,
+        sidecar: Option<&SnapshotSidecar>,
+        config: StoreConfig,
+        hooks: StoreHooks,
+    ) -> Result<(Self, BackgroundQueues)> {
         let Snapshot { header, tables } = snapshot;
         directory.check_chain_id(&directory.get_snapshot_path(header.height), header.chain_id)?;
         let (timestamp_ms, rules_version) = sidecar
@@ -102,27 +135,16 @@ impl ChainStore {
             threads: Mutex::default(),
         };
         let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
-        let write_rate = config.snapshot_bytes_per_second;
         store.spawn_thread("storage-state", move |shared| {
             shared.run_state_thread(state_queue, schedule, capture_sender);
             Ok(())
-        })?;
-        store.spawn_thread("storage-copy", move |shared| {
-            shared.run_snapshot_thread(captures, history, header.height + 1, write_rate)
         })?;
         store.spawn_thread("storage-history", move |shared| {
             shared.run_history_thread(history_queue, config.empty_confirmation_interval);
             Ok(())
         })?;
-        store.spawn_thread("storage-prune", move |shared| {
-            shared.run_maintenance_thread(maintenance_requests)
-        })?;
-        store.spawn_thread("storage-times", |shared| shared.time_descents.run_scans(shared))?;
-        if config.scrub_bytes_per_second > 0 {
-            store.spawn_thread("storage-scrub", |shared| Scrub::run_passes(shared))?;
-        }
         store.shared.history.request_maintenance();
-        Ok(Arc::new(store))
+        Ok((store, BackgroundQueues { captures, history, maintenance_requests }))
     }
 
     fn spawn_thread(
@@ -210,12 +232,16 @@ impl ChainStore {
         Ok(())
     }
 
-    /// Waits until the finalized blocks are applied to the base state and are durable in the history.
-    pub fn flush(&self) -> Result<()> {
+    pub(crate) fn wait_for_block_threads(&self) {
         if let Some(queues) = self.queues.lock().as_ref() {
             wait_for_queue(&queues.state);
             wait_for_queue(&queues.history);
         }
+    }
+
+    /// Waits until the finalized blocks are applied to the base state and are durable in the history.
+    pub fn flush(&self) -> Result<()> {
+        self.wait_for_block_threads();
         self.shared.stop.check_signal()?;
         self.shared
             .history

@@ -166,7 +166,7 @@ impl Shared {
         });
     }
 
-    pub fn run_maintenance_thread(&self, requests: Receiver<()>) -> Result<()> {
+    pub fn run_maintenance_thread(&self, requests: impl IntoIterator<Item = ()>) -> Result<()> {
         self.restore_checkpoints()?;
         let mut next_compaction_sequence = 0;
         for () in requests {
@@ -184,7 +184,7 @@ impl Shared {
 
     pub fn run_snapshot_thread(
         &self,
-        captures: Receiver<SnapshotCapture>,
+        captures: impl IntoIterator<Item = SnapshotCapture>,
         history_queue: Sender<Task>,
         mut next_unverified_height: u64,
         bytes_per_second: u64,

@@ -90,7 +90,7 @@ struct Context {
 
 pub(crate) struct History {
     context: Arc<Context>,
-    config: StoreConfig,
+    pub config: StoreConfig,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
     retention: RetentionHeights,

@@ -67,11 +67,11 @@ pub(crate) struct Scrub<'a> {
 }
 
 impl<'a> Scrub<'a> {
-    /// Continues the pass that a restart interrupted, or starts one, and returns when the store stops.
-    pub fn run_passes(shared: &'a Shared) -> Result<()> {
+    /// Continues the pass that a restart interrupted, or starts one.
+    pub fn new(shared: &'a Shared) -> Self {
         let (history, now) = (&shared.history, Instant::now());
         let next_height = history.scrub_record.lock().next_height;
-        let mut scrub = Self {
+        Self {
             shared,
             remaining_heights: Some(next_height..history.get_end_height()),
             next_pass_time: now + history.config.scrub_interval,
@@ -79,9 +79,14 @@ impl<'a> Scrub<'a> {
             next_read_time: now,
             schedule: PassSchedule::new(history),
             snapshot_heights: Vec::new(),
-        };
+        }
+    }
+
+    /// Returns when the store stops.
+    pub fn run_passes(mut self) -> Result<()> {
+        let shared = self.shared;
         loop {
-            let result = scrub.run_step();
+            let result = self.run_step();
             shared.stop.check_signal()?;
             match result {
                 Err(error @ StorageError::Deleted { .. }) => return Err(error),
@@ -94,7 +99,7 @@ impl<'a> Scrub<'a> {
         }
     }
 
-    fn run_step(&mut self) -> Result<()> {
+    pub fn run_step(&mut self) -> Result<()> {
         let (history, now) = (&self.shared.history, Instant::now());
         let wrong_receipts_height = history.context.wrong_receipts_height.lock().take();
         if let Some(height) = wrong_receipts_height {

@@ -7,6 +7,7 @@ mod fixture;
 mod history;
 mod retention;
 mod serving;
+mod simulation;
 mod snapshots;
 mod state;
 mod state_sync;

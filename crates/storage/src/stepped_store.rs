@@ -1,0 +1,60 @@
+//! A store whose background work runs when the caller says, so that a seed decides the order of all I/O.
+
+use mesa_types::BlockId;
+
+use crate::error::Result;
+use crate::history::scrub::Scrub;
+use crate::store::BackgroundQueues;
+use crate::{ChainStore, DataDirectory, LogReader, Snapshot, SnapshotSidecar, StoreConfig, StoreHooks};
+
+/// A [`ChainStore`] that does no I/O between calls.
+pub struct SteppedStore {
+    /// Dropped first, because the history thread ends only once its queue has no sender.
+    queues: BackgroundQueues,
+    /// The store. Finalize its blocks with [`Self::finalize_block`].
+    pub store: ChainStore,
+}
+
+impl SteppedStore {
+    /// See [`ChainStore::open`].
+    pub fn open(
+        directory: &DataDirectory,
+        log: LogReader,
+        snapshot: Snapshot,
+        sidecar: Option<&SnapshotSidecar>,
+        config: StoreConfig,
+        hooks: StoreHooks,
+    ) -> Result<Self> {
+        let (store, queues) =
+            ChainStore::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
+        Ok(Self { queues, store })
+    }
+
+    /// Finalizes a block, and waits until the state and the history have it. The history is not durable yet.
+    pub fn finalize_block(&self, block_id: &BlockId) -> Result<()> {
+        self.store.finalize_block(block_id)?;
+        self.store.wait_for_block_threads();
+        self.store.shared.stop.check_signal()
+    }
+
+    /// Writes, verifies and publishes the snapshot that has started, if there is one.
+    pub fn finish_snapshot(&self) -> Result<()> {
+        let BackgroundQueues { captures, history, .. } = &self.queues;
+        self.store.shared.run_snapshot_thread(captures.try_recv(), history.clone(), 1, u64::MAX)
+    }
+
+    /// Prunes, merges and rebuilds runs and compacts the log, if the store has requested that.
+    pub fn run_maintenance(&self) -> Result<()> {
+        self.store.shared.run_maintenance_thread(self.queues.maintenance_requests.try_recv())
+    }
+
+    /// Runs the scrub until `pass_count` passes have ended. The second one verifies the snapshots' content.
+    pub fn run_scrub(&self, pass_count: u64) -> Result<()> {
+        let (mut scrub, first_count) =
+            (Scrub::new(&self.store.shared), self.store.get_health().scrub_pass_count);
+        while self.store.get_health().scrub_pass_count < first_count + pass_count {
+            scrub.run_step()?;
+        }
+        Ok(())
+    }
+}

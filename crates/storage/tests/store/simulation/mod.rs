@@ -1,0 +1,215 @@
+//! Runs the log and the store on a simulated file system, through crashes, I/O errors and damage that a seed selects.
+
+mod checks;
+mod process;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use mesa_storage::*;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+
+use self::process::Process;
+use crate::chain_model::*;
+
+const LAST_HEIGHT: u64 = 400;
+/// Each round scrubs, backfills every listed range, and runs the maintenance.
+const MAX_REPAIR_ROUNDS: usize = 100;
+
+static MODEL: LazyLock<ChainModel> =
+    LazyLock::new(|| ChainModel::with_rules_version(4, 300, 6).with_idle_blocks(LAST_HEIGHT - 300));
+
+/// One node's disk, and what the node may have lost of it.
+struct Simulation {
+    random: StdRng,
+    file_system: SimulatedFileSystem,
+    config: StoreConfig,
+    /// The numbers of the last safety state that was reported as durable, and of the last one that was appended.
+    durable_state: u64,
+    appended_state: u64,
+    /// The heights of the proposals that were reported as durable.
+    logged_heights: BTreeSet<u64>,
+    /// The heights that a snapshot of a peer has skipped, until the history is complete again.
+    skipped_heights: BTreeSet<u64>,
+    /// The highest height that any retention so far, and the archive, have allowed to be pruned.
+    prunable_height: u64,
+    archived_height: u64,
+    /// The highest height that any process has given to the history.
+    stored_height: u64,
+    has_damaged_history: bool,
+    /// A snapshot's damage counts, because an older one may need a pruned segment.
+    has_damaged_log: bool,
+    steps: Vec<String>,
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let config = StoreConfig {
+            snapshot_interval_blocks: random.random_range(5..80),
+            index_memory_entries: random.random_range(50..2000),
+            empty_confirmation_interval: random.random_range(1..40),
+            min_compaction_bytes: if random.random() { 0 } else { u64::MAX },
+            prunes_only_archived: random.random(),
+            scrub_bytes_per_second: u64::MAX,
+            scrub_interval: Duration::ZERO,
+            ..build_config()
+        };
+        Self {
+            random,
+            file_system: SimulatedFileSystem::new(seed),
+            config,
+            durable_state: 0,
+            appended_state: 0,
+            logged_heights: BTreeSet::new(),
+            skipped_heights: BTreeSet::new(),
+            prunable_height: 0,
+            archived_height: 0,
+            stored_height: 0,
+            has_damaged_history: false,
+            has_damaged_log: false,
+            steps: Vec::new(),
+        }
+    }
+
+    fn open_directory(&self) -> Result<DataDirectory> {
+        DataDirectory::open(&self.file_system.get_root().join("data"), CHAIN_ID)
+    }
+
+    /// Call it before anything that may prune.
+    fn update_prunable_height(&mut self) {
+        let height =
+            self.stored_height.saturating_sub(self.config.history_retention_blocks.unwrap_or(u64::MAX));
+        let max_height = if self.config.prunes_only_archived { self.archived_height } else { u64::MAX };
+        self.prunable_height = self.prunable_height.max(height.min(max_height));
+    }
+
+    fn run_scenario(&mut self) {
+        BlockLog::initialize(&self.open_directory().unwrap()).unwrap();
+        let damage_probability = *[0.0, 0.0, 0.1, 0.4].choose(&mut self.random).unwrap();
+        for _ in 0..self.random.random_range(1..20) {
+            if self.random.random_ratio(1, 3) {
+                self.config.history_retention_blocks =
+                    self.random.random_ratio(2, 3).then(|| self.random.random_range(8..120));
+            }
+            self.run_process();
+            if self.random.random() {
+                self.cut_power();
+            }
+            while self.random.random_bool(damage_probability) {
+                self.damage_file();
+            }
+        }
+        self.check_repair().expect("no fault is injected");
+    }
+
+    /// Runs a process until it is killed, or an injected fault ends it.
+    fn run_process(&mut self) {
+        use DiskFault::*;
+        let fault = *[None, Some(Crash), Some(Crash), Some(NoSpace), Some(FailedWrite), Some(FailedSync)]
+            .choose(&mut self.random)
+            .unwrap();
+        if let Some(fault) = fault {
+            let max_count = *[30, 150, 600].choose(&mut self.random).unwrap();
+            self.file_system.schedule_fault(fault, self.random.random_range(0..max_count));
+        }
+        let step_count = self.random.random_range(0..30);
+        let result = Process::start(self)
+            .and_then(|mut process| (0..step_count).try_for_each(|_| process.run_random_step()));
+        self.steps.push(format!("exit with fault {fault:?}: {result:?}"));
+        assert!(
+            matches!(
+                (&result, fault),
+                (Ok(()) | Err(StorageError::Closed), _) | (Err(StorageError::Io { .. }), Some(_))
+            ),
+            "{result:?}"
+        );
+        self.file_system.clear_fault();
+    }
+
+    fn cut_power(&mut self) {
+        self.steps.push("power loss".into());
+        self.file_system.cut_power();
+    }
+
+    fn damage_file(&mut self) {
+        let path = self.file_system.list_files().choose(&mut self.random).unwrap().clone();
+        let Some(last_offset) = self.file_system.read_file(&path).iter().rposition(|byte| *byte != 0) else {
+            return;
+        };
+        let (offset, is_unreadable) =
+            (self.random.random_range(0..=last_offset as u64), self.random.random());
+        match is_unreadable {
+            true => self.file_system.add_unreadable_block(&path, offset),
+            false => self.file_system.flip_bits(&path, offset, 1 << self.random.random_range(0..8)),
+        }
+        self.steps.push(format!("damage {} at {offset}, is_unreadable = {is_unreadable}", path.display()));
+        match path.iter().any(|name| name == "log" || name == "snapshots") {
+            true => self.has_damaged_log = true,
+            false => self.has_damaged_history = true,
+        }
+    }
+
+    /// Without further faults, the repair ends with all retained blocks, and a power loss keeps them.
+    fn check_repair(&mut self) -> Result<()> {
+        let mut process = Process::start(self)?;
+        process.advance_to(LAST_HEIGHT)?;
+        for round in 0.. {
+            process.stepped.run_scrub(2)?;
+            let health = process.stepped.store.get_health();
+            if health.is_complete() {
+                break;
+            }
+            assert!(round < MAX_REPAIR_ROUNDS, "the repair does not end: {health:?}");
+            for heights in process.stepped.store.list_backfill_heights() {
+                process.backfill_heights(heights)?;
+            }
+            process.run_maintenance()?;
+        }
+        process.check_retained_history();
+        drop(process);
+        self.cut_power();
+        // A damaged log does not replay the blocks that the history has not synced, so peers supply them again.
+        let mut process = Process::start(self)?;
+        process.advance_to(LAST_HEIGHT)?;
+        process.check_retained_history();
+        Ok(())
+    }
+}
+
+/// Returns the hash of the seed's I/O, or prints its steps if it fails.
+fn run_seed(seed: u64) -> Option<u64> {
+    let mut simulation = Simulation::new(seed);
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulation.run_scenario()));
+    if let Err(payload) = &result {
+        let message = payload.downcast_ref::<String>().map_or("", String::as_str);
+        eprintln!("seed {seed} failed: {message}\n    {}", simulation.steps.join("\n    "));
+    }
+    result.ok().map(|()| simulation.file_system.get_trace_hash())
+}
+
+/// `MESA_STORAGE_SEEDS=START..END` selects other seeds.
+fn read_seed_range() -> Range<u64> {
+    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..300 };
+    let (start, end) = text.split_once("..").expect("MESA_STORAGE_SEEDS has the form START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_lose_nothing_durable_and_the_repair_ends() {
+    let failed_seeds: Vec<u64> =
+        read_seed_range().into_par_iter().filter(|seed| run_seed(*seed).is_none()).collect();
+    assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
+}
+
+#[test]
+fn a_seed_repeats_its_io() {
+    let hashes = Vec::from_iter((0..8).map(|seed| run_seed(seed).unwrap()));
+    assert_eq!(hashes, Vec::from_iter((0..8).map(|seed| run_seed(seed).unwrap())));
+    assert_eq!(BTreeSet::from_iter(&hashes).len(), hashes.len());
+}
