@@ -113,6 +113,11 @@ impl FileHandle for File {
         Ok(())
     }
 
+    fn evict_clean_pages(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     fn get_descriptor(&self) -> Option<&File> {
         Some(self)
     }

@@ -55,6 +55,8 @@ pub(crate) trait FileHandle: Debug + Send + Sync {
     fn get_status(&self) -> io::Result<FileStatus>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
+    /// Asks that later reads come from the device, except for the pages that the next sync will write.
+    fn evict_clean_pages(&self);
     /// Frees the disk blocks of the aligned `ranges` durably, if the file system can. They then read as zeros.
     fn free_ranges(&self, ranges: &[Range<u64>]) -> io::Result<()>;
     /// Returns the descriptor, for locks and for calls that affect only performance. A simulated file has none.

@@ -118,7 +118,8 @@ impl BlockFiles {
     }
 
     pub fn sync_rows(&self) -> Result<()> {
-        self.rows.sync_data()
+        // The kernel keeps the pages of a failed sync readable, so the next process would trust a repair that is not durable.
+        self.rows.sync_data().inspect_err(|_| self.rows.file.evict_clean_pages())
     }
 
     /// Returns the logged proposal of `block`, and whether it ends with the payload.

@@ -246,6 +246,10 @@ impl FileHandle for SimulatedFile {
         self.sync_data()
     }
 
+    fn evict_clean_pages(&self) {
+        self.lock_inode().evict_clean_pages();
+    }
+
     fn get_descriptor(&self) -> Option<&File> {
         None
     }

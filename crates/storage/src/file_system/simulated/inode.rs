@@ -75,6 +75,14 @@ impl Inode {
         self.write_back(|| true);
     }
 
+    pub fn evict_clean_pages(&mut self) {
+        for (offset, byte) in self.cached_bytes.iter_mut().enumerate() {
+            if !self.dirty_sectors.contains(&(offset / SECTOR_BYTES)) {
+                *byte = self.durable_bytes.get(offset).copied().unwrap_or(0);
+            }
+        }
+    }
+
     /// Keeps the old or the new length, and none, some or all of the dirty sectors.
     pub fn cut_power(&mut self, random: &mut StdRng) {
         if random.random() {
@@ -83,5 +91,6 @@ impl Inode {
         let probability = [0.0, 0.5, 1.0][random.random_range(0..3)];
         self.write_back(|| random.random_bool(probability));
         self.cached_bytes.clone_from(&self.durable_bytes);
+        self.unreadable_blocks.retain(|block| block * ALIGNMENT < self.durable_bytes.len());
     }
 }
