@@ -188,6 +188,7 @@ async def test_altered_proofs_are_refused(tmp_path: Path, scheme: str) -> None:
             ).value
     committee, block = Committee(client.genesis.genesis), proof.block
     slot = verify_account_proof(committee, BOB_EUR, proof, "confirmed").context.slot
+    assert block.confirmation
     # The vote's slot, its root, the signer bitmap and the scheme.
     altered_blocks = [
         replace(block, confirmation=flip_bit(block.confirmation, index)) for index in (0, 110, 140, 141)
@@ -195,6 +196,7 @@ async def test_altered_proofs_are_refused(tmp_path: Path, scheme: str) -> None:
     altered_blocks += [
         replace(block, confirmation=block.confirmation[:146] + bytes(len(block.confirmation) - 146)),
         replace(block, confirmation=block.confirmation[:-1]),
+        replace(block, confirmation=None),
         replace(block, header=flip_bit(block.header, 1)),
         replace(block, results=flip_bit(block.results, 4)),
         replace(block, results=b""),

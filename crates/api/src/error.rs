@@ -73,6 +73,8 @@ define_error_codes! {
     LimitExceeded = 3001,
     /// The client read too slowly, and the server closes the connection.
     SlowConsumer = 3002,
+    /// The chain has ended, and `actual` is the chain id of its successor.
+    ChainEnded = 3003,
 }
 
 const RETRYABLE_NUMBERS: std::ops::Range<i32> = 2000..3000;

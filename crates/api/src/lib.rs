@@ -34,6 +34,7 @@ mod proofs;
 mod signed_height;
 mod state;
 mod status;
+mod succession;
 mod transactions;
 
 pub use address::{AddressError, InheritedAddresses, WalletAddress, WalletName, parse_predecessor};
@@ -50,6 +51,7 @@ pub use proofs::*;
 pub use signed_height::*;
 pub use state::*;
 pub use status::*;
+pub use succession::*;
 pub use transactions::*;
 
 /// The address on which the first validator of a local cluster serves the API.

@@ -119,6 +119,9 @@ define_methods! {
         pub commitment: Commitment,
         /// Reports the blocks above this height. The default is the latest height.
         pub after_height: Option<u64>,
+        /// The chain that `afterHeight` belongs to. A successor chain requires it for a height above 0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub after_chain_id: Option<mesa_types::ChainId>,
     } -> ();
 
     /// Ends a subscription and returns whether it existed. WebSocket only.

@@ -3,9 +3,7 @@
 use mesa_types::catalog::CatalogOpening;
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::merkle::MerklePath;
-use mesa_types::{
-    AccountId, BlockHeader, BlockResult, Confirmation, Hash, PublicKey, Slot, ValidatorId, ValidatorSet,
-};
+use mesa_types::{AccountId, BlockHeader, BlockResult, Hash, PublicKey, Slot, ValidatorId, ValidatorSet};
 
 use crate::encoding::{Base64, Canonical, Decimal};
 
@@ -19,9 +17,9 @@ define_objects! {
         /// `confirmation` names: a `u32` count, then 128 bytes each.
         #[serde(with = "Canonical")]
         pub results: Vec<BlockResult>,
-        /// The quorum's vote.
-        #[serde(with = "Canonical")]
-        pub confirmation: Confirmation,
+        /// The quorum's vote. It is null if `results` ends with the last block of an ended chain, whose result hash
+        /// is in the successor's genesis.
+        pub confirmation: Option<crate::EncodedConfirmation>,
     }
 
     /// An account record with its inclusion proof.

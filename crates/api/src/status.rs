@@ -13,6 +13,9 @@ define_objects! {
         /// Whether this node is an archive. The fields about consensus and peers are then zero or empty.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub is_archive: bool,
+        /// On the archive of an ended chain, the chain that continues it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub successor_chain_id: Option<ChainId>,
         /// The software version.
         pub version: String,
         /// The node's health. It is null in the answer of an earlier release.
@@ -244,6 +247,9 @@ define_objects! {
         /// The lowest fee, in minor units of asset 0.
         #[serde(with = "Decimal")]
         pub min_fee: u64,
+        /// Present on the archive of a chain that a disaster recovery has ended.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub end: Option<Box<crate::ChainEnd>>,
     }
 }
 

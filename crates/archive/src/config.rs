@@ -17,6 +17,9 @@ pub struct ArchiveConfig {
     pub genesis_file: PathBuf,
     /// The network's `genesis.snapshot`.
     pub genesis_snapshot_file: PathBuf,
+    /// The `genesis.json` of the chain that replaced this one. The archive then ends at the block that it names, and
+    /// ignores `validator_addresses` and `trusted_set`.
+    pub successor_genesis_file: Option<PathBuf>,
     /// Holds the block log, snapshots, history and incident bundles.
     pub data_directory: PathBuf,
     /// Where clients connect.
@@ -24,6 +27,7 @@ pub struct ArchiveConfig {
     /// Where metrics and health checks are served, if anywhere.
     pub monitoring_listen: Option<SocketAddr>,
     /// Each validator's RPC address by validator id, or an empty string for one that offers none.
+    #[serde(default)]
     pub validator_addresses: Vec<String>,
     /// The RPC addresses of further sources of blocks, such as other archives.
     #[serde(default)]
@@ -46,6 +50,8 @@ impl ArchiveConfig {
             Self::parse_text(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [&mut config.genesis_file, &mut config.genesis_snapshot_file, &mut config.data_directory]
+            .into_iter()
+            .chain(&mut config.successor_genesis_file)
         {
             *field = directory.join(&field);
         }
@@ -65,7 +71,10 @@ impl ArchiveConfig {
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let mut config: Self = toml::from_str(text)?;
+        if config.successor_genesis_file.is_some() {
+            (config.validator_addresses, config.trusted_set) = Default::default();
+        }
         config.tuning.rpc.check_values().map_err(|cause| anyhow!("in [tuning.rpc], {cause}"))?;
         ensure!(
             config.tuning.history_retention_blocks.is_none() && config.tuning.archive_addresses.is_empty(),

@@ -23,13 +23,14 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    /// Starts at the newest undamaged snapshot, or at the genesis.
+    /// Starts at the newest undamaged snapshot up to `max_height`, or at the genesis.
     pub fn start(
         settings: &NodeSettings<'_>,
         directory: &DataDirectory,
+        max_height: u64,
     ) -> anyhow::Result<(Self, Snapshot, Option<StoredSnapshot>)> {
         let ((execution, snapshot), stored) =
-            load_newest_snapshot(settings, directory, |snapshot, snapshot_path| {
+            load_newest_snapshot(settings, directory, max_height, |snapshot, snapshot_path| {
                 let config = GuardConfig {
                     uses_library_verifier: true,
                     strategy: settings.tuning.execution_strategy,
@@ -114,7 +115,7 @@ mod tests {
             stagger_index: 0,
         };
         let directory = DataDirectory::open(settings.data_directory, genesis.compute_chain_id()).unwrap();
-        let checker = Execution::start(&settings, &directory).unwrap().0.guard.get_checker();
+        let checker = Execution::start(&settings, &directory, u64::MAX).unwrap().0.guard.get_checker();
         // The text includes the address of the verifying function.
         assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
         let sets = StoredSets::open(&genesis, settings.data_directory).unwrap();

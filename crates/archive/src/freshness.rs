@@ -36,6 +36,8 @@ pub(crate) struct Freshness {
     confirmed_slot: AtomicU64,
     stall_timeout: Duration,
     halt_reason: OnceLock<String>,
+    /// Set once the store has finalized the last block of an ended chain, which is then current forever.
+    pub chain_end: OnceLock<mesa_api::ChainEnd>,
     /// When the latest block was published, or the start.
     progress_time: Mutex<Instant>,
     /// Changes when the store advances.
@@ -79,6 +81,7 @@ impl Freshness {
             confirmed_slot: AtomicU64::new(0),
             stall_timeout,
             halt_reason: OnceLock::new(),
+            chain_end: OnceLock::new(),
             progress_time: Mutex::new(Instant::now()),
             publications: watch::Sender::new(()),
             confirmed_reports: watch::Sender::new(vec![None; address_count]),
@@ -136,7 +139,7 @@ impl Freshness {
 
     /// Whether the confirmed chain was current within the stall timeout.
     pub fn is_current(&self) -> bool {
-        self.shows_current_chain(&self.confirmed_reports.borrow())
+        self.chain_end.get().is_some() || self.shows_current_chain(&self.confirmed_reports.borrow())
     }
 
     fn shows_current_chain(&self, reports: &ReportTimes) -> bool {
@@ -172,7 +175,9 @@ impl Freshness {
     pub async fn wait_for_barrier(&self) {
         let (start_time, mut reports) = (Instant::now(), self.finalized_reports.subscribe());
         self.barrier_time.send_modify(|time| *time = start_time.max(*time));
-        let has_passed = |reports: &ReportTimes| self.has_reports(reports, |time| time > start_time);
+        let has_passed = |reports: &ReportTimes| {
+            self.chain_end.get().is_some() || self.has_reports(reports, |time| time > start_time)
+        };
         reports.wait_for(has_passed).await.expect("self owns the sender");
         self.passed_barrier_count.fetch_add(1, Ordering::SeqCst);
     }

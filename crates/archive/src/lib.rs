@@ -19,6 +19,7 @@ mod freshness;
 mod monitor;
 mod node;
 mod publisher;
+mod sealed;
 mod sets;
 mod sources;
 mod startup;

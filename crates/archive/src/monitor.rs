@@ -26,6 +26,9 @@ impl ArchiveMonitor {
 pub(crate) fn get_archive_condition(node: &ArchiveNode) -> Condition {
     let (state, reason) = match node.freshness.get_halt_reason() {
         Some(reason) => (NodeState::Halted, reason.as_str()),
+        None if node.freshness.chain_end.get().is_some() => {
+            (NodeState::Ready, "serving a chain that has ended")
+        }
         None if node.freshness.is_current() => (NodeState::Ready, "following the chain and serving reads"),
         None => (NodeState::CatchingUp, "behind the validators, or at most 1/3 of their stake answers"),
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::{DiskStatus, NodeStatus};
+use mesa_api::{ChainEnd, DiskStatus, NodeStatus};
 use mesa_guard::Guard;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
@@ -27,7 +27,10 @@ pub(crate) struct ArchiveNode {
 
 impl Node for ArchiveNode {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        vec![Err(Refusal::ReadOnly); transactions.len()]
+        let refusal = self
+            .get_chain_end()
+            .map_or(Refusal::ReadOnly, |end| Refusal::ChainEnded { successor: end.successor_chain_id });
+        vec![Err(refusal); transactions.len()]
     }
 
     fn find_pending(&self, _id: &TransactionId) -> Option<PendingStatus> {
@@ -65,10 +68,15 @@ impl Node for ArchiveNode {
         self.freshness.sets.list_proofs(first_number)
     }
 
+    fn get_chain_end(&self) -> Option<&ChainEnd> {
+        self.freshness.chain_end.get()
+    }
+
     fn get_status(&self) -> NodeStatus {
         let (guard, halt_reason) = (self.guard.get_status(), self.freshness.get_halt_reason().cloned());
         NodeStatus {
             is_archive: true,
+            successor_chain_id: self.get_chain_end().map(|end| end.successor_chain_id),
             disk: *self.disk.lock(),
             halt_reason,
             current_slot: self.store.get_position(ReadLevel::Confirmed).slot,

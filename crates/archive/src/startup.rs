@@ -19,6 +19,7 @@ use crate::freshness::{Freshness, check_validator_addresses};
 use crate::monitor::ArchiveMonitor;
 use crate::node::ArchiveNode;
 use crate::publisher::Publisher;
+use crate::sealed::{Replay, Seal};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
 
@@ -30,11 +31,16 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let genesis = read_genesis(&config.genesis_file)?;
     let chain_id = genesis.compute_chain_id();
     tracing::info!(%chain_id, core_count, "starting an archive");
+    let seal =
+        config.successor_genesis_file.as_ref().map(|path| Seal::read_file(path, chain_id)).transpose()?;
+    let max_height = seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height);
     let settings = config.get_settings(&genesis);
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
     let sets = Arc::new(StoredSets::open(&genesis, &config.data_directory)?);
     sets.wait_for_trusted_set(config)?;
-    check_validator_addresses(&config.validator_addresses, sets.history.get_latest().get_stakes())?;
+    if seal.is_none() {
+        check_validator_addresses(&config.validator_addresses, sets.history.get_latest().get_stakes())?;
+    }
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();
     let rpc_config = build_rpc_config(&settings);
@@ -43,11 +49,12 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
         config.validator_addresses.len(),
         rpc_config.stall_timeout,
     ));
-    if let Some(reason) = read_conflict(&config.data_directory)? {
+    if let Some(reason) = read_conflict(&config.data_directory)?.filter(|_| seal.is_none()) {
         freshness.record_halt(reason);
     }
 
-    let (execution, snapshot, stored) = Execution::start(&settings, &directory)?;
+    let (execution, snapshot, stored) = Execution::start(&settings, &directory, max_height)?;
+    let base_result = snapshot.header.get_result();
     let (log, records) = open_log(&directory, snapshot.header.height)?;
     tracing::info!(
         height = snapshot.header.height,
@@ -102,7 +109,7 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let counted_freshness = freshness.clone();
     let count_barriers = Box::new(move || counted_freshness.count_passed_barriers());
     served_check.start_checker(&settings, (server.clone(), handle.clone()), count_barriers, &supervisor)?;
-    runtime.spawn(server.clone().serve_connections(listener));
+    let serve_clients = server.clone().serve_connections(listener);
     freshness.start_polling(chain_id, &config.validator_addresses, &store, &handle);
 
     let [sources, repair_sources] = [ReceiptCheck::Omit, ReceiptCheck::Verify]
@@ -110,21 +117,37 @@ pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
     let repair_freshness = freshness.clone();
-    let follower = Follower {
-        data_directory: config.data_directory.clone(),
-        log,
-        sources,
-        freshness,
-        runtime: handle.clone(),
-        tip,
-        blocks: block_sender,
-    };
     let publisher = Publisher { node, server, served_check, blocks, execution };
-    let history = store.get_history_reader();
-    supervisor.spawn_thread("follower", move || {
-        follower.follow_chain(read_blocks(chain_id, records, history, tip.height + 1))
-    })?;
-    supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
+    let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), tip.height + 1);
+    if let Some(seal) = seal {
+        let (replay, handle) = (
+            Replay {
+                height: tip.height,
+                result: base_result,
+                blocks: block_sender,
+                log,
+                sources,
+                runtime: handle.clone(),
+            },
+            handle.clone(),
+        );
+        supervisor.spawn_thread("follower", move || {
+            seal.finalize_chain(replay, logged_blocks, publisher).map(|()| drop(handle.spawn(serve_clients)))
+        })?;
+    } else {
+        handle.spawn(serve_clients);
+        let follower = Follower {
+            data_directory: config.data_directory.clone(),
+            log,
+            sources,
+            freshness,
+            runtime: handle.clone(),
+            tip,
+            blocks: block_sender,
+        };
+        supervisor.spawn_thread("follower", move || follower.follow_chain(logged_blocks))?;
+        supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
+    }
     supervisor
         .spawn_thread("repair", move || repair_history(&store, &repair_freshness, repair_sources, &handle))?;
     tracing::info!(rpc = %config.rpc_listen, "started");

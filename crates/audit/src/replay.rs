@@ -85,6 +85,8 @@ pub struct Replay {
     /// The highest validator set that `genesis` knows.
     set_number: u32,
     feed: Option<Arc<Feed>>,
+    /// The height and the result hash of the last block of an ended chain.
+    last_result: Option<(u64, Hash)>,
     /// The last finalized block or the snapshot's, and every block after it.
     recent_heads: VecDeque<Head>,
 }
@@ -118,8 +120,14 @@ impl Replay {
             rules_version: 0,
             set_number: 0,
             feed: None,
+            last_result: None,
             recent_heads: [head].into(),
         })
+    }
+
+    /// Trusts the `result_hash` at `height` from a successor's genesis. It verifies the blocks without a confirmation.
+    pub fn set_last_result(&mut self, height: u64, result_hash: Hash) {
+        self.last_result = Some((height, result_hash));
     }
 
     /// Verifies the confirmations from the start of the trusted `set` with it.
@@ -190,6 +198,12 @@ impl Replay {
             if let Some(vote) = vote.map_err(|error| build_finding(error.to_string()))? {
                 self.accept_vote(&vote).map_err(build_finding)?;
             }
+            if let Some((_, expected)) = self.last_result.filter(|last| last.0 == height) {
+                let actual = self.auditor.get_head().compute_result_hash();
+                compare_hashes("the last result_hash", &actual, &expected).map_err(build_finding)?;
+                self.report.finalized_height = Some(height);
+                self.mark_head_verified();
+            }
         }
         self.update_answer_counts();
         Ok(())
@@ -255,16 +269,21 @@ impl Replay {
             self.feed.iter().for_each(|feed| feed.finalize_block(&root.block_id));
             self.report.finalized_height = Some(root.height);
         }
+        self.report.confirmation_count += 1;
+        self.mark_head_verified();
+        Ok(())
+    }
+
+    fn mark_head_verified(&mut self) {
+        let head = self.auditor.get_head();
         self.report = Report {
             block_count: head.height - self.report.start_height,
             entry_count: self.replayed_entry_count,
-            confirmation_count: self.report.confirmation_count + 1,
             confirmed_height: Some(head.height),
             confirmed_slot: Some(head.slot),
             state_hash: Some(hex::encode(head.state_hash)),
             ..self.report
         };
-        Ok(())
     }
 }
 

@@ -40,7 +40,9 @@ pub enum AuditError {
         "the validator serves chain {actual}, expected {expected}; after a restore, use the new genesis.json"
     )]
     WrongChain { expected: String, actual: String },
-    #[error("the validator served no confirmation that verifies the state at height {0}")]
+    #[error(
+        "the validator served no confirmation that verifies the state at height {0}; for an ended chain, pass --successor-genesis"
+    )]
     Unconfirmed(u64),
     #[error("0 API answers were compared, expected at least 1; {0} requests were unanswered")]
     NothingCompared(u64),

@@ -151,7 +151,7 @@ fn main() -> ExitCode {
     match run_command(command, output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {error:#}{}", user::network::get_option_hint(&error));
             ExitCode::FAILURE
         }
     }

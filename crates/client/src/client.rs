@@ -14,8 +14,10 @@ use mesa_types::{ChainId, Hash, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
+use crate::predecessor::OldArchives;
 use crate::validator_sets::KnownSets;
 use crate::{ClientError, Connection};
 
@@ -25,9 +27,12 @@ const SLOT_CACHE_LIFETIME: Duration = Duration::from_secs(1);
 /// The settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
-    /// The chain to use. With `None`, the client trusts the first validator that answers, also for the stake
-    /// table that checks proofs.
+    /// The chain to use. With `None`, the client uses the chain of over half of the listed nodes, or else the one chain
+    /// of all that answer. It then trusts them for the stake table that checks proofs.
     pub chain_id: Option<ChainId>,
+    /// Whether the listed nodes may be archives of a chain that has ended, whose balances are out of date. Their word
+    /// for the last block has no proof, so this has no effect with `chain_id`.
+    pub allows_ended_chain: bool,
     /// The hash of a recent validator set. The client then accepts signatures only from that set and its successors,
     /// so the keys of retired validators cannot forge a proof.
     pub trusted_set: Option<Hash>,
@@ -55,6 +60,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             chain_id: None,
+            allows_ended_chain: false,
             trusted_set: None,
             trusts_node: false,
             request_timeout: Duration::from_secs(8),
@@ -80,7 +86,9 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     options: ClientOptions,
     genesis: GenesisInfo,
+    chain: SelectedChain,
     sets: KnownSets,
+    old_archives: OldArchives,
     endpoints: Endpoints,
     /// The latest confirmed slot that was read, and when.
     slot_reading: Mutex<Option<(Instant, Slot)>>,
@@ -89,19 +97,47 @@ struct Shared {
 }
 
 impl Client {
-    /// Connects to the first of `addresses` that answers and serves the chain.
+    /// Connects to the first of `addresses` that answers and serves the chain of [`ClientOptions::chain_id`].
     pub async fn connect(addresses: &[impl AsRef<str>], options: ClientOptions) -> Result<Self, ClientError> {
+        let chain = options.chain_id.map(|chain_id| SelectedChain { chain_id, tip: None });
+        Self::connect_to_chain(addresses, options, chain).await
+    }
+
+    /// Like [`Self::connect`], with `chain` instead of the chain id in `options`.
+    pub(crate) async fn connect_to_chain(
+        addresses: &[impl AsRef<str>],
+        options: ClientOptions,
+        chain: Option<SelectedChain>,
+    ) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(addresses, options.request_timeout)?;
-        let candidates = &endpoints;
+        let (chain, answers) = match chain {
+            Some(chain) => (chain, Answers::new()),
+            None => endpoints.select_chain(&options).await?,
+        };
+        let (candidates, answers) = (&endpoints, &answers);
         let open_endpoint = |index| async move {
-            let (connection, genesis) = candidates.open_connection(index, options.chain_id).await?;
-            Ok((KnownSets::start(&genesis, &connection, options.trusted_set).await?, genesis))
+            let answer = match answers.get(&index) {
+                Some(answer) => answer.clone(),
+                None => candidates.fetch_genesis(index).await?,
+            };
+            let connection = candidates.adopt_connection(index, chain, &answer)?;
+            Ok((KnownSets::start(&answer.1, &connection, options.trusted_set, chain.tip).await?, answer.1))
         };
         let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
-        // The others were opened before the chain was chosen.
+        // The others may lack the trusted set.
         endpoints.close_other_connections(index);
-        let (slot_reading, slot_read_lock) = (None.into(), None.into());
-        Ok(Self(Arc::new(Shared { options, genesis, sets, endpoints, slot_reading, slot_read_lock })))
+        let (slot_reading, slot_read_lock, old_archives) = Default::default();
+        let shared =
+            Shared { options, genesis, chain, sets, old_archives, endpoints, slot_reading, slot_read_lock };
+        Ok(Self(Arc::new(shared)))
+    }
+
+    pub(crate) fn get_chain(&self) -> SelectedChain {
+        self.0.chain
+    }
+
+    pub(crate) fn get_old_archives(&self) -> &OldArchives {
+        &self.0.old_archives
     }
 
     /// Returns the address of the validator that the next request goes to.
@@ -308,7 +344,7 @@ impl Client {
         let Shared { endpoints, genesis, options, .. } = &*self.0;
         let timeout = options.compute_call_timeout(genesis.genesis.slot_duration_ms);
         endpoints
-            .call_endpoint(index, genesis.chain_id, |connection| attempt(connection.with_timeout(timeout)))
+            .call_endpoint(index, self.0.chain, |connection| attempt(connection.with_timeout(timeout)))
             .await
     }
 

@@ -1,27 +1,34 @@
 //! The block after which a subscription resumes.
 
-use mesa_api::Notification;
-use mesa_types::{BlockId, Slot};
+use mesa_api::{GenesisInfo, is_own_cursor};
+use mesa_types::ChainId;
 
-/// The last block that a subscription has reported. The restart procedure reuses the heights of the blocks that it
-/// abandons, so only `slot` and `block_id` show whether a validator's chain has this block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+use crate::ClientError;
+
+/// The last block that a subscription has reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Cursor {
     /// The block's height.
     pub height: u64,
-    /// The block's slot, if it is known.
-    pub slot: Option<Slot>,
-    /// The block's id, if it is known. Release 0.3.0 does not report it.
-    pub block_id: Option<BlockId>,
+    /// The block's chain. A successor chain reuses the heights of its predecessor, so it requires this above height 0.
+    pub chain_id: Option<ChainId>,
 }
 
 impl Cursor {
-    /// Returns a cursor that matches any block at `height`.
-    pub fn from_height(height: u64) -> Self {
-        Self { height, slot: None, block_id: None }
+    /// Returns the cursor of the block at `height` of chain `chain_id`.
+    pub fn new(chain_id: ChainId, height: u64) -> Self {
+        Self { height, chain_id: Some(chain_id) }
     }
 
-    pub(crate) fn from_notification(Notification { context, block_id, .. }: &Notification) -> Self {
-        Self { height: context.height, slot: Some(context.slot), block_id: *block_id }
+    /// Returns a cursor that names no chain.
+    pub fn from_height(height: u64) -> Self {
+        Self { height, chain_id: None }
+    }
+
+    /// Fails if the cursor may belong to another chain than that of `info`.
+    pub(crate) fn check_chain(self, info: &GenesisInfo) -> Result<(), ClientError> {
+        (self == Self::from_height(0) || is_own_cursor(&info.genesis, info.chain_id, self.chain_id))
+            .then_some(())
+            .ok_or(ClientError::AbandonedCursor { chain_id: info.chain_id, height: self.height })
     }
 }

@@ -16,10 +16,19 @@ pub enum ClientError {
     #[error("{address} serves chain {actual}, expected {expected}")]
     WrongChain { address: String, expected: ChainId, actual: ChainId },
     #[error(
-        "the chain of {address} lacks the cursor's block at height {height}, which a restart has abandoned; \
-         discard the state derived from abandoned blocks, and subscribe again from a snapshot or an earlier height"
+        "{address} reports that chain {chain_id} has ended, and that chain {successor} continues it; confirm that id \
+         with the operators, and connect to its validators"
     )]
-    AbandonedCursor { address: String, height: u64 },
+    ChainEnded { address: String, chain_id: ChainId, successor: ChainId },
+    #[error("the listed nodes serve different chains: {0}; set the chain id, or list the nodes of one chain")]
+    AmbiguousChain(String),
+    #[error("this needs an archive of chain {chain_id}, which a disaster recovery has ended: {cause}")]
+    ArchiveRequired { chain_id: ChainId, cause: String },
+    #[error(
+        "the cursor at height {height} does not name chain {chain_id}, and heights start again after a disaster \
+         recovery; read the rest of the earlier chain from its archive, then subscribe from height 0 or a snapshot"
+    )]
+    AbandonedCursor { chain_id: ChainId, height: u64 },
     #[error("proof is invalid: {0}")]
     InvalidProof(String),
     #[error("{0}")]
@@ -47,20 +56,30 @@ impl ClientError {
             Self::Transport { .. }
             | Self::InvalidResponse(_)
             | Self::WrongChain { .. }
-            | Self::AbandonedCursor { .. }
             | Self::InvalidProof(_) => true,
-            Self::InvalidInput(_) | Self::OutcomeUnknown { .. } | Self::KeyChangeIncomplete(_) => false,
+            Self::ChainEnded { .. }
+            | Self::AmbiguousChain(_)
+            | Self::ArchiveRequired { .. }
+            | Self::AbandonedCursor { .. }
+            | Self::InvalidInput(_)
+            | Self::OutcomeUnknown { .. }
+            | Self::KeyChangeIncomplete(_) => false,
         }
     }
 
     /// Whether an answer contradicts its request, its proof or itself.
     pub fn is_contradiction(&self) -> bool {
-        matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_) | Self::AbandonedCursor { .. })
+        matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
     }
 
     /// Whether waiting cannot help once every validator has been tried.
     pub(crate) fn is_permanent(&self) -> bool {
         self.is_contradiction() || matches!(self, Self::Rpc(error) if error.data.is_permanent == Some(true))
+    }
+
+    /// Whether a node reports that the chain has ended. That has no proof, so the other nodes are asked too.
+    pub(crate) fn is_chain_end(&self) -> bool {
+        matches!(self, Self::ChainEnded { .. })
     }
 
     /// Whether a validator of another release may accept the request.

@@ -7,10 +7,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::GetGenesis;
 use mesa_api::{ErrorCode, GenesisInfo};
-use mesa_types::ChainId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::chain_selection::SelectedChain;
 use crate::{ClientError, Connection};
 
 /// The pause after every validator has failed once.
@@ -25,6 +25,7 @@ pub(crate) struct Endpoints {
     endpoints: Vec<Endpoint>,
     active_index: AtomicUsize,
     request_timeout: Duration,
+    reported_end: Mutex<Option<ClientError>>,
 }
 
 struct Endpoint {
@@ -39,25 +40,17 @@ pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
     Instant::now() + timeout.min(Duration::from_secs(u32::MAX.into()))
 }
 
-/// Checks that `info`, which `address` sent, is consistent and describes the chain `expected`.
-pub(crate) fn check_chain(
-    address: &str,
-    info: &GenesisInfo,
-    expected: Option<ChainId>,
-) -> Result<(), ClientError> {
-    let actual = info.genesis.compute_chain_id();
-    let expected = expected.unwrap_or(actual);
-    if actual != expected || info.chain_id != expected {
-        return Err(ClientError::WrongChain { address: address.to_owned(), expected, actual });
-    }
-    Ok(())
+/// Returns the most informative of `errors`, which several nodes returned for one request.
+pub(crate) fn select_error(errors: Vec<ClientError>) -> ClientError {
+    errors.into_iter().max_by_key(rank_error).expect("each attempt has failed")
 }
 
 /// Orders the errors of several nodes: a contradiction precedes an RPC error, and that a transport error. Callers act on
 /// pruned or missing history, so a node that lags must not hide it. A node that is only busy may have that history.
-fn rank_error(error: &ClientError) -> [bool; 7] {
+fn rank_error(error: &ClientError) -> [bool; 8] {
     [
         error.is_contradiction(),
+        error.is_chain_end(),
         !matches!(error, ClientError::Transport { .. }),
         error.is_retryable(),
         error.is_permanent(),
@@ -77,7 +70,12 @@ impl Endpoints {
             connection: None.into(),
             connect_lock: ().into(),
         });
-        Ok(Self { endpoints: endpoints.collect(), active_index: 0.into(), request_timeout })
+        Ok(Self {
+            endpoints: endpoints.collect(),
+            active_index: 0.into(),
+            request_timeout,
+            reported_end: None.into(),
+        })
     }
 
     pub(crate) fn get_count(&self) -> usize {
@@ -125,25 +123,40 @@ impl Endpoints {
         }
     }
 
-    /// Replaces the connection to the validator at `index`, after checking that it serves `chain_id`.
-    pub(crate) async fn open_connection(
+    /// Opens a new connection to the node at `index`, and returns it with the node's unchecked genesis.
+    pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<(Connection, GenesisInfo), ClientError> {
+        let connection =
+            Connection::connect(self.get_address(index)).await?.with_timeout(self.request_timeout);
+        let info = connection.call(&GetGenesis {}).await?.value;
+        Ok((connection, info))
+    }
+
+    /// Replaces the connection to the node at `index`, after checking that `info` describes `chain`.
+    pub(crate) fn adopt_connection(
         &self,
         index: usize,
-        chain_id: Option<ChainId>,
-    ) -> Result<(Connection, GenesisInfo), ClientError> {
-        let address = self.get_address(index);
-        let connection = Connection::connect(address).await?.with_timeout(self.request_timeout);
-        let info = connection.call(&GetGenesis {}).await?.value;
-        check_chain(address, &info, chain_id)?;
+        chain: SelectedChain,
+        (connection, info): &(Connection, GenesisInfo),
+    ) -> Result<Connection, ClientError> {
+        chain.check_node(self.get_address(index), info).inspect_err(|error| {
+            if error.is_chain_end() {
+                *self.reported_end.lock() = Some(error.clone());
+            }
+        })?;
         *self.endpoints[index].connection.lock() = Some((connection.clone(), Instant::now()));
-        Ok((connection, info))
+        Ok(connection.clone())
+    }
+
+    /// Returns the latest report of any node that the chain has ended.
+    pub(crate) fn get_reported_end(&self) -> Option<ClientError> {
+        self.reported_end.lock().clone()
     }
 
     /// Runs `attempt` on the validator at `index`, connecting first if needed.
     pub(crate) async fn call_endpoint<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         index: usize,
-        chain_id: ChainId,
+        chain: SelectedChain,
         attempt: impl FnOnce(Connection) -> F,
     ) -> Result<T, ClientError> {
         let endpoint = &self.endpoints[index];
@@ -152,7 +165,7 @@ impl Endpoints {
             let _guard = endpoint.connect_lock.lock().await;
             match self.find_connection(index) {
                 Some(connection) => Ok::<_, ClientError>(connection),
-                None => Ok(self.open_connection(index, Some(chain_id)).await?.0),
+                None => self.adopt_connection(index, chain, &self.fetch_genesis(index).await?),
             }
         };
         let connection = tokio::time::timeout(self.request_timeout, connect)
@@ -212,8 +225,8 @@ impl Endpoints {
             tokio::select! {
                 biased;
                 Some((index, result)) = attempts.next() => match result {
-                    Err(error) if error.is_retryable() || error.is_unsupported() => {
-                        if error.is_retryable() {
+                    Err(error) if error.is_retryable() || error.is_unsupported() || error.is_chain_end() => {
+                        if !error.is_unsupported() {
                             self.fail_over(index);
                         }
                         errors.push(error);
@@ -232,7 +245,7 @@ impl Endpoints {
                     }
                 },
                 () = self.wait_until_unresponsive(latest_index), if has_next => {}
-                else => return Err(errors.into_iter().max_by_key(rank_error).expect("each attempt has failed")),
+                else => return Err(select_error(errors)),
             }
             latest_index = next_index;
             attempts.push(start_attempt(next_index));

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use mesa_api::methods::GetRawBlocks;
 use mesa_api::{ReadOptions, ResultProof};
-use mesa_crypto::Committee;
 use mesa_types::BlockHeader;
 
-use crate::proof::{require_condition, verify_result};
-use crate::{Client, ClientError, Connection};
+use crate::proof::require_condition;
+use crate::result_proof::verify_result;
+use crate::{Client, ClientError, Connection, ProofRoot};
 
 /// The most blocks that are read above the range to find a confirmation.
 const MAX_DESCENDANT_COUNT: u64 = 4096;
@@ -47,13 +47,14 @@ impl Client {
                 headers.push(block.header);
                 results.push(block.result);
                 next_height += 1;
-                if let Some(confirmation) = block.confirmation.filter(|_| next_height >= heights.end) {
-                    break 'pages confirmation.0;
+                let is_last = self.get_chain().tip.is_some_and(|tip| tip.height < next_height);
+                if next_height >= heights.end && (block.confirmation.is_some() || is_last) {
+                    break 'pages block.confirmation;
                 }
             }
         };
         let proof = ResultProof { header: headers[0], results, confirmation };
-        let verify = |committee: &Committee| verify_result(committee, &proof, ReadOptions::CONFIRMED);
+        let verify = |root: ProofRoot<'_>| verify_result(root, &proof, ReadOptions::CONFIRMED);
         self.get_known_sets().verify_proof(connection, &proof, verify).await?;
         headers.retain(|header| heights.contains(&header.height));
         Ok(headers)

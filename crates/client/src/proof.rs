@@ -3,54 +3,18 @@
 use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
-    ResultProof, TransactionRecord,
+    TransactionRecord,
 };
-use mesa_crypto::Committee;
 use mesa_types::merkle::compute_root;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
 
 use crate::checks::peek_transaction;
-use crate::{Client, ClientError, Connection};
+use crate::result_proof::verify_result;
+use crate::{Client, ClientError, Connection, ProofRoot};
 
 pub(crate) fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
-}
-
-/// Returns the proven block's result and its position, which satisfies `options`.
-pub(crate) fn verify_result(
-    committee: &Committee,
-    proof: &ResultProof,
-    options: ReadOptions,
-) -> Result<(BlockResult, Context), ClientError> {
-    let ResultProof { header, results, confirmation } = proof;
-    let result = *results.first().ok_or_else(|| ClientError::InvalidProof("results is empty".into()))?;
-    require_condition(
-        result.block_id == header.compute_id(&committee.get_chain_id()),
-        "the header is another block's",
-    )?;
-    let mut result_hash = result.compute_hash();
-    for descendant in &results[1..] {
-        require_condition(descendant.parent_result_hash == result_hash, "results is not a chain")?;
-        result_hash = descendant.compute_hash();
-    }
-    let is_finalized = result_hash == confirmation.vote.root_result_hash;
-    require_condition(
-        is_finalized || result_hash == confirmation.vote.result_hash,
-        "the confirmation names another result",
-    )?;
-    let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
-    require_condition(commitment >= options.commitment, "the block is confirmed, expected finalized")?;
-    require_condition(
-        Some(header.slot) >= options.min_context_slot,
-        "the block is older than minContextSlot",
-    )?;
-    // Otherwise a retired set could sign a later block at one of its own slots.
-    require_condition(header.slot <= confirmation.vote.slot, "the block is later than the confirmation")?;
-    committee
-        .verify_confirmation(confirmation)
-        .map_err(|error| ClientError::InvalidProof(error.to_string()))?;
-    Ok((result, Context { slot: header.slot, height: header.height, commitment }))
 }
 
 fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
@@ -69,13 +33,13 @@ fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
 
 /// Checks that `proof` shows `account_id` in a block that satisfies `options`. A proof shows that the balance was
 /// correct at the returned slot; only `options.min_context_slot` bounds how old that slot is.
-pub fn verify_account_proof(
-    committee: &Committee,
+pub fn verify_account_proof<'a>(
+    root: impl Into<ProofRoot<'a>>,
     account_id: AccountId,
     proof: &AccountProofInfo,
     options: ReadOptions,
 ) -> Result<Response<AccountInfo>, ClientError> {
-    let (result, context) = verify_result(committee, &proof.block, options)?;
+    let (result, context) = verify_result(root.into(), &proof.block, options)?;
     let (Ok(account), Some(commitment)) =
         (bytemuck::try_pod_read_unaligned(&proof.record.0), decode_state_commitment(&proof.state.0))
     else {
@@ -110,13 +74,13 @@ pub fn verify_account_proof(
 
 /// Checks that `proof` shows the receipt with which transaction `id` consumed its nonce.
 /// [`Receipt::decode_proven`] describes the result for a later rules version.
-pub fn verify_receipt_proof(
-    committee: &Committee,
+pub fn verify_receipt_proof<'a>(
+    root: impl Into<ProofRoot<'a>>,
     id: TransactionId,
     proof: &ReceiptProofInfo,
     commitment: Commitment,
 ) -> Result<Response<Receipt>, ClientError> {
-    let (result, context) = verify_result(committee, &proof.block, commitment.into())?;
+    let (result, context) = verify_result(root.into(), &proof.block, commitment.into())?;
     let root = proof.path.compute_root(proof.entry_index, Hash::digest(&[&proof.receipt.0]));
     require_condition(root == result.receipts_hash, "the receipt is not part of the block")?;
     let receipt = Receipt::decode_proven(&proof.receipt.0)
@@ -142,7 +106,7 @@ impl Client {
         options: ReadOptions,
     ) -> Result<(Context, AccountProofInfo, StateCommitment), ClientError> {
         let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-        let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+        let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
         let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
         let commitment = decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it");
         Ok((context, proof, commitment))
@@ -156,8 +120,9 @@ impl Client {
     ) -> Result<Response<AccountInfo>, ClientError> {
         self.retry_call(|connection| async move {
             let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
-            self.get_known_sets().verify_proof(&connection, &proof.block, verify).await
+            let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
+            let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?;
+            self.check_final_state(proven.context).map(|()| proven)
         })
         .await
     }
@@ -177,7 +142,7 @@ impl Client {
             })?;
             let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
             let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-            let verify = |committee: &Committee| verify_account_proof(committee, account, &proof, options);
+            let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
             let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.value;
             require_condition(
                 (proven.wallet, proven.asset) == (wallet, asset),
@@ -186,6 +151,29 @@ impl Client {
             Ok(proven)
         })
         .await
+    }
+
+    /// Returns the next nonce of `sequence`, whose wallet owns `account`, and checks its proof.
+    /// No proof shows that a trade sequence is absent.
+    pub(crate) async fn read_proven_nonce(
+        &self,
+        connection: Connection,
+        sequence: SequenceId,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<u64>, ClientError> {
+        if !sequence.is_trade {
+            let Response { context, value } =
+                self.read_proven_wallet(&connection, sequence.wallet, account, options).await?;
+            return Ok(Response { context, value: value.record.nonce });
+        }
+        let (context, proof, state) = self.read_account_proof(&connection, account, options).await?;
+        let proven = proof
+            .trade_sequence
+            .filter(|proven| proven.0.record.wallet == sequence.wallet && proven.0.verify(&state));
+        let error =
+            || ClientError::InvalidProof("the trade sequence is not part of the block's state".into());
+        Ok(Response { context, value: proven.ok_or_else(error)?.0.record.nonce })
     }
 
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
@@ -218,7 +206,7 @@ impl Client {
         let options = ReadOptions::CONFIRMED.with_min_slot(records[0].slot);
         let proof =
             connection.read(&GetReceiptProof { id: records[0].receipt.id }, options).await?.value.block;
-        let verify = |committee: &Committee| verify_result(committee, &proof, options);
+        let verify = |root: ProofRoot<'_>| verify_result(root, &proof, options);
         let (result, context) = self.get_known_sets().verify_proof(connection, &proof, verify).await?;
         let method = GetRawBlocks { first_height: context.height, limit: Some(1), omit_receipts: false };
         let blocks = connection.read(&method, options).await?.value;
@@ -250,9 +238,19 @@ impl Client {
         connection: &Connection,
         options: ReadOptions,
     ) -> Result<Response<Global>, ClientError> {
+        let Response { context, value } = self.read_proven_commitment(connection, options).await?;
+        Ok(Response { context, value: value.global })
+    }
+
+    /// Returns the global record and the table commitments of a proven state that satisfies `options`.
+    pub(crate) async fn read_proven_commitment(
+        &self,
+        connection: &Connection,
+        options: ReadOptions,
+    ) -> Result<Response<StateCommitment>, ClientError> {
         // Every chain has an account, and each account proof holds the global record.
         let (context, _, commitment) = self.read_account_proof(connection, AccountId(0), options).await?;
-        Ok(Response { context, value: commitment.global })
+        Ok(Response { context, value: commitment })
     }
 
     pub(crate) async fn read_proven_receipt(
@@ -262,7 +260,7 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
         let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
-        let verify = |committee: &Committee| verify_receipt_proof(committee, id, &proof, options.commitment);
+        let verify = |root: ProofRoot<'_>| verify_receipt_proof(root, id, &proof, options.commitment);
         self.get_known_sets().verify_proof(connection, &proof.block, verify).await
     }
 

@@ -19,7 +19,7 @@ impl RefusalKind {
         use ErrorCode::*;
         match error.get_name() {
             CatchingUp | Halted | NonceConflict | NonceTooFarAhead => Self::Temporary,
-            MethodNotFound => Self::ReadOnly,
+            MethodNotFound | ChainEnded => Self::ReadOnly,
             // The transaction itself may have consumed the nonce, or executed before its expiry slot.
             NonceConsumed | Expired => Self::Inconclusive,
             // Such an error also replaces a record that cannot be sent, and reports a drop from the mempool.

@@ -9,7 +9,7 @@ use mesa_api::methods::{FindWallets, GetBalance, GetSlot, GetTransactionByNonce}
 use mesa_api::{HoldInfo, ReadOptions, Response};
 use mesa_types::{Instruction, PublicKey, Transaction, WalletId};
 
-use crate::{Client, ClientError, ClientOptions, Connection};
+use crate::{Client, ClientError, Connection};
 
 /// How long after the first node the others may answer a probe.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,8 +33,7 @@ impl Client {
         if responsive_addresses.is_empty() || responsive_addresses.len() == addresses.len() {
             return Ok(self.clone());
         }
-        let options = ClientOptions { chain_id: Some(self.get_genesis().chain_id), ..*self.get_options() };
-        Self::connect(&responsive_addresses, options).await
+        Self::connect_to_chain(&responsive_addresses, *self.get_options(), Some(self.get_chain())).await
     }
 
     /// Returns the wallets whose key is `key`. Anyone can give a wallet any key, and remain its guardian.

@@ -44,7 +44,7 @@ impl SignedTransaction {
         Ok(Self { id, envelope, bytes })
     }
 
-    fn has_invalid_signature(&self) -> bool {
+    pub(crate) fn has_invalid_signature(&self) -> bool {
         Transaction::decode(&self.bytes).is_ok_and(|transaction| {
             let checks = transaction.authorizations.iter().map(|authorization| SignatureCheck {
                 public_key: authorization.public_key,
@@ -151,7 +151,10 @@ impl<'a> Submission<'a> {
             Some(_) if Instant::now() < self.deadline => Ok(None),
             Some(index) => Err(ClientError::OutcomeUnknown {
                 id: self.transactions[index].id,
-                last_status: std::mem::take(&mut self.last_status),
+                last_status: match self.client.get_endpoints().get_reported_end().map(|end| end.to_string()) {
+                    Some(end) if end != self.last_status => format!("{}; {end}", self.last_status),
+                    _ => std::mem::take(&mut self.last_status),
+                },
             }),
         }
     }
@@ -186,7 +189,7 @@ impl<'a> Submission<'a> {
             Ok(answer) => answer,
             Err(error) => {
                 self.last_status = error.to_string();
-                if error.is_contradiction() {
+                if error.is_contradiction() || error.is_chain_end() {
                     self.deadline = Instant::now();
                 } else {
                     endpoints.fail_over(first_index);

@@ -3,25 +3,26 @@
 use std::sync::Arc;
 
 use futures_util::SinkExt;
-use mesa_api::methods::{GetBlock, GetGenesis, GetSlot, Subscribe};
+use mesa_api::methods::{GetGenesis, Subscribe};
 use mesa_api::{
-    Commitment, Context, ErrorCode, Method, Notification, ReadMethod, ReadOptions, Response, RpcError,
-    ServerMessage, Topic,
+    Commitment, Context, Method, Notification, Response, ServerMessage, Topic, requires_cursor_chain,
 };
+use mesa_types::ChainId;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::checks::{check_notification, require, require_equal};
-use crate::connection::{ReadParams, Request, decode_response};
-use crate::failover::{RETRY_DELAY, check_chain, compute_deadline};
+use crate::connection::{Request, decode_response};
+use crate::failover::{RETRY_DELAY, compute_deadline};
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 use crate::{Client, ClientError, Cursor};
 
 /// The notifications of one topic, in block order. It has its own socket.
 pub struct Subscription {
-    cursor: Option<Cursor>,
+    chain_id: ChainId,
+    cursor: Option<u64>,
     receiver: Arc<Mutex<NotificationReceiver>>,
     /// The wait for the next notification. It outlives a cancelled call, so its timeouts and reconnections do too.
     wait: Option<JoinHandle<Result<Notification, ClientError>>>,
@@ -31,7 +32,8 @@ struct NotificationReceiver {
     client: Client,
     topic: Topic,
     commitment: Commitment,
-    cursor: Option<Cursor>,
+    /// The height of the last notification.
+    cursor: Option<u64>,
     /// The validator that sent the last notification.
     endpoint_index: usize,
     /// One entry per validator. Several are open only while that one is unresponsive, and all are at the cursor.
@@ -49,60 +51,15 @@ impl OpenSocket {
         address: &str,
         method: &M,
     ) -> Result<Response<M::Output>, ClientError> {
-        self.send_request::<M>(address, Request::encode(0, M::NAME, method)).await
-    }
-
-    async fn read_method<M: ReadMethod>(
-        &mut self,
-        address: &str,
-        method: &M,
-        options: ReadOptions,
-    ) -> Result<Response<M::Output>, ClientError> {
-        self.send_request::<M>(address, Request::encode(0, M::NAME, ReadParams { method, options })).await
-    }
-
-    async fn send_request<M: Method>(
-        &mut self,
-        address: &str,
-        request: String,
-    ) -> Result<Response<M::Output>, ClientError> {
-        let sent = self.writer.send(Message::text(request)).await;
+        let sent = self.writer.send(Message::text(Request::encode(0, M::NAME, method))).await;
         sent.map_err(|error| ClientError::from_transport(address, error))?;
         decode_response(&self.reader.read_text().await?)
-    }
-
-    /// Fails unless the validator's chain has the block of `cursor`, after which `request` resumes.
-    async fn check_cursor(
-        &mut self,
-        address: &str,
-        cursor: Cursor,
-        request: &Subscribe,
-    ) -> Result<(), ClientError> {
-        let Cursor { height, slot, block_id } = cursor;
-        if height == 0 || cursor == Cursor::from_height(height) {
-            return Ok(());
-        }
-        let tip = self.read_method(address, &GetSlot {}, ReadOptions::CONFIRMED).await?.context;
-        if tip.height >= height {
-            let options = ReadOptions { min_context_slot: Some(tip.slot), ..ReadOptions::CONFIRMED };
-            let block = self.read_method(address, &GetBlock { height: Some(height) }, options).await?.value;
-            if slot.is_none_or(|slot| slot == block.slot) && block_id.is_none_or(|id| id == block.id) {
-                return Ok(());
-            }
-        } else if slot.is_none_or(|slot| tip.slot < slot) {
-            // The validator may only lag. It refuses `request` if the cursor is too far ahead for that.
-            self.call_method(address, request).await?;
-            let message =
-                format!("the height of {address} is {}, expected at least the cursor's {height}", tip.height);
-            return Err(RpcError::new(ErrorCode::CatchingUp, message).into());
-        }
-        Err(ClientError::AbandonedCursor { address: address.to_owned(), height })
     }
 }
 
 impl Client {
-    /// Subscribes to the blocks above `after_height`, or to future blocks if that is `None`. A height does not
-    /// identify a block after the restart procedure, so resume with [`Self::subscribe_after`].
+    /// Subscribes to the blocks above `after_height`, or to future blocks if that is `None`. A successor chain
+    /// refuses a height above 0 without a chain id, so resume with [`Self::subscribe_after`].
     pub async fn subscribe(
         &self,
         topic: Topic,
@@ -112,20 +69,21 @@ impl Client {
         self.subscribe_after(topic, commitment, after_height.map(Cursor::from_height)).await
     }
 
-    /// Like [`Self::subscribe`], but fails with [`ClientError::AbandonedCursor`] if the chain lacks the block of `cursor`.
+    /// Like [`Self::subscribe`], but fails with [`ClientError::AbandonedCursor`] if `cursor` may be of another chain.
     pub async fn subscribe_after(
         &self,
         topic: Topic,
         commitment: Commitment,
         cursor: Option<Cursor>,
     ) -> Result<Subscription, ClientError> {
-        let endpoints = self.get_endpoints();
+        cursor.map_or(Ok(()), |cursor| cursor.check_chain(self.get_genesis()))?;
+        let (endpoints, chain_id) = (self.get_endpoints(), self.get_genesis().chain_id);
         let sockets = (0..endpoints.get_count()).map(|_| Mutex::new(None)).collect();
         let mut subscription = NotificationReceiver {
             client: self.clone(),
             topic,
             commitment,
-            cursor,
+            cursor: cursor.map(|cursor| cursor.height),
             endpoint_index: 0,
             sockets,
         };
@@ -145,24 +103,27 @@ impl Client {
         };
         // A topic with a snapshot has no cursor until that arrives.
         if !subscription.topic.has_snapshot() {
-            subscription
-                .cursor
-                .get_or_insert(Cursor { slot: Some(start.slot), ..Cursor::from_height(start.height) });
+            subscription.cursor.get_or_insert(start.height);
         }
         (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
-        Ok(Subscription { cursor: subscription.cursor, receiver: Arc::new(subscription.into()), wait: None })
+        Ok(Subscription {
+            chain_id,
+            cursor: subscription.cursor,
+            receiver: Arc::new(subscription.into()),
+            wait: None,
+        })
     }
 }
 
 impl Subscription {
     /// Returns the height up to which blocks have been reported.
     pub fn get_cursor(&self) -> Option<u64> {
-        self.cursor.map(|cursor| cursor.height)
+        self.cursor
     }
 
     /// Returns the last reported block. Store it, and pass it to [`Client::subscribe_after`] in another process.
     pub fn get_block_cursor(&self) -> Option<Cursor> {
-        self.cursor
+        self.cursor.map(|height| Cursor::new(self.chain_id, height))
     }
 
     /// Waits for the next notification, reconnecting as needed. It is safe to cancel, and to call again after
@@ -175,7 +136,7 @@ impl Subscription {
         let result = wait.await;
         self.wait = None;
         let notification = result.map_err(|error| ClientError::from_transport("a validator", error))??;
-        self.cursor = Some(Cursor::from_notification(&notification));
+        self.cursor = Some(notification.context.height);
         Ok(notification)
     }
 }
@@ -200,7 +161,7 @@ impl NotificationReceiver {
                     let socket = self.sockets[index].get_mut().take();
                     self.sockets.iter_mut().for_each(|socket| *socket.get_mut() = None);
                     (self.endpoint_index, *self.sockets[index].get_mut()) = (index, socket);
-                    self.cursor = Some(Cursor::from_notification(&notification));
+                    self.cursor = Some(notification.context.height);
                     return Ok(notification);
                 }
                 // Some validator has accepted the topic, and may be restarting.
@@ -221,7 +182,7 @@ impl NotificationReceiver {
         let (endpoints, genesis) = (self.client.get_endpoints(), self.client.get_genesis());
         let mut entry = self.sockets[index].lock().await;
         // The shared connection carries the probes.
-        let result = endpoints.call_endpoint(index, genesis.chain_id, |_| async {
+        let result = endpoints.call_endpoint(index, self.client.get_chain(), |_| async {
             let socket = match &mut *entry {
                 Some(socket) => socket,
                 entry => entry.insert(self.subscribe_at(index).await?.0),
@@ -246,7 +207,7 @@ impl NotificationReceiver {
         };
         let Self { topic, commitment, cursor, .. } = self;
         match cursor {
-            Some(cursor) => require_equal("previousHeight", notification.previous_height, cursor.height)?,
+            Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,
             None => {
                 require!(notification.update.is_snapshot(), "the first update of {topic:?} is not a snapshot")
             }
@@ -262,13 +223,14 @@ impl NotificationReceiver {
             let (writer, reader) = open_socket(address).await?;
             let mut socket = OpenSocket { writer, reader };
             let info = socket.call_method(address, &GetGenesis {}).await?.value;
-            check_chain(address, &info, Some(self.client.get_genesis().chain_id))?;
-            let (topic, after_height) = (self.topic.clone(), self.cursor.map(|cursor| cursor.height));
-            let request = Subscribe { subscription: 0, topic, commitment: self.commitment, after_height };
-            // On this socket, because another one may reach another validator or process.
-            if let Some(cursor) = self.cursor {
-                socket.check_cursor(address, cursor, &request).await?;
-            }
+            self.client.get_chain().check_node(address, &info)?;
+            let request = Subscribe {
+                subscription: 0,
+                topic: self.topic.clone(),
+                commitment: self.commitment,
+                after_height: self.cursor,
+                after_chain_id: requires_cursor_chain(&info.genesis).then_some(info.chain_id),
+            };
             let start = socket.call_method(address, &request).await?.context;
             Ok((socket, start))
         };

@@ -6,11 +6,13 @@ use std::time::Duration;
 use mesa_api::methods::GetSetProofs;
 use mesa_api::{GenesisInfo, ResultProof};
 use mesa_crypto::{Committee, SetHistory};
+use mesa_types::predecessor::PredecessorTip;
 use mesa_types::{Hash, SetProof, Slot};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Client, ClientError, Connection};
+use crate::ended_chain::EndedChain;
+use crate::{Client, ClientError, Connection, ProofRoot};
 
 /// A client that signs asks for new sets this often, because a set can change the minimum fee.
 const POLL_INTERVAL: Duration = Duration::from_secs(30);
@@ -49,6 +51,8 @@ pub(crate) struct KnownSets {
     proven_fee: OnceLock<u64>,
     /// The slot of the latest proven state, and when it was proven.
     pub proven_slot: Mutex<Option<(Instant, Slot)>>,
+    /// Present if the chain has ended.
+    pub ended_chain: Option<EndedChain>,
 }
 
 impl KnownSets {
@@ -57,6 +61,7 @@ impl KnownSets {
         genesis: &GenesisInfo,
         connection: &Connection,
         trusted_set: Option<Hash>,
+        tip: Option<PredecessorTip>,
     ) -> Result<Self, ClientError> {
         // A validator refuses a genesis whose proofs of possession fail, and the chain id covers them.
         let genesis_committee = Committee::from_verified_genesis(&genesis.genesis)
@@ -79,25 +84,28 @@ impl KnownSets {
             poll_time: None.into(),
             proven_fee: OnceLock::new(),
             proven_slot: None.into(),
+            ended_chain: tip.map(EndedChain::new),
         })
     }
 
     /// Calls `verify` with the set that signed `proof`. If that fails, it tries once more with this node's sets
     /// above the settled one, and adopts them if that succeeds.
-    pub async fn verify_proof<T>(
+    pub async fn verify_signed_proof<T>(
         &self,
         connection: &Connection,
         proof: &ResultProof,
-        verify: impl Fn(&Committee) -> Result<T, ClientError>,
+        verify: impl Fn(ProofRoot<'_>) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        let (slot, expected) = (proof.confirmation.vote.slot, self.first_trusted_slot);
+        let confirmation = (proof.confirmation.as_ref())
+            .ok_or_else(|| ClientError::InvalidProof("confirmation is missing".into()))?;
+        let (slot, expected) = (confirmation.0.vote.slot, self.first_trusted_slot);
         if slot < expected {
             return Err(ClientError::InvalidProof(format!(
                 "the confirmation is at slot {slot}, expected at least {expected}, where the trusted set starts"
             )));
         }
         let committee = self.history.get_committee(slot);
-        if let Ok(value) = verify(&committee) {
+        if let Ok(value) = verify(ProofRoot::Committee(&committee)) {
             let mut settled_number = self.settled_number.lock();
             *settled_number = committee.get_set().number.max(*settled_number);
             return Ok(value);
@@ -105,7 +113,7 @@ impl KnownSets {
         let candidate = self.history.copy_prefix(*self.settled_number.lock());
         connection.fetch_set_proofs(&candidate).await?;
         let committee = candidate.get_committee(slot);
-        let value = verify(&committee)?;
+        let value = verify(ProofRoot::Committee(&committee))?;
         // A concurrent proof may have settled another set.
         let mut settled_number = self.settled_number.lock();
         let compute_hash =

@@ -116,7 +116,7 @@ impl Route<'_> {
             self.backend.run_read(&self.responder.client, move |_| parse_read_params(&params)).await?
         };
         self.backend.wait_until_readable(M::is_immutable(&method), options).await?;
-        if let Some((height, _)) = state::parse_cursor(method.get_history_cursor())? {
+        if let Some((height, _)) = self.backend.parse_cursor(method.get_history_cursor())? {
             let height = height.min(method.get_max_height().unwrap_or(u64::MAX));
             self.backend.wait_for_cursor(options.commitment, height).await?;
         }

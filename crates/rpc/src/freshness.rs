@@ -187,6 +187,7 @@ impl Backend {
         let cause = match self.node.check_readable() {
             Err(Unavailable::Halted { .. }) => StaleCause::Halted,
             Err(_) => StaleCause::Behind,
+            Ok(()) if self.node.get_chain_end().is_some() => return None,
             Ok(()) if age_us > stall_detector.stall_timeout_us || stall_detector.awaits_verification() => {
                 StaleCause::Stalled
             }

@@ -17,7 +17,7 @@ use mesa_types::instruction::MAX_REFERENCE_BYTES;
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::page_completeness::check_page;
 use crate::records::EventBudget;
-use crate::state::{format_cursor, parse_cursor, read_state, resolve_page_size};
+use crate::state::{read_state, resolve_page_size};
 
 /// A page ends once the old blocks that are hashed for it have this many receipts.
 pub(crate) const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
@@ -40,6 +40,7 @@ pub(crate) fn read_history<M: HistoryRead>(
 }
 
 pub(crate) fn build_page_request(
+    backend: &Backend,
     context: Context,
     cursor: Option<&str>,
     limit: Option<u32>,
@@ -47,7 +48,7 @@ pub(crate) fn build_page_request(
     Ok(PageRequest {
         level: to_level(context.commitment),
         heights: 0..=context.height,
-        cursor: parse_cursor(cursor)?.map(|(height, index)| ReceiptLocation { height, index }),
+        cursor: backend.parse_cursor(cursor)?.map(|(height, index)| ReceiptLocation { height, index }),
         is_descending: true,
         limit: resolve_page_size("limit", limit)?,
     })
@@ -70,14 +71,18 @@ pub(crate) fn convert_page(
             break;
         }
     }
-    Ok(Page::new(items, next_cursor.map(|location| format_cursor((location.height, location.index)))))
+    Ok(Page::new(items, next_cursor.map(|location| backend.format_cursor((location.height, location.index)))))
 }
 
 /// Ends a page that would be the last, although `error` says that earlier records are unavailable. As at a gap in the
 /// history, the page keeps its records, and the next call reports the error.
-pub(crate) fn defer_page_error(page: &mut Page<TransactionRecord>, error: RpcError) -> RpcResult<()> {
+pub(crate) fn defer_page_error(
+    backend: &Backend,
+    page: &mut Page<TransactionRecord>,
+    error: RpcError,
+) -> RpcResult<()> {
     let last_item = page.items.last().ok_or(error)?;
-    page.next_cursor = Some(format_cursor((last_item.height, last_item.entry_index)));
+    page.next_cursor = Some(backend.format_cursor((last_item.height, last_item.entry_index)));
     Ok(())
 }
 
@@ -153,7 +158,7 @@ impl HistoryRead for GetHistory {
         let request = PageRequest {
             heights: self.min_height.unwrap_or(0)..=self.max_height.unwrap_or(u64::MAX).min(context.height),
             is_descending: !self.oldest_first,
-            ..build_page_request(context, self.cursor.as_deref(), self.limit)?
+            ..build_page_request(backend, context, self.cursor.as_deref(), self.limit)?
         };
         let latest = read_state(backend, GetBalance { account: self.account }, context.commitment)?;
         let page = backend
@@ -185,11 +190,11 @@ impl HistoryRead for FindTransactions {
                 expected,
             ));
         }
-        let request = build_page_request(context, self.cursor.as_deref(), self.limit)?;
+        let request = build_page_request(backend, context, self.cursor.as_deref(), self.limit)?;
         let mut page =
             convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))?;
         if page.next_cursor.is_none() {
-            check_not_restored(backend).or_else(|error| defer_page_error(&mut page, error))?;
+            check_not_restored(backend).or_else(|error| defer_page_error(backend, &mut page, error))?;
         }
         Ok(page)
     }

@@ -8,7 +8,7 @@ use mesa_types::{AccountId, Instruction, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::history::{HistoryRead, build_page_request, check_not_restored, convert_page, defer_page_error};
-use crate::state::{StateRead, format_cursor, parse_cursor, read_state};
+use crate::state::{StateRead, read_state};
 use crate::statuses::LOOKUP_BATCH_SIZE;
 
 /// A scan of this many takes a few milliseconds. An index would cost every validator memory and startup time.
@@ -16,7 +16,7 @@ const SCANNED_WALLETS_PER_PAGE: u32 = 1 << 17;
 
 impl HistoryRead for GetFills {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        let request = build_page_request(context, self.cursor.as_deref(), self.limit)?;
+        let request = build_page_request(backend, context, self.cursor.as_deref(), self.limit)?;
         // The index key of a wallet that does not exist may be that of a busy account.
         let wallet = backend.store.read_state(request.level).get_wallet(self.wallet);
         wallet.ok_or_else(|| build_not_found_error("wallet", self.wallet))?;
@@ -28,9 +28,9 @@ impl HistoryRead for GetFills {
                      index; replay the topic fills with afterHeight",
                     self.wallet
                 );
-                defer_page_error(&mut page, RpcError::from_permanent_gap(message))?;
+                defer_page_error(backend, &mut page, RpcError::from_permanent_gap(message))?;
             } else if has_sent_before_restore(backend, self.wallet)? {
-                check_not_restored(backend).or_else(|error| defer_page_error(&mut page, error))?;
+                check_not_restored(backend).or_else(|error| defer_page_error(backend, &mut page, error))?;
             }
         }
         Ok(page)
@@ -150,12 +150,14 @@ fn check_never_placed(
 }
 
 impl StateRead for FindWallets {
-    fn read_view(&self, _: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
-        let (wallet_count, start) =
-            (view.get_wallet_count() as u32, parse_cursor(self.cursor.as_deref())?.unwrap_or_default().1);
+    fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
+        let (wallet_count, start) = (
+            view.get_wallet_count() as u32,
+            backend.parse_cursor(self.cursor.as_deref())?.unwrap_or_default().1,
+        );
         let mut ids = start..start.saturating_add(SCANNED_WALLETS_PER_PAGE).min(wallet_count);
         let has_key = |id: &WalletId| view.get_wallet(*id).is_some_and(|wallet| wallet.key == self.key);
         let items = ids.by_ref().map(WalletId).filter(has_key).take(MAX_PAGE_ITEMS).collect();
-        Ok(Page::new(items, (ids.start < wallet_count).then(|| format_cursor((0, ids.start)))))
+        Ok(Page::new(items, (ids.start < wallet_count).then(|| backend.format_cursor((0, ids.start)))))
     }
 }

@@ -45,6 +45,11 @@ pub trait Node: Send + Sync + 'static {
         None
     }
 
+    /// Returns how the chain ended, if the store has finalized its last block.
+    fn get_chain_end(&self) -> Option<&mesa_api::ChainEnd> {
+        None
+    }
+
     /// Returns the validator's state and counters.
     fn get_status(&self) -> NodeStatus;
 }
@@ -133,6 +138,9 @@ pub enum Refusal {
     Unavailable(Unavailable),
     /// The node is an archive. The code is `method_not_found`, which clients do not retry.
     ReadOnly,
+    ChainEnded {
+        successor: mesa_types::ChainId,
+    },
 }
 
 impl From<Unavailable> for RpcError {
@@ -209,6 +217,7 @@ impl From<Refusal> for RpcError {
                 Self::new(Name::NonceConflict, format!("pending transaction {pending_id} has nonce {nonce}"))
             }
             Refusal::Unavailable(cause) => cause.into(),
+            Refusal::ChainEnded { successor } => mesa_api::build_chain_ended_error(successor),
             Refusal::ReadOnly => Self::new(
                 Name::MethodNotFound,
                 "this node is an archive and accepts no transactions; submit them to a validator",

@@ -40,6 +40,7 @@ fn depends_on_state(refusal: &Refusal) -> bool {
         | Refusal::NonceConsumed { .. }
         | Refusal::NonceConflict { .. }
         | Refusal::Unavailable(_)
+        | Refusal::ChainEnded { .. }
         | Refusal::ReadOnly => false,
     }
 }

@@ -16,6 +16,7 @@ use mesa_types::{BlockResult, Hash, ValidatorSet};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error};
 use crate::client::ClientConnection;
+use crate::ended_chain::prove_result;
 use crate::history::HistoryRead;
 use crate::state::StateRead;
 
@@ -25,7 +26,11 @@ const MAX_SET_PROOF_BYTES: usize = 256 << 10;
 const ABANDONMENT_BLOCK_COUNT: u64 = 16;
 
 /// Links the block at `height`, which has reached `commitment`, to a confirmation that shows this.
-fn prove_result(backend: &Backend, height: u64, commitment: Commitment) -> RpcResult<ResultProof> {
+pub(crate) fn prove_by_confirmation(
+    backend: &Backend,
+    height: u64,
+    commitment: Commitment,
+) -> RpcResult<ResultProof> {
     let build_error = || {
         RpcError::new(ErrorCode::HistoryUnavailable, format!("no stored confirmation covers height {height}"))
     };
@@ -63,7 +68,11 @@ fn prove_result(backend: &Backend, height: u64, commitment: Commitment) -> RpcRe
             };
             results.truncate(root_index + 1);
         }
-        return Ok(ResultProof { header, results, confirmation });
+        return Ok(ResultProof {
+            header,
+            results,
+            confirmation: Some(mesa_api::EncodedConfirmation(confirmation)),
+        });
     }
 }
 
@@ -102,6 +111,9 @@ async fn wait_for_confirmed_proof(
         let proof = backend.node.prove_account(method.account).await?;
         drop(permits);
         let proof = proof.ok_or_else(|| build_not_found_error("account", method.account))?;
+        if backend.node.get_chain_end().is_some() {
+            return Ok((first_height, proof));
+        }
         for height in
             first_height..=backend.get_context(Commitment::Confirmed).height + ABANDONMENT_BLOCK_COUNT
         {

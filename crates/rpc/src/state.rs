@@ -57,21 +57,6 @@ pub(crate) fn resolve_page_size(name: &str, size: Option<u32>) -> RpcResult<usiz
     check_limit(name, size, MAX_PAGE_ITEMS).map(|()| size)
 }
 
-/// Parses a cursor of two integers.
-pub(crate) fn parse_cursor(cursor: Option<&str>) -> RpcResult<Option<(u64, u32)>> {
-    let parse = |text: &str| {
-        let (first, second) = text.split_once(':')?;
-        Some((first.parse().ok()?, second.parse().ok()?))
-    };
-    let build_error =
-        || RpcError::new(ErrorCode::InvalidParams, "cursor is invalid, expected the nextCursor of a page");
-    cursor.map(|text| parse(text).ok_or_else(build_error)).transpose()
-}
-
-pub(crate) fn format_cursor((first, second): (u64, u32)) -> String {
-    format!("{first}:{second}")
-}
-
 pub(crate) fn read_book(
     backend: &Backend,
     view: &StateView<'_>,
@@ -115,6 +100,7 @@ pub(crate) fn get_genesis(backend: &Backend) -> Response<GenesisInfo> {
         operator: global.operator,
         treasury: global.treasury,
         min_fee: global.min_fee,
+        end: backend.node.get_chain_end().cloned().map(Box::new),
     };
     Response { context: to_context(view.get_position(), Commitment::Finalized), value }
 }
@@ -243,15 +229,15 @@ impl StateRead for GetOrders {
 
 impl StateRead for GetHolds {
     fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
-        let cursor = parse_cursor(self.cursor.as_deref())?;
+        let cursor = backend.parse_cursor(self.cursor.as_deref())?;
         view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
         let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.from.0);
         let after = cursor.map(|(hold_id, from)| (hold_id, AccountId(from)));
         let holds = view
             .list_holds(self.account, after, MAX_PAGE_ITEMS + 1)
             .map_err(|error| backend.convert_storage_error(error))?;
-        let next_cursor =
-            (holds.len() > MAX_PAGE_ITEMS).then(|| format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
+        let next_cursor = (holds.len() > MAX_PAGE_ITEMS)
+            .then(|| backend.format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
         Ok(Page::new(holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor))
     }
 }

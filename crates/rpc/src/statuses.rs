@@ -233,7 +233,10 @@ impl Backend {
             let UncheckedResult { status, audit, .. } = if is_open(&audits[index]) {
                 let awaits_commitment = has_ended(&keys[index], confirmed, confirmed_nonces[index]);
                 let default_status = if awaits_commitment { PENDING } else { TransactionStatus::Unknown };
-                UncheckedResult::from_open_status(None, open_status.unwrap_or(default_status))
+                match self.node.get_chain_end() {
+                    Some(end) => UncheckedResult::from_error(None, end.build_error()),
+                    None => UncheckedResult::from_open_status(None, open_status.unwrap_or(default_status)),
+                }
             } else {
                 // `pending` would say that it can still apply, so a refusal makes the client ask again.
                 let build_refusal =

@@ -30,18 +30,19 @@ const MAX_SCAN_TIME: Duration = Duration::from_millis(1);
 /// Another validator's confirmed height is less than this far above a finalized one.
 const MAX_CURSOR_LEAD_BLOCKS: u64 = 256;
 
-/// Refuses a cursor that no validator can have sent, which would hide every notification up to it.
-async fn check_after_height(backend: &Backend, after_height: u64) -> RpcResult<()> {
+/// Refuses a cursor that no node of this chain can have sent, which would hide every notification up to it.
+async fn check_cursor(backend: &Backend, request: &Subscribe) -> RpcResult<()> {
+    let after_height = request.after_height.unwrap_or(0);
+    if after_height > 0 || request.after_chain_id.is_some() {
+        backend.check_cursor_chain("afterChainId", request.after_chain_id)?;
+    }
     let get_height = || backend.get_context(Commitment::Confirmed).height;
     let is_ahead = || after_height > get_height() + MAX_CURSOR_LEAD_BLOCKS;
     if is_ahead() {
         backend.wait_for_barrier().await?;
     }
     if is_ahead() {
-        let message = format!(
-            "afterHeight is {after_height}, but the chain's height is {}; heights start again after a restore, and the restart procedure can abandon blocks",
-            get_height()
-        );
+        let message = format!("afterHeight is {after_height}, but the chain's height is {}", get_height());
         return Err(RpcError::new(ErrorCode::InvalidParams, message));
     }
     Ok(())
@@ -67,7 +68,7 @@ impl Subscription {
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
         }
-        check_after_height(backend, request.after_height.unwrap_or(0)).await?;
+        check_cursor(backend, &request).await?;
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();
@@ -76,7 +77,7 @@ impl Subscription {
             let notification = Notification {
                 subscription: request.subscription,
                 context: start,
-                block_id: Some(position.block_id),
+                block_id: position.block_id,
                 previous_height: start.height,
                 update,
             };
@@ -153,6 +154,9 @@ impl Subscription {
                 (cursor.previous_height, cursor.notification_time) = (height, Instant::now());
             }
             send_queue.wait_for_capacity().await;
+            if let Some(end) = backend.node.get_chain_end().filter(|_| height >= self.start.height) {
+                return Err(end.build_error());
+            }
             backend.wait_for_tip(cursor.request.commitment, |tip| tip.height > height).await;
             height += 1;
             let is_cheap = |block: &Arc<IndexedBlock>| match &cursor.request.topic {
@@ -225,7 +229,7 @@ impl Cursor {
         let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
         let context = Context { slot: header.slot, height: header.height, commitment };
         let (subscription, previous_height) = (self.request.subscription, self.previous_height);
-        let block_id = Some(header.compute_id(&backend.chain_id));
+        let block_id = header.compute_id(&backend.chain_id);
         let encode = |update| {
             encode_update(
                 &self.client,

@@ -85,6 +85,7 @@ pub(crate) struct Answer {
 pub(crate) struct Session {
     pub feed: Arc<Feed>,
     pub genesis: Genesis,
+    pub requires_cursor_chain: bool,
     pub clock: Clock,
     pub window: Window,
     pub kinds: Kinds,
@@ -106,6 +107,7 @@ impl Session {
         Ok(Self {
             feed,
             genesis,
+            requires_cursor_chain: mesa_api::requires_cursor_chain(&serde_json::from_slice(genesis_json)?),
             clock,
             window,
             kinds,

@@ -7,6 +7,9 @@ from .client import Client, ClientOptions
 from .drafts import Draft
 from .errors import (
     AbandonedCursorError,
+    AmbiguousChainError,
+    ArchiveRequiredError,
+    ChainEndedError,
     InvalidProofError,
     InvalidResponseError,
     KeyChangeIncompleteError,
@@ -25,6 +28,9 @@ from .wallet import Resolution, Wallet
 
 __all__ = [
     "AbandonedCursorError",
+    "AmbiguousChainError",
+    "ArchiveRequiredError",
+    "ChainEndedError",
     "Client",
     "ClientOptions",
     "Draft",

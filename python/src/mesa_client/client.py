@@ -5,17 +5,21 @@ import math
 import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import instructions, models
 from .addresses import encode_address, parse_wallet
 from .catalog import verify_catalog
+from .chain_selection import SelectedChain
 from .checks import RunningBalance, check_response
-from .errors import InvalidProofError, MesaError, RpcError
-from .failover import ClientOptions, Endpoints
+from .connection import Socket
+from .errors import AbandonedCursorError, ArchiveRequiredError, InvalidProofError, MesaError, RpcError
+from .failover import ClientOptions, Endpoints, split_addresses
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import (
     Committee,
+    get_state_wallet_count,
     verify_account_proof,
     verify_owner_proof,
     verify_receipt_proof,
@@ -64,7 +68,9 @@ def _add_options(params: Mapping[str, Any], options: ReadOptions) -> dict[str, A
 
 def find_open_endpoints(chain_id: str) -> Endpoints | None:
     """Returns the endpoints of some open `Client` of that chain."""
-    matches = (item for item in _connected_endpoints if item.chain_id == chain_id and not item.is_closed)
+    matches = (
+        item for item in _connected_endpoints if item.chain == SelectedChain(chain_id) and not item.is_closed
+    )
     return next(matches, None)
 
 
@@ -86,22 +92,29 @@ class Client:
         self._proven_slot = (-math.inf, 0)
         # The latest failure to read the slot, with its time, for the callers that waited for the lock.
         self._slot_failure: tuple[float, MesaError] | None = None
+        self._predecessor: Self | None = None
+        self._predecessor_lock = asyncio.Lock()
         _connected_endpoints.add(endpoints)
 
     @classmethod
     async def connect(
         cls, addresses: str | Sequence[str] = "127.0.0.1:8900", options: ClientOptions | None = None
     ) -> Self:
-        """Connects to the first of `addresses` that answers and serves the chain."""
-        endpoints = Endpoints(
-            addresses.split(",") if isinstance(addresses, str) else addresses, options or ClientOptions()
-        )
+        """Connects to the first of `addresses` that answers and serves the chain of `options.chain_id`."""
+        return await cls._connect_endpoints(Endpoints(split_addresses(addresses), options or ClientOptions()))
+
+    @classmethod
+    async def _connect_endpoints(cls, endpoints: Endpoints) -> Self:
+        sockets: dict[int, Socket] = {}
+        trusted_set = endpoints.options.trusted_set
 
         async def connect_endpoint(index: int) -> Verifier:
-            socket, trusted_set = await endpoints.open_socket(index), endpoints.options.trusted_set
+            if index in sockets:
+                chain.check_node(endpoints.addresses[index], sockets[index].genesis)
+            socket = sockets.pop(index, None) or await endpoints.open_socket(index)
             connection = endpoints.add_connection(index, socket)
             # A node's sets are kept only if they reach the trusted one. Retired keys can forge others.
-            verifier = Verifier(socket.genesis, trusted_set)
+            verifier = Verifier(socket.genesis, trusted_set, chain.tip)
             if not verifier.committee.has_trusted_set():
                 await verifier.fetch_set_proofs(connection)
             if not verifier.committee.has_trusted_set():
@@ -109,14 +122,40 @@ class Client:
             return verifier
 
         try:
+            chain = endpoints.chain = endpoints.chain or await endpoints.select_chain(sockets)
             index, verifier = await endpoints.retry_attempt(connect_endpoint, 0)
         except BaseException:
             endpoints.close()
             raise
-        # The others were opened before the chain was chosen.
+        finally:
+            for socket in sockets.values():
+                socket.abort()
+        # The others may lack the trusted set.
         endpoints.close_connections(index)
-        endpoints.chain_id = verifier.genesis.chain_id
         return cls(endpoints, verifier)
+
+    async def connect_predecessor(self) -> Self | None:
+        """Returns a client of the chain that this one continues, or `None` for a first chain.
+
+        It uses `ClientOptions.old_archives`, and closes with this client. Its proofs lead to the result hash
+        in this chain's genesis.
+        """
+        if not (tip := self.genesis.genesis.get_predecessor_tip()):
+            return None
+        options = replace(self.endpoints.options, trusted_set=None)
+        if not options.old_archives:
+            raise ArchiveRequiredError(tip.chain_id, "old_archives is empty")
+        async with self._predecessor_lock:
+            if not self._predecessor or self._predecessor.endpoints.is_closed:
+                endpoints = Endpoints(split_addresses(options.old_archives), options)
+                endpoints.chain = SelectedChain(tip.chain_id, tip)
+                try:
+                    self._predecessor = await self._connect_endpoints(endpoints)
+                except MesaError as error:
+                    raise ArchiveRequiredError(
+                        tip.chain_id, f"no listed one is available ({error})"
+                    ) from error
+            return self._predecessor
 
     async def __aenter__(self) -> Self:
         return self
@@ -127,6 +166,8 @@ class Client:
     def close(self) -> None:
         """Closes the shared connections. Each subscription is closed separately."""
         self.endpoints.close()
+        if self._predecessor:
+            self._predecessor.close()
 
     def get_wallet_address(self, wallet: int | str) -> str:
         """Returns the address to give to payers instead of the id, which has no checksum."""
@@ -474,6 +515,16 @@ class Client:
         params = _add_options({"account": 0}, options)
         return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
 
+    async def get_verified_wallet_count(self, **options: Unpack[ReadOptions]) -> Response[int]:
+        """Reads the number of wallets, and checks its proof."""
+
+        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[int]:
+            context = verify_account_proof(committee, 0, response.value, **options).context
+            return Response(context, get_state_wallet_count(response.value.state))
+
+        params = _add_options({"account": 0}, options)
+        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+
     async def get_verified_nonce(
         self, wallet: int, account: int, is_trade: bool = False, **options: Unpack[ReadOptions]
     ) -> Response[int]:
@@ -561,15 +612,24 @@ class Client:
         commitment: Commitment = "finalized",
         after_height: int | None = None,
         *,
+        after_chain_id: str | None = None,
         after_slot: int | None = None,
         after_block_id: str | None = None,
     ) -> Subscription:
-        """Subscribes to the blocks above `after_height`, or to future blocks.
+        """Subscribes to the blocks above `after_height` of chain `after_chain_id`, or to future blocks.
 
-        Raises `AbandonedCursorError` if that height's block differs from `after_slot` or `after_block_id`.
+        Raises `AbandonedCursorError` for another chain, and on a successor chain for a height above 0
+        without a chain. `after_slot` and `after_block_id` have no effect.
         """
-        if after_height is None and (after_slot, after_block_id) != (None, None):
-            raise ValueError("after_slot and after_block_id require after_height")
-        subscription = Subscription(self.endpoints, topic, commitment, after_height, self._extra_timeout)
-        subscription.cursor_slot, subscription.cursor_block_id = after_slot, after_block_id
-        return await subscription.open()
+        if after_height is None and (after_chain_id, after_slot, after_block_id) != (None, None, None):
+            raise ValueError("after_chain_id, after_slot and after_block_id require after_height")
+        chain_id = self.genesis.chain_id
+        if after_chain_id is None:
+            is_own_cursor = not after_height or not self.genesis.genesis.predecessor
+        else:
+            is_own_cursor = after_chain_id.lower() == chain_id
+        if not is_own_cursor:
+            raise AbandonedCursorError(chain_id, after_height or 0)
+        return await Subscription(
+            self.endpoints, topic, commitment, chain_id, after_height, self._extra_timeout
+        ).open()

@@ -12,9 +12,9 @@ import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 
-from .errors import InvalidResponseError, MesaError, RpcError, TransportError, WrongChainError
+from .chain_selection import SelectedChain
+from .errors import InvalidResponseError, MesaError, RpcError, TransportError
 from .models import ErrorObject, Event, GenesisInfo, Response
-from .proofs import compute_chain_id
 
 T = TypeVar("T")
 _MAX_REQUEST_BYTES = 1 << 20
@@ -95,7 +95,7 @@ class Socket:
         self._websocket = websocket
 
     @classmethod
-    async def open(cls, address: str, chain_id: str | None, timeout: float) -> Self:
+    async def open(cls, address: str, chain: SelectedChain | None, timeout: float) -> Self:
         """Connects to `host:port`, which may have the prefix `http://`, `https://`, `ws://` or `wss://`."""
         scheme, _, location = address.rpartition("://")
         url = f"{scheme.replace('http', 'ws') or 'ws'}://{location}"
@@ -116,11 +116,7 @@ class Socket:
             socket.genesis = (
                 await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
             ).value
-            actual = compute_chain_id(socket.genesis.genesis)
-            if actual != socket.genesis.chain_id or actual != (chain_id or actual).lower():
-                raise WrongChainError(
-                    f"{address} serves chain {actual}, expected {chain_id or socket.genesis.chain_id}"
-                )
+            (chain or SelectedChain.from_info(socket.genesis)).check_node(address, socket.genesis)
         except BaseException:
             socket.abort()
             raise

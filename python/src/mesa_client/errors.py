@@ -53,17 +53,43 @@ class WrongChainError(MesaError):
     is_retryable = True
 
 
-class AbandonedCursorError(MesaError):
-    """The chain lacks the last block that a subscription has reported."""
+class ChainEndedError(WrongChainError):
+    """A node reports, without a proof, that the chain `successor` has replaced the client's chain."""
 
-    is_retryable = True
-    is_contradiction = True
+    is_retryable = False
 
-    def __init__(self, address: str, height: int) -> None:
+    def __init__(self, address: str, chain_id: str, successor: str) -> None:
         super().__init__(
-            f"the chain of {address} lacks the cursor's block at height {height}, which a restart has "
-            "abandoned; discard the state derived from abandoned blocks, and subscribe again from a snapshot "
-            "or an earlier height"
+            f"{address} reports that chain {chain_id} has ended, and that chain {successor} continues it; "
+            "confirm that id with the operators, and connect to its validators"
+        )
+        self.successor = successor
+
+
+class AmbiguousChainError(WrongChainError):
+    """The listed nodes serve different chains, and none has a majority."""
+
+    is_retryable = False
+
+
+class ArchiveRequiredError(MesaError):
+    """No address in `ClientOptions.old_archives` serves the earlier chain `chain_id`."""
+
+    def __init__(self, chain_id: str, cause: str) -> None:
+        super().__init__(
+            f"this needs an archive of chain {chain_id}, which a disaster recovery has ended: {cause}"
+        )
+        self.chain_id = chain_id
+
+
+class AbandonedCursorError(MesaError):
+    """A subscription's cursor may belong to another chain."""
+
+    def __init__(self, chain_id: str, height: int) -> None:
+        super().__init__(
+            f"the cursor at height {height} does not name chain {chain_id}, and heights start again after a "
+            "disaster recovery; read the rest of the earlier chain from its archive, then subscribe from "
+            "height 0 or a snapshot"
         )
 
 

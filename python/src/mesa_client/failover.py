@@ -7,8 +7,16 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from .chain_selection import SelectedChain, find_majority
 from .connection import Connection, Socket, convert_transport_errors
-from .errors import InvalidResponseError, MesaError, RpcError, TransportError
+from .errors import (
+    AmbiguousChainError,
+    ChainEndedError,
+    InvalidResponseError,
+    MesaError,
+    RpcError,
+    TransportError,
+)
 from .models import Response, Status
 
 T = TypeVar("T")
@@ -16,6 +24,8 @@ Attempt = Callable[[int], Coroutine[Any, Any, T]]
 RETRY_DELAY_SECONDS = 0.1
 _CONNECT_HEDGE_SECONDS = 0.3
 """How long a connection attempt runs before the next validator is tried too."""
+_CHAIN_SELECTION_SECONDS = 3
+"""How long after the first node the others may report their chains."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,7 +33,7 @@ class ClientOptions:
     """The settings of a `Client`. Times are in seconds."""
 
     chain_id: str | None = None
-    """With `None`, the first validator that answers is trusted, also for the stake table."""
+    """With `None`, the chain of over half of the listed nodes, or else of all that answer, is trusted."""
     request_timeout: float = 8
     """The longest wait for a validator's response. A read adds the excess of 96 slots over 5 s."""
     retry_timeout: float = 15
@@ -38,12 +48,21 @@ class ClientOptions:
     """Whether every transaction has its salt in a field. It is off because clients from before rules
     version 5 cannot decode those. Turn it on once the network runs that version and every reader is upgraded
     (`journal/rules-version-5.md`)."""
+    old_archives: Sequence[str] = ()
+    """The archives of the chains that disaster recoveries have ended, in any order."""
+    allows_ended_chain: bool = False
+    """Whether the listed nodes may be archives of an ended chain. It has no effect with `chain_id`."""
+
+
+def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
+    return addresses.split(",") if isinstance(addresses, str) else addresses
 
 
 def _rank_error(error: MesaError) -> tuple[bool, ...]:
     """A node's answer says more than another's dead socket, and pruned history more than another's lag."""
     return (
         error.is_contradiction,
+        isinstance(error, ChainEndedError),
         not isinstance(error, TransportError),
         error.is_retryable,
         error.is_permanent,
@@ -61,7 +80,9 @@ class Endpoints:
         if not addresses:
             raise ValueError("addresses is empty, expected at least one")
         self.options = options
-        self.chain_id = options.chain_id
+        self.chain = SelectedChain(options.chain_id.lower()) if options.chain_id else None
+        self.reported_end: ChainEndedError | None = None
+        """The latest report of any node that the chain has ended."""
         self.active_index = 0
         self.addresses = addresses
         self._connections: dict[int, Connection] = {}
@@ -69,10 +90,50 @@ class Endpoints:
         self.is_closed = False
 
     async def open_socket(self, index: int) -> Socket:
-        """Connects to the validator at `index`, which must serve `chain_id` if that is set."""
+        """Connects to the validator at `index`, which must serve `chain` if that is set."""
         if self.is_closed:
             raise RuntimeError("the client is closed")
-        return await Socket.open(self.addresses[index], self.chain_id, self.options.request_timeout)
+        try:
+            return await Socket.open(self.addresses[index], self.chain, self.options.request_timeout)
+        except ChainEndedError as error:
+            self.reported_end = error
+            raise
+
+    async def select_chain(self, sockets: dict[int, Socket]) -> SelectedChain:
+        """Asks every node for its chain, and adds each that answers to `sockets`."""
+        errors: list[MesaError] = []
+
+        async def ask_node(index: int) -> None:
+            try:
+                sockets[index] = await self.open_socket(index)
+            except MesaError as error:
+                errors.append(error)
+
+        tasks = {asyncio.create_task(ask_node(index)) for index in range(self.get_count())}
+        deadline = None
+        try:
+            while tasks and (deadline is None or time.monotonic() < deadline):
+                timeout = None if deadline is None else deadline - time.monotonic()
+                done, tasks = await asyncio.wait(tasks, timeout=timeout, return_when="FIRST_COMPLETED")
+                await asyncio.gather(*done)
+                chains = [SelectedChain.from_info(socket.genesis) for socket in sockets.values()]
+                if chain := find_majority(chains, self.get_count()):
+                    return chain
+                if sockets and deadline is None:
+                    deadline = time.monotonic() + _CHAIN_SELECTION_SECONDS
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        if not chains:
+            raise max(errors, key=_rank_error)
+        chain, *others = {chain for chain in chains if not chain.tip} or set(chains)
+        if others:
+            nodes = ", ".join(f"{item.address} serves {item.genesis.chain_id}" for item in sockets.values())
+            raise AmbiguousChainError(
+                f"the listed nodes serve different chains: {nodes}; set chain_id, or list one chain's nodes"
+            )
+        return chain if self.options.allows_ended_chain else SelectedChain(chain.chain_id)
 
     def _find_connection(self, index: int) -> Connection | None:
         connection = self._connections.get(index)
@@ -160,9 +221,9 @@ class Endpoints:
                 for task in [task for task in tasks if task.done()]:
                     index = tasks.pop(task)
                     if isinstance(error := task.exception(), MesaError) and (
-                        error.is_retryable or error.is_unsupported
+                        error.is_retryable or error.is_unsupported or isinstance(error, ChainEndedError)
                     ):
-                        if error.is_retryable:
+                        if not error.is_unsupported:
                             self.fail_over(index)
                         errors.append(error)
                         continue

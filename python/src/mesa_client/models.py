@@ -96,7 +96,7 @@ class RetirementQuorum(Struct):
     members: list[StakedKey]
 
 
-class PredecessorTip(Struct):
+class PredecessorTip(Struct, frozen=True):
     """The chain that a successor continues, and its last block."""
 
     chain_id: str
@@ -104,7 +104,7 @@ class PredecessorTip(Struct):
     result_hash: str
 
 
-class Predecessor(PredecessorTip):
+class Predecessor(PredecessorTip, frozen=True):
     slot: int
     block_id: str
     block_time_ms: int
@@ -131,7 +131,8 @@ class Genesis(Struct, omit_defaults=True):
     def get_predecessor_tip(self) -> PredecessorTip | None:
         """Returns the chain that this one continues. Version 1 states it in `name`."""
         if self.version > 1:
-            return self.predecessor
+            tip = self.predecessor
+            return PredecessorTip(tip.chain_id, tip.height, tip.result_hash) if tip else None
         pattern = ".* after height ([0-9]+) of chain ([0-9a-f]{64}) with result ([0-9a-f]{64})"
         match = re.match(pattern, self.name, re.DOTALL)
         return PredecessorTip(match[2], int(match[1]), match[3]) if match else None
@@ -151,6 +152,8 @@ class GenesisInfo(_Model):
     operator: int
     treasury: int
     min_fee: int
+    end: "ChainEnd | None" = None
+    """Present on the archive of a chain that a disaster recovery has ended."""
 
 
 class Condition(_Model):
@@ -513,7 +516,14 @@ TransactionStatus = Executed | Superseded | Expired | Refused | Pending | Unknow
 class ResultProof(_Model):
     header: bytes
     results: bytes
-    confirmation: bytes
+    confirmation: bytes | None
+    """`None` if `results` ends with the last block of an ended chain."""
+
+
+class ChainEnd(_Model):
+    successor_chain_id: str
+    successor: Genesis
+    last_confirmed: ResultProof | None
 
 
 class OwnerProof(_Model):
@@ -664,5 +674,4 @@ class Notification(_Model):
     context: Context
     previous_height: int
     update: Update
-    block_id: str | None = None
-    """Release 0.3.0 omits it."""
+    block_id: str

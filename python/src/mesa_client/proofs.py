@@ -15,6 +15,7 @@ from .models import (
     Genesis,
     Policy,
     Predecessor,
+    PredecessorTip,
     Receipt,
     ReceiptProof,
     Response,
@@ -94,7 +95,13 @@ def compute_chain_id(genesis: Genesis) -> str:
 class Committee:
     """The validators of the genesis, and the later sets whose proofs were added."""
 
-    def __init__(self, genesis: Genesis, trusted_set: str | None = None) -> None:
+    def __init__(
+        self, genesis: Genesis, trusted_set: str | None = None, tip: PredecessorTip | None = None
+    ) -> None:
+        self.tip = tip
+        """The last block, if the chain has ended."""
+        self.confirmed_height = 0
+        """The highest confirmed block that is proven to be `tip` or its ancestor."""
         self.chain_id = compute_chain_id(genesis)
         self.sets = [ValidatorSet.from_genesis(self.chain_id, genesis)]
         self._trusted_hash = (
@@ -119,6 +126,7 @@ class Committee:
             f"the node lacks validator set {number}, which has signed a proof",
         )
         self.sets, self.settled_number = other.sets, max(number, other.settled_number)
+        self.confirmed_height = max(self.confirmed_height, other.confirmed_height)
 
     def add_set_proofs(self, first_number: int, proofs: Sequence[bytes]) -> None:
         """Verifies and adds those of the sets from `first_number` on that are new."""
@@ -173,14 +181,32 @@ def _verify_result(
         and hash_keyed(committee.chain_id, b"\xb1" + proof.header) == block_id
     )
     require_proof(is_own_header, "the header is another block's")
+    _, slot, height, *_ = _HEADER.unpack(proof.header)
+    if proof.confirmation is None:
+        is_linked = committee.tip is not None and committee.tip.result_hash == result_hash.hex()
+        require_proof(is_linked, "it leads to neither a confirmation nor the chain's last block")
+        return Context(slot, height, "finalized"), state_hash, receipts_hash
+    # A recovery can lose confirmed blocks, whose confirmations stay valid. Confirmed blocks form one chain.
+    require_proof(
+        not committee.tip or height <= committee.confirmed_height,
+        "the block is not linked to the chain's last block",
+    )
     confirmed_hash, finalized_hash = committee.verify_confirmation(proof.confirmation)
     require_proof(result_hash in (confirmed_hash, finalized_hash), "the confirmation names another result")
     is_finalized = result_hash == finalized_hash
     require_proof(is_finalized or commitment == "confirmed", "the block is confirmed, expected finalized")
-    _, slot, height, *_ = _HEADER.unpack(proof.header)
     # Otherwise a retired set could sign a later block at one of its own slots.
     require_proof(slot <= get_vote_slot(proof.confirmation), "the block is later than the confirmation")
     return Context(slot, height, "finalized" if is_finalized else "confirmed"), state_hash, receipts_hash
+
+
+def verify_last_confirmed(committee: Committee, proof: ResultProof) -> int:
+    """Checks that the block of `proof` is confirmed and leads to `committee.tip`, and returns its height."""
+    _verify_result(committee, ResultProof(proof.header, proof.results, None), "confirmed")
+    signers = copy.copy(committee)
+    signers.tip = None
+    own_proof = ResultProof(proof.header, proof.results[: 4 + RESULT_BYTES], proof.confirmation)
+    return _verify_result(signers, own_proof, "confirmed")[0].height
 
 
 def verify_account_proof(
@@ -257,6 +283,11 @@ def verify_trade_sequence_proof(wallet: int, proof: AccountProof) -> int:
 def get_state_min_fee(state: bytes) -> int:
     """Returns `min_fee` of the global record in the `state` of an account proof."""
     return int.from_bytes(state[8:16], "little")
+
+
+def get_state_wallet_count(state: bytes) -> int:
+    """Returns the length of the wallet table in the `state` of an account proof."""
+    return int.from_bytes(state[24:28], "little")
 
 
 def verify_receipt_proof(

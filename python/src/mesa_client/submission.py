@@ -10,7 +10,7 @@ import msgspec
 
 from .checks import check_context
 from .connection import Connection, decode_json
-from .errors import MesaError, OutcomeUnknownError
+from .errors import ChainEndedError, MesaError, OutcomeUnknownError
 from .failover import RETRY_DELAY_SECONDS, Endpoints
 from .models import (
     Commitment,
@@ -65,7 +65,7 @@ class RefusalKind(Enum):
 def classify_refusal(error: ErrorObject) -> RefusalKind:
     if error.data.name in ("catching_up", "halted", "nonce_conflict", "nonce_too_far_ahead"):
         return RefusalKind.TEMPORARY
-    if error.data.name == "method_not_found":
+    if error.data.name in ("method_not_found", "chain_ended"):
         return RefusalKind.READ_ONLY
     # A retryable error also replaces a record that cannot be sent, and reports a drop from the mempool.
     if error.is_retryable or error.data.name in ("nonce_consumed", "expired"):
@@ -109,6 +109,8 @@ class Submission:
             return [self._outcomes[index] for index in range(len(self._transactions))]
         if time.monotonic() >= self._deadline:
             open_id = self._transactions[self._open_indexes[0]].id
+            if (end := self._endpoints.reported_end) and str(end) != self._last_status:
+                self._last_status += f"; {end}"
             raise OutcomeUnknownError(self._transactions, open_id, self._last_status)
         return None
 
@@ -170,7 +172,7 @@ class Submission:
         except MesaError as error:
             endpoint_index, statuses, self._last_status = -1, [], str(error)
             self._endpoints.fail_over(first_index)
-            if error.is_contradiction:
+            if error.is_contradiction or isinstance(error, ChainEndedError):
                 self._deadline = time.monotonic()
         # A validator whose answer was not used may hold the transactions.
         if send_count > bool(statuses):

@@ -6,16 +6,13 @@ from typing import Self
 
 from .checks import check_notification
 from .connection import Socket, decode_json
-from .errors import AbandonedCursorError, MesaError, RpcError, TransportError
+from .errors import MesaError, TransportError
 from .failover import Endpoints
 from .models import (
-    Block,
     BookSnapshot,
     BookTopic,
     Commitment,
     Context,
-    ErrorData,
-    ErrorObject,
     Notification,
     OrdersSnapshot,
     OrdersTopic,
@@ -24,14 +21,12 @@ from .models import (
 )
 from .record_checks import require, require_equal
 
-_CATCHING_UP_CODE = 2002
-
 
 class Subscription:
     """An async iterator over the notifications of one topic, in block order. It has its own socket.
 
-    `cursor` is the height up to which blocks have been reported. The restart procedure reuses heights, so
-    `cursor_slot` and `cursor_block_id` identify that block. Pass all three to `Client.subscribe` to resume.
+    `cursor` is the height up to which blocks have been reported. Pass it and `cursor_chain_id` to
+    `Client.subscribe` to resume. `cursor_slot` and `cursor_block_id` describe that block.
     """
 
     def __init__(
@@ -39,10 +34,12 @@ class Subscription:
         endpoints: Endpoints,
         topic: Topic,
         commitment: Commitment,
+        chain_id: str,
         cursor: int | None,
         extra_timeout: float,
     ) -> None:
         self.cursor = cursor
+        self.cursor_chain_id = chain_id
         self.cursor_slot: int | None = None
         self.cursor_block_id: str | None = None
         self._endpoints = endpoints
@@ -155,8 +152,6 @@ class Subscription:
         """Returns the validator's latest block."""
         socket = await self._endpoints.open_socket(index)
         try:
-            # On this socket, because another one may reach another validator or process.
-            await self._check_cursor(socket)
             start = await self._call_subscribe(socket)
         except BaseException:
             socket.abort()
@@ -170,27 +165,7 @@ class Subscription:
             "topic": self._topic,
             "commitment": self._commitment,
             "afterHeight": self.cursor,
+            "afterChainId": self.cursor_chain_id if socket.genesis.genesis.predecessor else None,
         }
         timeout = self._endpoints.options.request_timeout
         return (await socket.call_exclusively("subscribe", params, Response[None], timeout)).context
-
-    async def _check_cursor(self, socket: Socket) -> None:
-        """Raises an error unless the validator's chain has the cursor's block."""
-        height, slot, block_id = self.cursor, self.cursor_slot, self.cursor_block_id
-        if not height or (slot, block_id) == (None, None):
-            return
-        timeout, options = self._endpoints.options.request_timeout, {"commitment": "confirmed"}
-        tip = (await socket.call_exclusively("getSlot", options, Response[int], timeout)).context
-        if tip.height >= height:
-            params = {**options, "height": height, "minContextSlot": tip.slot}
-            block = (await socket.call_exclusively("getBlock", params, Response[Block], timeout)).value
-            if slot in (None, block.slot) and (block_id is None or block_id.lower() == block.id):
-                return
-        elif slot is None or tip.slot < slot:
-            # The validator may only lag. It refuses the subscription if the cursor is too far ahead for that.
-            await self._call_subscribe(socket)
-            message = (
-                f"the height of {socket.address} is {tip.height}, expected at least the cursor's {height}"
-            )
-            raise RpcError(ErrorObject(_CATCHING_UP_CODE, message, ErrorData("catching_up")))
-        raise AbandonedCursorError(socket.address, height)

@@ -14,6 +14,7 @@ from .models import (
     Executed,
     Expired,
     GenesisInfo,
+    PredecessorTip,
     Receipt,
     ReceiptProof,
     Response,
@@ -21,7 +22,13 @@ from .models import (
     TransactionRecord,
     TransactionStatus,
 )
-from .proofs import Committee, get_state_min_fee, verify_account_proof, verify_receipt_proof
+from .proofs import (
+    Committee,
+    get_state_min_fee,
+    verify_account_proof,
+    verify_last_confirmed,
+    verify_receipt_proof,
+)
 from .record_checks import require, require_equal
 from .transactions import SignedTransaction
 
@@ -41,9 +48,11 @@ def compute_record_id(chain_id: str, wallet: int, nonce: int, record: Transactio
 class Verifier:
     """The verified validator sets of one chain, and the checks that need them."""
 
-    def __init__(self, genesis: GenesisInfo, trusted_set: str | None) -> None:
+    def __init__(
+        self, genesis: GenesisInfo, trusted_set: str | None, tip: PredecessorTip | None = None
+    ) -> None:
         self.genesis = genesis
-        self.committee = Committee(genesis.genesis, trusted_set)
+        self.committee = Committee(genesis.genesis, trusted_set, tip)
         # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
         self.extra_timeout = max(0, 96 * genesis.genesis.slot_duration_ms / 1000 - 5)
 
@@ -65,6 +74,10 @@ class Verifier:
             return verify(self.committee)
         candidate = self.committee.copy_settled_sets()
         await self.fetch_set_proofs(connection, candidate)
+        if candidate.tip:
+            end = (await connection.call_method("getGenesis", {}, Response[GenesisInfo])).value.end
+            if end and end.last_confirmed:
+                candidate.confirmed_height = verify_last_confirmed(candidate, end.last_confirmed)
         value = verify(candidate)
         self.committee.adopt_sets(candidate)
         return value

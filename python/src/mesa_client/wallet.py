@@ -11,6 +11,7 @@ from typing import Self
 
 from .client import Client, ReadOptions
 from .drafts import Draft
+from .earlier_transactions import resolve_earlier_transactions
 from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, RpcError
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import (
@@ -70,6 +71,7 @@ class Resolution:
     """The receipt of whichever transaction consumed the nonce.
 
     It is `None` if the nonce was unconsumed at the transaction's expiry slot, and a `noop` was refused.
+    For a transaction of an earlier chain, it is `None` if that chain ended without consuming the nonce.
     """
 
     @property
@@ -314,6 +316,7 @@ class Wallet:
         """Drives an interrupted transaction to a proven end. Repeating the call is safe.
 
         It sends the transaction again and, if that has expired, consumes its nonce with a `noop`.
+        One that was signed for an earlier chain is only looked up, which needs `ClientOptions.old_archives`.
         """
         return (await self.resolve_transactions([transaction], commitment))[0]
 
@@ -321,10 +324,32 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Resolution]:
         """Like `resolve_transaction` for several transactions."""
+        return await self._end_transactions(transactions, commitment, is_cancellation=False)
+
+    async def _end_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
+    ) -> list[Resolution]:
         for transaction in transactions:
             self._check_sender(transaction)
+        earlier = await resolve_earlier_transactions(self.client, transactions)
+        resolutions = []
+        if current := [item for index, item in enumerate(transactions) if index not in earlier]:
+            resolutions = await self._end_current_transactions(
+                current, commitment, is_cancellation=is_cancellation
+            )
+        for index in sorted(earlier):
+            resolutions.insert(index, Resolution(*earlier[index]))
+        return resolutions
+
+    async def _end_current_transactions(
+        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
+    ) -> list[Resolution]:
         if other := await self._open_other_sequence(item.nonce for item in transactions):
-            return await other.resolve_transactions(transactions, commitment)
+            return await other._end_current_transactions(
+                transactions, commitment, is_cancellation=is_cancellation
+            )
+        if is_cancellation:
+            return await self._prove_transactions(transactions, commitment, is_cancellation=True)
         # Their nonces must not be assigned during the read.
         for transaction in transactions:
             self._nonces.register_transaction(transaction)
@@ -350,11 +375,7 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Resolution]:
         """Like `cancel_transaction` for several transactions, none of which it releases."""
-        for transaction in transactions:
-            self._check_sender(transaction)
-        if other := await self._open_other_sequence(item.nonce for item in transactions):
-            return await other.cancel_transactions(transactions, commitment)
-        return await self._prove_transactions(transactions, commitment, is_cancellation=True)
+        return await self._end_transactions(transactions, commitment, is_cancellation=True)
 
     async def _prove_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool

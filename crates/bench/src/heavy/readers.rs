@@ -166,6 +166,7 @@ pub(super) fn prepare_idle_connections(session: Arc<Session>) -> Load {
                         topic,
                         commitment: Commitment::Confirmed,
                         after_height: None,
+                        after_chain_id: None,
                     };
                     if session.record_request(connection.call(&method).await).await.is_none() {
                         break;

@@ -51,6 +51,7 @@ impl Verifier<'_> {
     /// Returns the proven result.
     fn verify_block(&self, proof: &ResultProof, commitment: Commitment) -> anyhow::Result<BlockResult> {
         let ResultProof { header, results, confirmation } = proof;
+        let confirmation = &confirmation.as_ref().context("the proof has no confirmation")?.0;
         let ((first, last_hash), vote) = (link_results(results)?, confirmation.vote);
         ensure!(
             vote.slot >= header.slot,

@@ -158,7 +158,9 @@ impl Observations {
                 Answer::GetReceiptProof(_, proof) => &proof.block,
                 _ => continue,
             };
-            if let Some(root) = blocks_by_id.get(&proof.confirmation.vote.root_id) {
+            if let Some(root) =
+                proof.confirmation.as_ref().and_then(|encoded| blocks_by_id.get(&encoded.0.vote.root_id))
+            {
                 add_context(call.source, root.slot, root.height, Commitment::Finalized);
             }
         }

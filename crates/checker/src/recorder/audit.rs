@@ -28,7 +28,13 @@ pub async fn run_audit(session: &Session, rng: &mut StdRng, max_unreachable_coun
     let last_due_slot = transport.get_highest_slot().0.saturating_add(MAX_DUE_SLOT_COUNT);
     let build_subscription = |topic| {
         let after_height = Some(session.followed_height.load(Ordering::Relaxed));
-        Subscribe { subscription: 1, topic, commitment: Commitment::Finalized, after_height }
+        Subscribe {
+            subscription: 1,
+            topic,
+            commitment: Commitment::Finalized,
+            after_height,
+            after_chain_id: None,
+        }
     };
     follow_topic(session, rng, build_subscription(Topic::Blocks), |slot| slot.0 < last_due_slot).await;
     read_versions_until(session, rng, session.followed_height.load(Ordering::Relaxed)).await;

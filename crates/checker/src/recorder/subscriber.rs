@@ -34,7 +34,7 @@ pub fn list_subscriptions(session: &Session) -> Vec<Subscribe> {
     ];
     let build_method = |(topic, commitment): (Topic, _)| {
         let after_height = (!topic.has_snapshot()).then_some(session.setup.initial_height);
-        Subscribe { subscription: 1, topic, commitment, after_height }
+        Subscribe { subscription: 1, topic, commitment, after_height, after_chain_id: None }
     };
     topics.map(build_method).into()
 }

@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The RPC address of the validator whose history is audited.
     #[arg(long, value_name = "HOST:PORT", env = "MESA_RPC", default_value = mesa_api::DEFAULT_RPC_ADDRESS)]
     rpc: String,
+    /// For a chain that a recovery has ended, the trusted genesis.json of its successor.
+    #[arg(long, value_name = "FILE", conflicts_with = "follow")]
+    successor_genesis: Option<PathBuf>,
     /// Keep auditing new blocks until interrupted.
     #[arg(long)]
     follow: bool,
@@ -40,6 +43,11 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     let path = &arguments.genesis;
     let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut replay = start_replay(&arguments, &genesis_json)?;
+    if let Some(path) = &arguments.successor_genesis {
+        let tip = mesa_validator::node_parts::read_genesis(path)?.get_predecessor_tip();
+        let tip = tip.context("--successor-genesis continues no chain")?;
+        replay.set_last_result(tip.height, tip.result_hash.0);
+    }
     let mut last_print = Instant::now();
     let print_progress = |progress: Progress| match progress {
         Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {

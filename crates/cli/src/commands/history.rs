@@ -12,6 +12,7 @@ use crate::user::format::{escape_for_terminal, format_table};
 use crate::user::keys::OwnerArguments;
 use crate::user::network::NetworkArguments;
 use crate::user::postings::{PostingRow, list_postings, resolve_counterparties};
+use crate::user::predecessors::{describe_continuation, read_page_across_chains};
 use crate::user::run_future;
 use crate::user::stored_reads::find_stale_archive_options;
 
@@ -37,7 +38,7 @@ pub fn run_command(
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     run_future(async {
-        let client = network.connect_client().await?;
+        let client = network.connect_for_history().await?;
         let options = find_stale_archive_options(&client).await?.unwrap_or(ReadOptions::CONFIRMED);
         let wallet = owner.get_wallet()?.resolve_wallet_with(&client, options).await?;
         let catalog = Catalog::read_with(&client, options).await?;
@@ -45,7 +46,7 @@ pub fn run_command(
         let info = client.read(&GetWallet { wallet }, options).await?.value;
         let account =
             info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))?.id;
-        let method = GetHistory {
+        let build_method = |cursor, limit| GetHistory {
             account,
             min_height: None,
             max_height: None,
@@ -53,7 +54,7 @@ pub fn run_command(
             cursor,
             limit: Some(limit),
         };
-        let page = client.read(&method, options).await?.value;
+        let page = read_page_across_chains(&client, options, cursor, limit, build_method).await?;
         let mut postings: Vec<_> =
             page.items.iter().flat_map(|record| list_postings(record, account).into_iter().rev()).collect();
         if let Some(oldest) = postings.last() {
@@ -66,13 +67,8 @@ pub fn run_command(
                 "previous_chain_id": page.previous_chain_id }),
             || {
                 let header = ["TIME", "TYPE", ">WALLET", "REFERENCE", ">AMOUNT", ">BALANCE", "TRANSACTION"];
-                let continuation = match (page.next_cursor, page.previous_chain_id) {
-                    (Some(cursor), _) => format!("\nContinue with --cursor {cursor}"),
-                    (None, Some(chain_id)) => format!(
-                        "\nThe transactions before the restore are not listed; ask an archive of chain {chain_id}"
-                    ),
-                    (None, None) => String::new(),
-                };
+                let continuation =
+                    describe_continuation(&page).map_or(String::new(), |line| format!("\n{line}"));
                 format_table(header, rows.into_iter().map(|row| format_cells(&catalog, row))) + &continuation
             },
         )

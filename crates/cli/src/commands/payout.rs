@@ -14,6 +14,7 @@ use mesa_types::{AssetId, Instruction, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
+use crate::payout::earlier_chains::EarlierChains;
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
 use crate::payout::file_arguments::FileArguments;
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
@@ -92,7 +93,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let path =
             if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
         let result_path = path.with_extension("result.csv");
-        let mut journal = payout.open_journal(&path, &result_path)?;
+        let mut journal = payout.open_journal(&path, &result_path).await?;
         let (pay_again, mut summary) = (arguments.pay_again.as_deref(), Summary::default());
         let choices = Choices::new(&payout.rows, journal.get_contents(), pay_again, arguments.skip_paid)?;
         payout.check_sent_rows(journal.get_contents())?;
@@ -159,10 +160,11 @@ impl<'a> Payout<'a> {
         Ok(Self { arguments, sender, rows, id_lines, node_cache: NodeCache::default() })
     }
 
-    fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
+    async fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
         let (state, payer) = (&self.sender.state, self.sender.wallet.get_id());
         let id = self.arguments.id.as_deref();
         let mut journal = state.open_payout(payer, id.unwrap_or(&path.canonicalize()?.to_string_lossy()))?;
+        journal.inherit_payout(self.sender.get_client(), state, payer).await?;
         if id.is_none() && !journal.get_contents().has_begun() {
             journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
         }
@@ -362,7 +364,7 @@ impl<'a> Payout<'a> {
             Some(Cutoff::Height(height)) => Some(*height),
             _ => None,
         };
-        let since_height = find_first_height(&self.sender, self.arguments.since, options);
+        let since_height = find_first_height(self.sender.get_client(), self.arguments.since, options);
         match cutoffs.iter().map(get_height).min() {
             None => Ok(u64::MAX),
             // `--since` only narrows this search, so a time that has no height, such as a pruned one, is not an error.
@@ -418,10 +420,13 @@ impl<'a> Payout<'a> {
             return Ok((build_plan(&[])?, payer.value.nonce));
         }
         let search = self.build_search(transfers, contents, first_height, options);
-        // Proofs take most of a search's time, and a refusal needs none.
-        build_plan(&search.list_unproven_payments().await.context(SEARCH_ERROR)?)?;
-        check_node_count(search.client).await?;
         let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
+        let earlier =
+            EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
+        // Proofs take most of a search's time, and a refusal needs none.
+        build_plan(&earlier.list_with(search.list_unproven_payments().await.context(SEARCH_ERROR)?))?;
+        check_node_count(search.client).await?;
+        let first_nonce = first_nonce.max(earlier.next_nonce);
         let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
         ensure!(
             first_nonce <= bounds.end_nonce,
@@ -430,7 +435,9 @@ impl<'a> Payout<'a> {
         );
         match search.list_all_payments(bounds).await {
             Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
-            payments => Ok((build_plan(&payments.context(SEARCH_ERROR)?)?, payer.value.nonce)),
+            payments => {
+                Ok((build_plan(&earlier.list_with(payments.context(SEARCH_ERROR)?))?, payer.value.nonce))
+            }
         }
     }
 
@@ -463,7 +470,8 @@ impl<'a> Payout<'a> {
         let cutoffs = Choices::new(&self.rows, contents, None, false)?.list_cutoffs(&transfers, contents, 0);
         let first_height = self.select_first_height(&cutoffs, options).await?;
         let search = self.build_search(&transfers, contents, first_height, options);
-        let payments = search.list_unproven_payments().await?;
+        let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
+        let payments = earlier.list_with(search.list_unproven_payments().await?);
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
         Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }
@@ -548,7 +556,7 @@ impl<'a> Payout<'a> {
         }
         progress.finish_and_clear();
         let paid_slots = journal.get_contents().attempts.iter().filter_map(|attempt| match attempt.ending {
-            Some(Ending::Applied { slot }) => Some(slot),
+            Some(Ending::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
             _ => None,
         });
         if let Some(slot) = paid_slots.max() {

@@ -1,5 +1,6 @@
 //! `mesa statement`: exports an account's finalized postings as CSV, reconciled from opening to closing balance.
 
+mod chains;
 mod period;
 mod reconciliation;
 
@@ -42,6 +43,9 @@ pub struct Arguments {
     /// On the archive of a chain that a restore replaced, end at its last block. The successor starts with that balance.
     #[arg(long, conflicts_with = "to")]
     until_restore: bool,
+    /// Start at the genesis of this successor chain, which needs no --old-archive.
+    #[arg(long, conflicts_with = "from")]
+    since_restore: bool,
     /// Write the CSV to this file, which appears only once it reconciles, and print a summary.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -103,19 +107,19 @@ impl Ledger<'_> {
             reconciliation.check_row(row.kind, row.amount.as_deref().unwrap_or_default(), &row.balance)?;
             write_row(row)
         };
-        let heights = period::find_period_heights(history, arguments.from, arguments.to).await?;
+        let segments = chains::list_segments(history, arguments).await?;
         let period = arguments.from.unwrap_or(0)..arguments.to.unwrap_or(u64::MAX);
         let format = |amount: i128| format_amount(amount, decimals);
         let build_balance_row =
             |kind, balance| PostingRow { kind, balance: format(balance), ..PostingRow::default() };
         let opening = match &arguments.opening_balance {
             Some(text) => parse_decimal(text, decimals)?.into(),
-            None => (history.read_opening_balance(heights.start).await)
+            None => (segments[0].read_opening_balance().await)
                 .context("cannot read the balance before the period; pass --opening-balance")?,
         };
         write_row(build_balance_row("opening_balance", opening))?;
         let (mut credits, mut debits, mut row_count) = (0, 0, 0);
-        let write_postings = async |mut postings: Vec<Posting<'_>>| {
+        let mut write_postings = async |mut postings: Vec<Posting<'_>>| {
             resolve_counterparties(history.client, &mut postings).await?;
             for posting in postings {
                 let (id, row) = (posting.record.receipt.id, posting.to_row(decimals));
@@ -130,7 +134,13 @@ impl Ledger<'_> {
             }
             Ok(())
         };
-        let closing = history.visit_postings(heights, opening, write_postings).await?;
+        let mut closing = opening;
+        for segment in &segments {
+            closing = segment
+                .get_history()
+                .visit_postings(segment.heights.clone(), closing, &mut write_postings)
+                .await?;
+        }
         write_row(build_balance_row("closing_balance", closing))?;
         let [opening_balance, credits, debits, closing_balance] =
             [opening, credits, debits, closing].map(format);
@@ -188,6 +198,9 @@ impl Ledger<'_> {
 
 /// An archive serves a period that ended in its finalized history without a quorum, which a replaced chain no longer has.
 async fn select_read_options(client: &Client, to: Option<u64>) -> anyhow::Result<ReadOptions> {
+    if client.get_chain_tip().is_some() {
+        return Ok(ReadOptions::FINALIZED);
+    }
     let status = client.call(&GetStatus {}).await?.value;
     if let Some(timestamp_ms) = to.filter(|_| status.node.is_archive && status.finalized_height > 0) {
         // Its account proofs are for its last block, which may never be finalized.
@@ -209,8 +222,8 @@ async fn select_read_options(client: &Client, to: Option<u64>) -> anyhow::Result
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     ensure!(arguments.from.zip(arguments.to).is_none_or(|(from, to)| from < to), "--from is later than --to");
     run_future(async {
-        let client = arguments.network.connect_client().await?;
-        let options = match arguments.until_restore {
+        let client = arguments.network.connect_for_history().await?;
+        let options = match arguments.until_restore && client.get_chain_tip().is_none() {
             true => find_stale_archive_options(&client)
                 .await?
                 .context("--until-restore needs an archive whose validators are gone")?,

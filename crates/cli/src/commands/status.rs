@@ -15,8 +15,9 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let status =
-        run_future(async { Ok(arguments.network.connect_client().await?.call(&GetStatus {}).await?.value) })?;
+    let status = run_future(async {
+        Ok(arguments.network.connect_for_history().await?.call(&GetStatus {}).await?.value)
+    })?;
     output.print_result(&status, || format_status(&status))?;
     let state = get_state_name(&status.node);
     anyhow::ensure!(state == NodeState::Ready.get_name(), "the state is {state}, expected ready");
@@ -85,6 +86,7 @@ fn format_status(status: &Status) -> String {
             rows.push(("Warning", format!("{}: {}", condition.get_name(), validators.join(", "))));
         }
     }
+    rows.extend(node.successor_chain_id.map(|id| ("Ended", format!("chain {id} continues it"))));
     if let Some(reason) =
         node.condition.as_ref().map(|condition| &condition.reason).or(node.halt_reason.as_ref())
     {

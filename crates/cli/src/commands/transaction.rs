@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
 use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
-use mesa_client::{Client, ClientError, Outcome};
+use mesa_client::{Client, ClientError, Outcome, Resolution};
 use mesa_types::{Code, TransactionId};
 
 use crate::output::OutputFormat;
@@ -13,9 +13,13 @@ use crate::user::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
 use crate::user::network::{NetworkArguments, parse_predecessor};
+use crate::user::predecessors::{
+    describe_continuation, find_earlier_record, is_boundary, read_page_across_chains,
+};
 use crate::user::run_future;
 use crate::user::stored_reads::find_stale_archive_options;
 
+const PAGE_ITEMS: u32 = 100;
 const STALE_ARCHIVE_ERROR: &str = "the archive returned no such transaction from its blocks";
 
 #[derive(clap::Args)]
@@ -42,21 +46,24 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let client = if arguments.verify {
             network.connect_with_trusted_chain().await?
         } else {
-            network.connect_client().await?
+            network.connect_for_history().await?
         };
         let stale_options = find_stale_archive_options(&client).await?;
         let catalog = Catalog::read_with(&client, stale_options.unwrap_or(ReadOptions::CONFIRMED)).await?;
         if let Some(id) = arguments.id {
-            let mut record = match stale_options {
-                Some(options) => (client.read_once(&GetTransaction { id }, options).await)
-                    .context(STALE_ARCHIVE_ERROR)?
-                    .value
-                    .context(STALE_ARCHIVE_ERROR)?,
+            let (source, mut record) = match stale_options {
+                Some(options) => {
+                    let response = client
+                        .read_once(&GetTransaction { id }, options)
+                        .await
+                        .context(STALE_ARCHIVE_ERROR)?;
+                    (client.clone(), response.value.context(STALE_ARCHIVE_ERROR)?)
+                }
                 None => find_record(&client, network, id, output).await?,
             };
             if arguments.verify {
                 let options = ReadOptions::from(record.commitment).with_min_slot(record.slot);
-                let proven = client.get_verified_receipt(id, options).await?;
+                let proven = source.get_verified_receipt(id, options).await?;
                 ensure!(
                     record.receipt.matches_proven(&proven.value) && proven.context.slot == record.slot,
                     "the validator's receipt differs from the proven one"
@@ -68,30 +75,48 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                         "warning: part of the receipt is of a later rules version, and shown as unknown; upgrade mesa"
                     );
                 }
-                eprintln!("The receipt is verified against the signatures of over 2/3 of the stake");
+                match source.get_chain_tip() {
+                    Some(tip) => {
+                        eprintln!("The receipt is verified as part of the earlier chain {}", tip.chain_id)
+                    }
+                    None => {
+                        eprintln!("The receipt is verified against the signatures of over 2/3 of the stake")
+                    }
+                }
             } else {
-                check_against_proof(&client, &record).await?;
+                check_against_proof(&source, &record).await?;
             }
             let text = format_record(&client, &catalog, &record).await?;
             return output.print_result(&record, || text);
         }
         let reference = arguments.reference.unwrap_or_default();
-        let method = FindTransactions { reference, cursor: arguments.cursor, limit: None };
+        let (is_first_page, cursor) = (arguments.cursor.is_none(), arguments.cursor);
+        let build_method =
+            |cursor, limit| FindTransactions { reference: reference.clone(), cursor, limit: Some(limit) };
         let page = match stale_options {
-            Some(options) => client.read_once(&method, options).await.context(STALE_ARCHIVE_ERROR)?.value,
-            None => read_stored_value(&client, &method, read_current_options(&client).await?).await??.value,
+            Some(options) => {
+                client
+                    .read_once(&build_method(cursor, PAGE_ITEMS), options)
+                    .await
+                    .context(STALE_ARCHIVE_ERROR)?
+                    .value
+            }
+            None => {
+                let options = read_current_options(&client).await?;
+                read_page_across_chains(&client, options, cursor, PAGE_ITEMS, build_method).await?
+            }
         };
         ensure!(
-            !page.items.is_empty() || method.cursor.is_some(),
-            "no confirmed transaction has reference {:?}; one that was sent can still apply{}",
-            method.reference,
-            describe_restore(&client)
+            !page.items.is_empty() || !is_first_page,
+            "no confirmed transaction has reference {reference:?}{}{}",
+            if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
+            describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
         );
         let mut paragraphs = Vec::new();
         for record in &page.items {
             paragraphs.push(format_record(&client, &catalog, record).await?);
         }
-        paragraphs.extend(page.next_cursor.iter().map(|cursor| format!("Continue with --cursor {cursor}")));
+        paragraphs.extend(describe_continuation(&page));
         output.print_result(&page, || paragraphs.join("\n\n"))
     })
 }
@@ -111,13 +136,6 @@ async fn read_stored_value<M: ReadMethod>(
     Ok(Ok(client.read(method, options).await?))
 }
 
-/// Returns the end of a message about an absence, which says nothing about the blocks before a restore.
-fn describe_restore(client: &Client) -> String {
-    parse_predecessor(&client.get_genesis().genesis).map_or_else(String::new, |chain_id| {
-        format!("; it may also have applied before the restore, so ask an archive of chain {chain_id}")
-    })
-}
-
 /// Returns the options of a read that reflects every finalized slot, so that an absence is not a validator's lag.
 async fn read_current_options(client: &Client) -> anyhow::Result<ReadOptions> {
     let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await;
@@ -127,40 +145,69 @@ async fn read_current_options(client: &Client) -> anyhow::Result<ReadOptions> {
     Ok(ReadOptions::CONFIRMED.with_min_slot(slot.value))
 }
 
-/// Returns the record of transaction `id`, or prints its status and fails with whether it can still apply.
+/// Returns the record of transaction `id` with a client of its chain, or prints its status and fails with whether it can still apply.
 async fn find_record(
     client: &Client,
     network: &NetworkArguments,
     id: TransactionId,
     output: OutputFormat,
-) -> anyhow::Result<TransactionRecord> {
-    let (method, sent) = (GetTransaction { id }, network.open_state_directory(client)?.find_transaction(id)?);
+) -> anyhow::Result<(Client, TransactionRecord)> {
+    let state = network.open_state_directory(client)?;
+    let (method, sent) = (GetTransaction { id }, state.find_transaction(id)?);
     let remedy = format!("do not pay again until `mesa resolve {id}` has ended it");
     let look_up = async {
+        for directory in &state.predecessors {
+            let Some(transaction) = directory.find_transaction(id)? else { continue };
+            let archive = client.connect_ancestor(directory.chain_id).await?;
+            let status = match archive.resolve_at_tip(&[transaction]).await?.remove(0) {
+                Resolution::Executed(_) => {
+                    let record = archive.read(&method, ReadOptions::FINALIZED).await?.value;
+                    return Ok(Ok((
+                        archive,
+                        record.context("it executed, but the archive returned no record")?,
+                    )));
+                }
+                Resolution::Superseded(_) => "superseded",
+                Resolution::Expired(_) => "expired",
+            };
+            return Ok(Err((
+                status,
+                format!("will never apply: chain {} ended without it", directory.chain_id),
+            )));
+        }
         if let Ok(Response { value: Some(record), .. }) =
             read_stored_value(client, &method, ReadOptions::CONFIRMED).await?
         {
-            return anyhow::Ok(Ok(record));
+            return anyhow::Ok(Ok((client.clone(), record)));
         }
         let options = read_current_options(client).await?;
         let (slot, value) = match read_stored_value(client, &method, options).await? {
             Ok(Response { context, value }) => (context.slot, value),
             // A transaction in the state directory is of this chain, and its nonce shows its outcome.
             Err(_) if sent.is_some() => (options.min_context_slot.unwrap_or_default(), None),
-            Err(error) => return Err(error.into()),
+            Err(error) if is_boundary(client, &error) => match find_earlier_record(client, id).await? {
+                Some(found) => return Ok(Ok(found)),
+                None => (options.min_context_slot.unwrap_or_default(), None),
+            },
+            // This chain's history is incomplete.
+            Err(error) => {
+                return Ok(Ok(find_earlier_record(client, id).await.ok().flatten().ok_or(error)?));
+            }
         };
         let absence = format!("is not in a confirmed block up to slot {slot}");
         Ok(Err(match (value, &sent) {
-            (Some(record), _) => return Ok(Ok(record)),
+            (Some(record), _) => return Ok(Ok((client.clone(), record))),
+            (None, _) if client.get_chain_tip().is_some() => {
+                ("unknown", "did not execute on this ended chain".into())
+            }
             (None, None) => (
                 "unknown",
                 format!(
-                    "is not in the validator's index up to slot {slot}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there{}",
-                    describe_restore(client)
+                    "is not in the validator's index up to slot {slot}, and has no record in the state directory; if it was sent from elsewhere, it may have applied or may still apply, so look it up there"
                 ),
             ),
             (None, Some(transaction)) => match client.find_outcome(transaction).await?.value {
-                Some(Outcome::Executed(record)) => return Ok(Ok(*record)),
+                Some(Outcome::Executed(record)) => return Ok(Ok((client.clone(), *record))),
                 Some(outcome) => (
                     get_outcome_name(&outcome),
                     format!("will never apply: {outcome}; `mesa resolve {id}` proves that"),

@@ -207,7 +207,7 @@ impl<'a> Choices<'a> {
             (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
         for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
             let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
-            if let Some(PaymentRecord { id, transaction, slot, .. }) =
+            if let Some(PaymentRecord { id, transaction, slot, earlier_chain_id, .. }) =
                 skipped[index].and_then(|earlier| earlier.record.as_ref())
             {
                 ensure!(
@@ -215,7 +215,12 @@ impl<'a> Choices<'a> {
                     "cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa"
                 );
                 let ending = Some(Ending::Applied { slot: *slot });
-                plan.skipped.push(Entry { transaction: transaction.clone(), row: Some(row.clone()), ending });
+                plan.skipped.push(Entry {
+                    transaction: transaction.clone(),
+                    row: Some(row.clone()),
+                    ending,
+                    earlier_chain_id: *earlier_chain_id,
+                });
                 continue;
             }
             match conflict {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{FindHeight, GetBlock, GetHold, GetTransactionByNonce};
@@ -11,7 +11,7 @@ use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::Client;
 use mesa_storage::BlockTimeRule;
 use mesa_types::receipt::HoldCloseReason;
-use mesa_types::{AccountId, AssetId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, ChainId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 use tokio::sync::OnceCell;
 
 use super::node_searches::NodeSearches;
@@ -25,7 +25,7 @@ use crate::user::journal::{Contents, Cutoff, RowKey};
 use crate::user::postings::Posting;
 
 /// How long a list is recognized without its references: over a long weekend, but not until a weekly payout.
-const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
+pub const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
 const CONCURRENT_PROOFS: usize = 16;
 
 /// A row with its accounts.
@@ -37,14 +37,18 @@ pub struct Transfer<'a> {
 }
 
 /// The transaction that made a payment.
+#[derive(Clone)]
 pub struct PaymentRecord {
     pub id: TransactionId,
     pub transaction: Base64,
     pub slot: Slot,
     pub timestamp_ms: u64,
+    /// Its chain, if a recovery has ended that.
+    pub earlier_chain_id: Option<ChainId>,
 }
 
 /// A transfer, a leg of a settlement, a capture or a live hold.
+#[derive(Clone)]
 pub struct EarlierPayment {
     /// With the reference that the payer gave it.
     pub payment: Payment,
@@ -58,7 +62,10 @@ pub struct EarlierPayment {
     pub is_recent: bool,
     /// Whether the recipient has yet to capture it.
     pub is_live_hold: bool,
+    /// 0 on an earlier chain.
     pub height: u64,
+    /// On an earlier chain, the generation of that chain and the height there.
+    pub earlier_position: Option<(usize, u64)>,
     /// `None` if the payer is not the transaction's sender.
     pub nonce: Option<u64>,
 }
@@ -73,11 +80,13 @@ impl EarlierPayment {
                 transaction: record.transaction.clone(),
                 slot: record.slot,
                 timestamp_ms: record.timestamp_ms,
+                earlier_chain_id: None,
             }),
             has_unknown_reference: false,
             is_recent: false,
             is_live_hold,
             height: record.height,
+            earlier_position: None,
             nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
         }
     }
@@ -92,6 +101,7 @@ impl EarlierPayment {
             is_recent: false,
             is_live_hold: true,
             height: 0,
+            earlier_position: None,
             nonce: Some(hold.hold_id),
         }
     }
@@ -105,6 +115,9 @@ impl EarlierPayment {
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
         match cutoff {
             Cutoff::Height(height) => self.height < height,
+            Cutoff::EarlierChain { generation, height } => {
+                self.earlier_position.is_some_and(|position| position < (generation, height))
+            }
             Cutoff::Nonce(end_nonce) => self.nonce.is_some_and(|nonce| nonce < end_nonce),
         }
     }
@@ -128,24 +141,17 @@ async fn prove_block_time(client: &Client, height: u64) -> anyhow::Result<u64> {
 
 /// Returns the first height that can hold a payment which was made from `since_ms` on.
 pub async fn find_first_height(
-    sender: &Sender,
+    client: &Client,
     since_ms: Option<u64>,
     options: ReadOptions,
 ) -> anyhow::Result<u64> {
     let height = match since_ms {
-        Some(timestamp_ms) => (sender.get_client().read(&FindHeight { timestamp_ms }, options).await?.value)
+        Some(timestamp_ms) => (client.read(&FindHeight { timestamp_ms }, options).await?.value)
             .context("--since is after the latest block, expected a time in the past")?,
         None => 1,
     };
-    if let (1, Some(predecessor)) = (height, sender.state.predecessors.first()) {
-        bail!(
-            "this chain was restored from chain {}, whose payments are only on its archive; look the rows up there, \
-             then set --since to a time after the restore",
-            predecessor.chain_id
-        );
-    }
     if let Some(since_ms) = since_ms.filter(|_| height > MAX_LAG_BLOCKS + 1) {
-        let time_ms = prove_block_time(sender.get_client(), height - 1).await?;
+        let time_ms = prove_block_time(client, height - 1).await?;
         ensure!(
             time_ms < since_ms,
             "the validator reports that --since begins at height {height}, but the preceding block is dated {}",

@@ -6,6 +6,7 @@ mod columns;
 mod conditions;
 mod dates;
 pub mod duplicates;
+pub mod earlier_chains;
 pub mod earlier_payments;
 pub mod file_arguments;
 mod ignored;

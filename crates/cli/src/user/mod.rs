@@ -11,6 +11,7 @@ mod local_cluster;
 pub mod network;
 mod pending_file;
 pub mod postings;
+pub mod predecessors;
 pub mod stored_reads;
 pub mod terms;
 pub mod text_file;

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 pub use mesa_api::parse_predecessor;
-use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS, InheritedAddresses, WalletAddress, WalletName};
+use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
 use mesa_client::{Client, ClientError, ClientOptions};
-use mesa_types::{ChainId, Genesis, Hash, WalletId};
+use mesa_types::{ChainId, Genesis, Hash};
 
 use super::journal::StateDirectory;
 use super::local_cluster::find_local_chain;
+use super::predecessors::find_generation;
 
 /// The data directory of `mesa cluster`.
 pub const LOCAL_DIRECTORY: &str = "mesa-data";
@@ -20,6 +21,9 @@ pub struct NetworkArguments {
     /// A validator's RPC address, or the https:// URL of its proxy. Repeat it, or separate addresses with commas, for failover.
     #[arg(long, global = true, env = "MESA_RPC", value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
     rpc: Vec<String>,
+    /// After a disaster recovery, the archive of each earlier chain. Receipts from it are proven, but you trust it to omit none.
+    #[arg(long, global = true, env = "MESA_OLD_ARCHIVE", value_name = "HOST:PORT", value_delimiter = ',')]
+    old_archive: Vec<String>,
     /// Refuse validators of any other chain.
     #[arg(long, global = true, env = "MESA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
@@ -65,23 +69,22 @@ fn read_chain_id(path: &Path) -> anyhow::Result<ChainId> {
     Ok(read_genesis().with_context(|| format!("cannot read {}", path.display()))?.compute_chain_id())
 }
 
-/// Lists `direct_predecessor`, and the earlier chains that have journals in `root`. The `inherited_addresses` of chain
-/// `chain_id` have only the prefixes of their ids.
-fn list_predecessors(
-    root: &Path,
-    chain_id: ChainId,
-    direct_predecessor: Option<ChainId>,
-    inherited_addresses: &InheritedAddresses,
-) -> anyhow::Result<Vec<ChainId>> {
-    let is_earlier = |id: &ChainId| {
-        let address = WalletName::Address(WalletAddress::new(id, WalletId(0)));
-        ![Some(chain_id), direct_predecessor].contains(&Some(*id))
-            && inherited_addresses.resolve_wallet(&chain_id, address).is_ok()
-    };
-    Ok(direct_predecessor
-        .into_iter()
-        .chain(StateDirectory::list_chains(root)?.into_iter().filter(is_earlier))
-        .collect())
+/// Lists the ancestors of the chain of `genesis` that have journals in `root`, latest first.
+fn list_predecessors(root: &Path, genesis: &Genesis) -> anyhow::Result<Vec<ChainId>> {
+    let mut chain_ids = StateDirectory::list_chains(root)?;
+    chain_ids.retain(|id| find_generation(genesis, *id).is_some());
+    chain_ids.sort_by_key(|id| std::cmp::Reverse(find_generation(genesis, *id)));
+    Ok(chain_ids)
+}
+
+/// Returns the end of an error message that names the option which removes the cause of `error`.
+pub fn get_option_hint(error: &anyhow::Error) -> &'static str {
+    match error.downcast_ref() {
+        Some(ClientError::ArchiveRequired { .. }) => "; pass --old-archive HOST:PORT for each earlier chain",
+        Some(ClientError::AmbiguousChain(_) | ClientError::ChainEnded { .. }) => " (--chain-id and --rpc)",
+        Some(ClientError::AbandonedCursor { .. }) => "; for a height of this chain, pass --after-chain",
+        _ => "",
+    }
 }
 
 impl NetworkArguments {
@@ -98,13 +101,7 @@ impl NetworkArguments {
             self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
         let directory = directory.context("the user has no home directory; set --state-dir")?;
         let (root, chain_id) = (std::path::absolute(directory)?, client.get_genesis().chain_id);
-        let genesis = &client.get_genesis().genesis;
-        let predecessors = list_predecessors(
-            &root,
-            chain_id,
-            parse_predecessor(genesis),
-            &InheritedAddresses::from_genesis(genesis),
-        )?;
+        let predecessors = list_predecessors(&root, &client.get_genesis().genesis)?;
         StateDirectory::open(&root, chain_id, &predecessors)
     }
 
@@ -139,18 +136,40 @@ impl NetworkArguments {
         .await
     }
 
+    /// Like [`Self::connect_client`] for a command that reads the past, and so also accepts the archive of an ended chain.
+    pub async fn connect_for_history(&self) -> anyhow::Result<Client> {
+        let options = ClientOptions {
+            allows_ended_chain: true,
+            ..self.build_options(self.get_chain_id()?, self.trust_node)
+        };
+        let client = self.connect_with_options(options).await?;
+        if let Some((tip, end)) = client.get_chain_tip().zip(client.get_genesis().end.as_ref()) {
+            eprintln!(
+                "warning: chain {} ended at height {}, and the later transactions are on chain {}",
+                tip.chain_id, tip.height, end.successor_chain_id
+            );
+        }
+        Ok(client)
+    }
+
+    fn build_options(&self, chain_id: Option<ChainId>, trusts_node: bool) -> ClientOptions {
+        ClientOptions {
+            chain_id,
+            trusted_set: self.trusted_set,
+            trusts_node,
+            uses_transaction_version_3: self.transaction_version_3,
+            ..ClientOptions::default()
+        }
+    }
+
     async fn connect_to_chain(&self, chain_id: Option<ChainId>, trusts_node: bool) -> anyhow::Result<Client> {
-        match Client::connect(
-            &self.rpc,
-            ClientOptions {
-                chain_id,
-                trusted_set: self.trusted_set,
-                trusts_node,
-                uses_transaction_version_3: self.transaction_version_3,
-                ..ClientOptions::default()
-            },
-        )
-        .await
+        self.connect_with_options(self.build_options(chain_id, trusts_node)).await
+    }
+
+    async fn connect_with_options(&self, options: ClientOptions) -> anyhow::Result<Client> {
+        match Client::connect(&self.rpc, options)
+            .await
+            .inspect(|client| client.set_old_archives(&self.old_archive))
         {
             Err(error @ ClientError::Transport { .. }) => {
                 Err(anyhow::Error::new(error)
@@ -158,22 +177,5 @@ impl NetworkArguments {
             }
             result => Ok(result?),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_restored_chain_with_journals_is_a_predecessor() {
-        let (root, chain_ids) = (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|byte| ChainId([byte; 32])));
-        chain_ids.iter().for_each(|id| std::fs::create_dir(root.path().join(id.to_string())).unwrap());
-        let [first, second, current, _unrelated] = chain_ids;
-        let inherited = InheritedAddresses::default().with_chain(first, 4).with_chain(second, 4);
-        assert_eq!(
-            list_predecessors(root.path(), current, Some(second), &inherited).unwrap(),
-            [second, first]
-        );
     }
 }

@@ -374,7 +374,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     for name in ["pay.csv", "copy.csv"] {
         std::fs::write(directory.get_path().join(name), "wallet,amount,asset\n3,7,EUR\n").unwrap();
     }
-    run_command(&format!("payout pay.csv --key {key_path}")).unwrap();
+    run_command(&format!("payout pay.csv --key {key_path} --trust-node")).unwrap();
     let [archived_transfer, lost_transfer] =
         [1, 2].map(|amount| format!("transfer --key {key_path} --to 3 --asset EUR --amount {amount}"));
     // The transaction applies, but the command cannot report that.
@@ -433,29 +433,24 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         [2, 4].map(|id| mesa_api::WalletAddress::new(&old_chain_id, WalletId(id)));
     run_command(&format!("balance {kept_address}")).unwrap();
     assert!(run_command(&format!("balance {lost_address}")).unwrap_err().contains("another chain"));
-    run_command(&format!("statement --key {key_path}")).unwrap();
+    run_command(&format!("statement --key {key_path} --since-restore")).unwrap();
     for period in ["--from 2020-01-01", "--to 2020-01-01"] {
         let message = run_command(&format!("statement --key {key_path} {period}")).unwrap_err();
-        assert!(message.contains("ask an archive of the previous chain"), "{message}");
+        assert!(message.contains("--old-archive"), "{message}");
     }
     run_command("audit --genesis restored/genesis.json").unwrap();
     for arguments in ["--reference INV-1", &"0".repeat(64)] {
         let message = run_command(&format!("transaction {arguments}")).unwrap_err();
-        assert!(message.contains(&format!("ask an archive of chain {old_chain_id}")), "{message}");
+        assert!(message.contains(&format!("an archive of chain {old_chain_id}")), "{message}");
     }
 
-    for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "only on its archive")] {
+    for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "--old-archive")] {
         let message = run_command(&format!("payout {name} --key {key_path}")).unwrap_err();
         assert!(message.contains(expected), "{message}");
     }
-    let [archived_result, lost_result] = [&archived_transfer, &lost_transfer].map(|transfer| {
-        let message = run_command(transfer).unwrap_err();
-        let id = &message.split_once("`mesa resolve ").expect(&message).1[..64];
-        run_command(&format!("resolve {id} --key {key_path}"))
-    });
-    assert!(archived_result.unwrap_err().contains("may have applied before the restore"));
-    assert!(lost_result.unwrap().contains("will never apply"));
-    run_command(&lost_transfer).unwrap();
+    for transfer in [&archived_transfer, &lost_transfer] {
+        assert!(run_command(transfer).unwrap_err().contains("could pay twice"));
+    }
 }
 
 /// Two clusters with the same keys confirm different blocks, as if their validators had signed twice.

@@ -10,6 +10,7 @@ mod history;
 mod log_damage;
 mod replacement;
 mod second_process;
+mod successor_clients;
 mod support;
 mod trimming;
 mod upgrade;

@@ -49,23 +49,23 @@ fn balances_read_the_assets_from_the_slot_of_the_export() {
 }
 
 #[test]
-fn printed_event_cursor_names_its_block() {
+fn printed_event_cursor_names_its_chain() {
     let shell = Shell::start(1);
     shell.run_text("order deposit --key alice --amount 100");
     let output = shell.build_command("order events alice --after-height 0").output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
     let cursor = message.trim_end().rsplit_once("pass ").unwrap().1;
     shell.run_text(&format!("order events alice {cursor}"));
-    for (option, wrong_value) in [("--after-slot", "0"), ("--after-block", &"0".repeat(64))] {
-        let mut words = Vec::from_iter(cursor.split(' '));
-        let index = words.iter().position(|word| *word == option).unwrap();
-        words[index + 1] = wrong_value;
-        shell.assert_failure(&format!("order events alice {}", words.join(" ")), "a restart has abandoned");
-    }
+    let (height_option, zeros) = (cursor.split_once(" --after-chain ").unwrap().0, "0".repeat(64));
+    shell.assert_failure(
+        &format!("order events alice {height_option} --after-chain {zeros}"),
+        "does not name chain",
+    );
+    shell.run_text(&format!("order events alice {height_option} --after-slot 1 --after-block {zeros}"));
 }
 
 #[test]
-fn printed_event_cursor_names_its_block_without_a_replay() {
+fn printed_event_cursor_names_its_chain_without_a_replay() {
     let shell = Shell::start(1);
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     // With this height as the latest, the command has no block to replay.
@@ -74,7 +74,7 @@ fn printed_event_cursor_names_its_block_without_a_replay() {
     let command = format!("order events 1 --after-height 1 --rpc {}", proxy.address);
     let output = shell.build_command(&command).output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success() && message.contains("--after-block"), "{message}");
+    assert!(output.status.success() && message.contains("--after-chain"), "{message}");
 }
 
 #[test]

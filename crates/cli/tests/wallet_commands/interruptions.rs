@@ -117,24 +117,6 @@ fn applied_draft_is_not_reported_as_refused_by_a_lagging_validator() {
 }
 
 #[test]
-fn transaction_of_a_restored_chain_is_discarded_only_by_a_proof() {
-    let old_shell = Shell::start(1);
-    let id = interrupt_command(&old_shell, TRANSFER);
-    let old_chain_id = old_shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
-    let name = format!("second, after height 1 of chain {old_chain_id} with result 0");
-    let shell = Shell::start_with_name(1, Some(name));
-    let state_option = format!("--state-dir {}", old_shell.directory.path().join("state").display());
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    proxy.alter_values("getTransactionByNonce", |record| *record = Value::Null);
-    let resolve = format!("resolve --key alice {state_option}");
-    shell
-        .assert_failure(&format!("{resolve} --rpc {}", proxy.address), "may have applied before the restore");
-    shell.assert_failure(&format!("{TRANSFER} {state_option}"), "could pay twice");
-    let reports = shell.run_json(&resolve);
-    assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*id, "discarded"]);
-}
-
-#[test]
 fn every_signing_command_applies_once_after_an_interruption() {
     let shell = Shell::start(1);
     for name in ["dave", "trade", "next"] {

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::Wallet;
 use crate::failover::RETRY_DELAY;
 use crate::lookup::CONCURRENT_PROOFS;
-use crate::{ClientError, Connection, Outcome, SignedTransaction};
+use crate::{ClientError, Outcome, SignedTransaction};
 
 /// How a transaction ended, proven by the signatures of over 2/3 of the stake.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,12 +22,14 @@ pub enum Resolution {
     Superseded(Response<Receipt>),
     /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
     /// This is the result only if a `noop` is refused, as for a wallet without fee funds or for a revoked key.
+    /// For a transaction of an earlier chain, the block is the last one of that chain.
     Expired(Context),
 }
 
 impl Wallet {
     /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
-    /// with a `noop`. Repeating the call is safe, and gives the same result.
+    /// with a `noop`. Repeating the call is safe, and gives the same result. One that was signed for an earlier
+    /// chain is only looked up, which needs [`crate::Client::set_old_archives`].
     pub async fn resolve_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -54,12 +56,41 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
+        self.end_transactions(transactions, false, commitment).await
+    }
+
+    async fn end_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        is_cancellation: bool,
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
         transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
+        let earlier = self.client.resolve_earlier_transactions(transactions).await?;
+        let current = transactions.iter().zip(&earlier).filter(|(_, resolution)| resolution.is_none());
+        let current = Vec::from_iter(current.map(|(transaction, _)| transaction.clone()));
+        let mut resolutions = match current.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self.end_current_transactions(&current, is_cancellation, commitment).await?.into_iter(),
+        };
+        Ok(earlier.into_iter().filter_map(|resolution| resolution.or_else(|| resolutions.next())).collect())
+    }
+
+    /// Drives `transactions` of this chain to their proven ends.
+    async fn end_current_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        is_cancellation: bool,
+        commitment: Commitment,
+    ) -> Result<Vec<Resolution>, ClientError> {
         if let Some(other) = self
             .open_other_sequence(transactions.iter().map(|transaction| transaction.envelope.nonce).collect())
             .await?
         {
-            return Box::pin(other.resolve_transactions(transactions, commitment)).await;
+            return Box::pin(other.end_current_transactions(transactions, is_cancellation, commitment)).await;
+        }
+        if is_cancellation {
+            return self.prove_transactions(transactions, true, commitment).await;
         }
         // Their nonces must not be assigned during the read.
         transactions.iter().for_each(|transaction| self.nonces.lock().reserve_nonce(transaction));
@@ -77,14 +108,7 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
-        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        if let Some(other) = self
-            .open_other_sequence(transactions.iter().map(|transaction| transaction.envelope.nonce).collect())
-            .await?
-        {
-            return Box::pin(other.cancel_transactions(transactions, commitment)).await;
-        }
-        self.prove_transactions(transactions, true, commitment).await
+        self.end_transactions(transactions, true, commitment).await
     }
 
     /// Returns a wallet for the sequence of `nonces`, unless that is this wallet's.
@@ -143,8 +167,12 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Option<Vec<Resolution>> {
-        let proven =
-            self.client.retry_call(|connection| self.read_proven_nonce(connection, commitment.into())).await;
+        let proven = self
+            .client
+            .retry_call(|connection| {
+                self.client.read_proven_nonce(connection, self.sequence, self.fee_account, commitment.into())
+            })
+            .await;
         let Response { context, value: chain_nonce } = proven.ok()?;
         self.nonces.lock().observe_state(chain_nonce, context.slot);
         let is_consumed = |transaction: &SignedTransaction| transaction.envelope.nonce < chain_nonce;
@@ -159,27 +187,6 @@ impl Wallet {
             }
         };
         transactions.iter().map(resolve).collect()
-    }
-
-    /// Returns the next nonce of this wallet's sequence, and checks its proof. No proof shows that a trade sequence is absent.
-    async fn read_proven_nonce(
-        &self,
-        connection: Connection,
-        options: ReadOptions,
-    ) -> Result<Response<u64>, ClientError> {
-        let (client, account) = (&self.client, self.fee_account);
-        if !self.sequence.is_trade {
-            let Response { context, value } =
-                client.read_proven_wallet(&connection, self.id, account, options).await?;
-            return Ok(Response { context, value: value.record.nonce });
-        }
-        let (context, proof, state) = client.read_account_proof(&connection, account, options).await?;
-        let proven = proof
-            .trade_sequence
-            .filter(|proven| proven.0.record.wallet == self.id && proven.0.verify(&state));
-        let error =
-            || ClientError::InvalidProof("the trade sequence is not part of the block's state".into());
-        Ok(Response { context, value: proven.ok_or_else(error)?.0.record.nonce })
     }
 
     /// The nonces of `transactions` are consumed at `slot`.

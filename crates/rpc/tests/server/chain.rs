@@ -165,15 +165,55 @@ impl TestChain {
         store_config: StoreConfig,
         stakes: &[u64],
     ) -> Arc<Self> {
+        let mut tables = build_tables(wallet_count);
+        tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
+        Self::from_tables(name, tables, None, load_fault, store_config, stakes)
+    }
+
+    /// Returns a chain that continues this one's genesis, as after a recovery that lost every block.
+    pub fn create_successor(&self) -> Arc<Self> {
+        let (chain_id, result, wallet_count) =
+            (self.chain_id, self.genesis.compute_result(), self.genesis_account_count / 2);
+        let predecessor = predecessor::Predecessor {
+            chain_id,
+            height: 0,
+            slot: Slot::GENESIS,
+            block_id: result.block_id,
+            result_hash: result.compute_hash(),
+            block_time_ms: 0,
+            inherited_wallets: vec![predecessor::InheritedWallets {
+                chain_prefix: chain_id.into(),
+                wallet_count,
+            }],
+            retirement_quorums: Vec::new(),
+            destroyed_keys: Vec::new(),
+        };
+        Self::from_tables(
+            "successor",
+            build_tables(wallet_count),
+            Some(predecessor),
+            |_| {},
+            StoreConfig::default(),
+            &[1],
+        )
+    }
+
+    fn from_tables(
+        name: &str,
+        tables: StateTables,
+        predecessor: Option<predecessor::Predecessor>,
+        load_fault: fn(&mut StateTables),
+        store_config: StoreConfig,
+        stakes: &[u64],
+    ) -> Arc<Self> {
         let build_validator = |(seed, stake): (u8, &u64)| {
             ValidatorKeys::from_seed([seed; 32]).to_validator_info(*stake, SignatureScheme::Ed25519)
         };
-        let mut tables = build_tables(wallet_count);
-        tables.wallets.iter_mut().for_each(|wallet| wallet.nonce = first_nonce);
+        let genesis_account_count = tables.accounts.len() as u32;
         let genesis = Genesis {
-            version: 1,
-            rules_version: None,
-            predecessor: None,
+            version: 1 + u32::from(predecessor.is_some()),
+            rules_version: predecessor.is_some().then_some(4),
+            predecessor,
             name: name.into(),
             state_hash: mesa_ledger::compute_state_hash(&tables),
             scheme: SignatureScheme::Ed25519,
@@ -213,7 +253,7 @@ impl TestChain {
             feed: Feed::from_reference(reference.clone(), false),
             reference,
             mismatches,
-            genesis_account_count: 2 * wallet_count,
+            genesis_account_count,
             _directory: temporary_directory,
         })
     }

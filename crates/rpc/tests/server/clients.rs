@@ -155,18 +155,8 @@ async fn validator_of_another_chain_and_a_wrong_key_are_refused() {
     ));
 
     let first_server = fixture.chain.start_server(build_config());
-    // The first answer selects the chain, so the other chain answers only after the client has connected.
-    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let addresses =
-        [&first_server.address, &relay.local_addr().unwrap().to_string(), &fixture.server.address];
+    let addresses = [&first_server.address, &other_server.address, &fixture.server.address];
     let client = Client::connect(&addresses, build_options()).await.unwrap();
-    let other_address = other_server.address.clone();
-    tokio::spawn(async move {
-        while let Ok((mut socket, _)) = relay.accept().await {
-            let mut upstream = tokio::net::TcpStream::connect(&other_address).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut socket, &mut upstream).await });
-        }
-    });
     drop(first_server);
     assert_eq!(client.call(&GetStatus {}).await.unwrap().value.chain_id, fixture.chain.chain_id);
     assert_eq!(

@@ -14,4 +14,5 @@ mod reads;
 mod staleness;
 mod submissions;
 mod subscriptions;
+mod successors;
 mod support;

@@ -360,7 +360,7 @@ async fn every_altered_account_proof_is_refused() {
     assert!(is_refused(AccountId(5), &proof, ReadOptions::CONFIRMED));
     assert!(is_refused(account, &proof, ReadOptions::FINALIZED));
     assert!(is_refused(account, &proof, ReadOptions::CONFIRMED.with_min_slot(Slot(6))));
-    let alterations: [fn(&mut AccountProofInfo); 9] = [
+    let alterations: [fn(&mut AccountProofInfo); 10] = [
         |proof| flip_bit(&mut proof.record, 8),
         |proof| flip_bit(&mut proof.state, 0),
         |proof| proof.state.0.truncate(100),
@@ -368,8 +368,12 @@ async fn every_altered_account_proof_is_refused() {
         |proof| proof.block.header.slot.0 += 1,
         |proof| proof.block.results.clear(),
         |proof| proof.block.results.push(proof.block.results[0]),
-        |proof| proof.block.confirmation.vote.root_result_hash = proof.block.confirmation.vote.result_hash,
-        |proof| proof.block.confirmation.signature.signers = SignerSet::new(1),
+        |proof| {
+            let vote = &mut proof.block.confirmation.as_mut().unwrap().0.vote;
+            vote.root_result_hash = vote.result_hash
+        },
+        |proof| proof.block.confirmation = None,
+        |proof| proof.block.confirmation.as_mut().unwrap().0.signature.signers = SignerSet::new(1),
     ];
     for (index, alter) in alterations.into_iter().enumerate() {
         let mut altered = proof.clone();

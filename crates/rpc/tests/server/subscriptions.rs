@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use mesa_api::methods::{GetBook, GetSlot};
+use mesa_api::methods::GetBook;
 use mesa_api::{Commitment, ErrorCode, Notification, ReadOptions, Topic, Update};
-use mesa_client::{Client, ClientError, Cursor, LocalBook, LocalOrders, Subscription};
+use mesa_client::{Client, LocalBook, LocalOrders, Subscription};
 use mesa_rpc::RpcConfig;
 use mesa_types::*;
 use serde_json::{Value, json};
@@ -64,106 +64,6 @@ async fn book_deltas_reproduce_the_book_across_a_failover() {
         client.read(&GetBook { market: MARKET, depth: None }, ReadOptions::CONFIRMED).await.unwrap().value;
     assert!(expected.bids.len() > 1 && !expected.asks.is_empty());
     assert_eq!(book.get_levels(100), expected);
-}
-
-/// Starts two servers whose chains have one id and share only the first block. The second has no other block.
-async fn start_forked_chains() -> (Fixture, Fixture) {
-    let fixtures = (Fixture::start().await, Fixture::start().await);
-    fixtures.0.confirm_empty_blocks(1);
-    fixtures.1.confirm_empty_blocks(1);
-    fixtures.0.chain.confirm_block(&[fixtures.0.sign_transfer(1, 0, 5)]);
-    fixtures
-}
-
-#[tokio::test]
-async fn subscription_ends_if_its_block_is_abandoned() {
-    for topic in [Topic::Slots, Topic::Book { market: MARKET }, Topic::Orders { wallet: WalletId(1) }] {
-        let (old, new) = start_forked_chains().await;
-        let old_server = old.chain.start_server(build_config());
-        let client =
-            Client::connect(&[&old_server.address, &new.server.address], build_options()).await.unwrap();
-        let after_height = (topic == Topic::Slots).then_some(1);
-        let mut subscription =
-            client.subscribe(topic.clone(), Commitment::Confirmed, after_height).await.unwrap();
-        assert_eq!(subscription.receive_notification().await.unwrap().context.height, 2);
-        drop(old_server);
-        // Both chains have the same slot at each height.
-        new.confirm_empty_blocks(3);
-        let expected = ClientError::AbandonedCursor { address: new.server.address.clone(), height: 2 };
-        for _ in 0..2 {
-            assert_eq!(subscription.receive_notification().await, Err(expected.clone()));
-        }
-        let stored_cursor = subscription.get_block_cursor();
-        assert_eq!(
-            client.subscribe_after(topic, Commitment::Confirmed, stored_cursor).await.err(),
-            Some(expected)
-        );
-    }
-}
-
-/// The request is equal for both chains, so neither the client nor the server can check it.
-#[tokio::test]
-#[should_panic(expected = "a subscription that resumes by height skips the payment")]
-async fn known_issue_a_subscription_that_resumes_by_height_skips_a_payment() {
-    let (old, new) = start_forked_chains().await;
-    let topic = Topic::Accounts { accounts: vec![AccountId(7)] };
-    let client = Client::connect(&[&old.server.address], build_options()).await.unwrap();
-    let mut subscription = client.subscribe(topic.clone(), Commitment::Confirmed, Some(1)).await.unwrap();
-    let height = receive_change(&mut subscription).await.context.height;
-
-    // Another payment has the height of the abandoned one.
-    assert_eq!(new.chain.confirm_block(&[new.sign_transfer(1, 0, 6)]), height);
-    new.chain.confirm_block(&[new.sign_transfer(1, 1, 7)]);
-    let client = Client::connect(&[&new.server.address], build_options()).await.unwrap();
-    // A refusal would fix the bug too.
-    if let Ok(mut subscription) = client.subscribe(topic, Commitment::Confirmed, Some(height)).await {
-        let first_height = receive_change(&mut subscription).await.context.height;
-        assert!(
-            first_height <= height,
-            "a subscription that resumes by height skips the payment at height {height}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn cursor_without_a_block_id_is_checked_by_its_slot() {
-    let fixture = Fixture::start().await;
-    fixture.confirm_empty_blocks(4);
-    let options = mesa_client::ClientOptions { retry_timeout: Duration::ZERO, ..build_options() };
-    let client = Client::connect(&[&fixture.server.address], options).await.unwrap();
-    let find_error = async |height, slot| {
-        let cursor = Cursor { height, slot: Some(Slot(slot)), block_id: None };
-        client.subscribe_after(Topic::Slots, Commitment::Confirmed, Some(cursor)).await.err()
-    };
-    // The block at height 4 is the latest, and its parent is two slots below it.
-    let tip_slot = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await.unwrap().value.0;
-    assert_eq!(find_error(3, tip_slot - 2).await, None);
-    for (height, slot) in [(3, tip_slot - 1), (4, tip_slot + 1), (5, tip_slot)] {
-        assert!(matches!(find_error(height, slot).await, Some(ClientError::AbandonedCursor { .. })));
-    }
-    assert_eq!(find_error(5, tip_slot + 1).await.unwrap().get_code(), Some(ErrorCode::CatchingUp));
-    assert_eq!(find_error(1000, 2000).await.unwrap().get_code(), Some(ErrorCode::InvalidParams));
-}
-
-#[tokio::test]
-async fn cursor_above_a_validator_is_checked_when_that_reaches_it() {
-    for is_abandoned in [false, true] {
-        let (old, new) = start_forked_chains().await;
-        let old_server = old.chain.start_server(build_config());
-        let client =
-            Client::connect(&[&old_server.address, &new.server.address], build_options()).await.unwrap();
-        let mut subscription = client.subscribe(Topic::Slots, Commitment::Confirmed, Some(1)).await.unwrap();
-        subscription.receive_notification().await.unwrap();
-        drop(old_server);
-        let wait = tokio::time::timeout(Duration::from_millis(500), subscription.receive_notification());
-        assert!(wait.await.is_err());
-        new.chain.confirm_block(&[new.sign_transfer(1, 0, 5 + u64::from(is_abandoned))]);
-        new.confirm_empty_blocks(1);
-        let expected = ClientError::AbandonedCursor { address: new.server.address.clone(), height: 2 };
-        let result =
-            subscription.receive_notification().await.map(|notification| notification.context.height);
-        assert_eq!(result, if is_abandoned { Err(expected) } else { Ok(3) });
-    }
 }
 
 #[tokio::test]

@@ -70,11 +70,21 @@ fn verify_result_proof(session: &mut Session, view: View, proof: &Value) -> Chec
     let mut results = results.get(4..).unwrap_or_default().chunks(RESULT_BYTES);
     let head = decode_result(chain_id, &header, results.next().unwrap_or_default())?;
     compare_hashes("the proven block_id", &head.block_id, &compute_block_id(&chain_id, &header_bytes))?;
-    let mut result_hash = head.compute_result_hash();
+    let (mut result_hash, last_height) = (head.compute_result_hash(), header.height + results.len() as u64);
     for bytes in results {
         let descendant = decode_result(chain_id, &header, bytes)?;
         compare_hashes("a parent_result_hash", &descendant.parent_result_hash, &result_hash)?;
         result_hash = descendant.compute_result_hash();
+    }
+    if proof["confirmation"].is_null() {
+        // Only an ended chain has finalized its last block.
+        let heights = [false, true].map(|is_finalized| session.feed.get_bounds(is_finalized).announced);
+        ensure_correct!(
+            session.feed.source == Source::Remote || heights == [last_height; 2],
+            "a proof without a confirmation ends at height {last_height}, expected the last block of an ended chain"
+        );
+        let expected = session.get_block(last_height)?.head.compute_result_hash();
+        return compare_hashes("the last result_hash", &result_hash, &expected).map(|()| head);
     }
     let vote = verify_confirmation(session, proof)?;
     ensure_correct!(

@@ -98,7 +98,10 @@ fn run_subscription(
     follow: impl FnOnce(&mut Session, u64, u64) -> CheckResult,
 ) -> CheckResult {
     let number = session.take_numbers(1);
-    let params = json!({"subscription": number, "topic": topic.encode_topic(), "commitment": view.get_commitment(), "afterHeight": after_height});
+    let mut params = json!({"subscription": number, "topic": topic.encode_topic(), "commitment": view.get_commitment(), "afterHeight": after_height});
+    if session.requires_cursor_chain {
+        params["afterChainId"] = hex::encode(session.genesis.get_head().chain_id).into();
+    }
     let result = (session.call_method::<Subscribe>(params).and_then(require_known))
         .and_then(|response| follow(session, number, read_number(&response["context"], "height")?));
     let params = json!({"subscription": number});

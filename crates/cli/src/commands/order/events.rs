@@ -5,7 +5,7 @@ use std::time::Duration;
 use mesa_api::methods::GetWallet;
 use mesa_api::{Commitment, MarketSeat, Notification, Topic, Update};
 use mesa_client::{ClientError, Cursor};
-use mesa_types::{BlockId, MarketId, Slot};
+use mesa_types::{BlockId, ChainId, MarketId};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
@@ -23,11 +23,14 @@ pub struct EventArguments {
     /// Print the events of the blocks above this height. Without it, --follow starts with the resting orders.
     #[arg(long, required_unless_present = "follow")]
     after_height: Option<u64>,
-    /// Fail unless the block at --after-height has this slot.
-    #[arg(long, requires = "after_height")]
-    after_slot: Option<u64>,
-    /// Fail unless the block at --after-height has this id.
+    /// The chain that --after-height belongs to. A successor chain requires it for a height above 0.
     #[arg(long, requires = "after_height", value_name = "HEX")]
+    after_chain: Option<ChainId>,
+    /// Has no effect. Stored cursors may contain it.
+    #[arg(long, requires = "after_height", hide = true)]
+    after_slot: Option<u64>,
+    /// Has no effect. Stored cursors may contain it.
+    #[arg(long, requires = "after_height", hide = true)]
     after_block: Option<BlockId>,
     /// Wait for new events instead of ending at the latest block.
     #[arg(long)]
@@ -37,28 +40,35 @@ pub struct EventArguments {
     commitment: CommitmentArgument,
 }
 
+/// A line of JSON output. Its height and chain id are a cursor.
+#[derive(serde::Serialize)]
+#[serde(rename_all = "camelCase")]
+struct EventLine<'a> {
+    #[serde(flatten)]
+    notification: &'a Notification,
+    chain_id: ChainId,
+}
+
 impl super::Arguments {
     pub(super) async fn print_events(
         &self,
         arguments: &EventArguments,
         output: OutputFormat,
     ) -> anyhow::Result<()> {
-        let client = self.network.connect_client().await?;
+        let client = self.network.connect_for_history().await?;
         let wallet = arguments.owner.resolve_wallet(&client).await?;
         let mut catalog = Catalog::read(&client).await?;
         let market =
             self.market.as_ref().map(|name| catalog.find_market(name).map(|market| market.id)).transpose()?;
         let commitment = Commitment::from(arguments.commitment);
         let last_height = client.read(&GetWallet { wallet }, commitment.into()).await?.context.height;
-        let (slot, block_id) = (arguments.after_slot.map(Slot), arguments.after_block);
-        let mut cursor = arguments.after_height.map(|height| Cursor { height, slot, block_id });
+        let chain_id = client.get_genesis().chain_id;
+        let mut cursor =
+            arguments.after_height.map(|height| Cursor { height, chain_id: arguments.after_chain });
         let mut subscription = client.subscribe_after(Topic::Orders { wallet }, commitment, cursor).await?;
-        // A bare height needs a notification even without a replay, so that the printed cursor names a block.
-        let is_final =
-            |cursor: Cursor| cursor.height >= last_height && cursor != Cursor::from_height(cursor.height);
         let print_notifications = async {
             let mut is_interrupted = false;
-            while arguments.follow || !cursor.is_some_and(is_final) {
+            while arguments.follow || cursor.is_none_or(|cursor| cursor.height < last_height) {
                 let mut notification = match subscription.receive_notification().await {
                     Err(error) if arguments.follow && is_outage(&error) => {
                         if !std::mem::replace(&mut is_interrupted, true) {
@@ -74,7 +84,8 @@ impl super::Arguments {
                         // Without it, the events show the market's id and minor units.
                         catalog = Catalog::read(&client).await.unwrap_or(catalog);
                     }
-                    output.print_result(&notification, || format_notification(&catalog, &notification))?;
+                    let line = EventLine { notification: &notification, chain_id };
+                    output.print_result(&line, || format_notification(&catalog, &notification))?;
                 }
                 cursor = subscription.get_block_cursor();
             }
@@ -92,14 +103,8 @@ impl super::Arguments {
             result = print_notifications => result,
             Ok(()) = signal => Ok(()),
         };
-        if let Some(Cursor { height, slot, block_id }) = cursor {
-            // A restore and the restart procedure reuse heights, so the cursor names its block and its chain.
-            let slot = slot.map_or(String::new(), |slot| format!(" --after-slot {slot}"));
-            let block = block_id.map_or(String::new(), |id| format!(" --after-block {id}"));
-            eprintln!(
-                "To continue, pass --after-height {height}{slot}{block} --chain-id {}",
-                client.get_genesis().chain_id
-            );
+        if let Some(Cursor { height, .. }) = cursor {
+            eprintln!("To continue, pass --after-height {height} --after-chain {chain_id}");
         }
         result
     }

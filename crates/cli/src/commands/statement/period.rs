@@ -48,14 +48,6 @@ pub async fn find_period_heights(
 ) -> anyhow::Result<Range<u64>> {
     let first_height = find_bound(history, from).await?.unwrap_or(1);
     let end_height = find_bound(history, to).await?.unwrap_or(history.get_end_height()).max(first_height);
-    let genesis = &history.client.get_genesis().genesis;
-    ensure!(
-        !genesis.name.contains(", after height ")
-            || (if from.is_some() { first_height } else { end_height }) > 1,
-        "the period begins before the first block of the restored chain {:?}; ask an archive of the previous chain for \
-         the earlier part, and omit --from for the rest",
-        genesis.name
-    );
     // After a step of many validators' clocks, a bound is any of several crossings.
     let period = from.unwrap_or(0)..to.unwrap_or(u64::MAX);
     let first_outlier = find_farthest_outlier(history, 1..first_height, false, &period).await?;

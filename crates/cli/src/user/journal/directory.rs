@@ -14,7 +14,7 @@ use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record
 pub struct StateDirectory {
     path: PathBuf,
     pub chain_id: ChainId,
-    /// Those of the chains whose state this one inherited, starting with the one from whose archive it was restored.
+    /// Those of the chains whose state this one inherited, latest first.
     pub predecessors: Vec<Self>,
 }
 
@@ -107,7 +107,7 @@ impl StateDirectory {
         Ok((journal, is_retry))
     }
 
-    fn get_payout_paths(&self, payer: WalletId, id: &str) -> [PathBuf; 2] {
+    pub(super) fn get_payout_paths(&self, payer: WalletId, id: &str) -> [PathBuf; 2] {
         let hash = Hash::digest(&[id.as_bytes()]);
         [PENDING_EXTENSION, ENDED_EXTENSION]
             .map(|extension| self.path.join(format!("{payer}.{hash}.{extension}")))
@@ -115,14 +115,6 @@ impl StateDirectory {
 
     /// Opens or creates the journal of the payout `id`.
     pub fn open_payout(&self, payer: WalletId, id: &str) -> anyhow::Result<Journal> {
-        for predecessor in &self.predecessors {
-            ensure!(
-                !predecessor.get_payout_paths(payer, id).iter().any(|path| path.exists()),
-                "payout {id} began on chain {}, from which this chain was restored; look its rows up on that chain's archive, \
-                 and pay the missing ones under a new --id",
-                predecessor.chain_id
-            );
-        }
         let _locks = (self.lock_file(&format!("{payer}.lock"))?, self.lock_names()?);
         let [pending_path, ended_path] = self.get_payout_paths(payer, id);
         let path = if pending_path.try_exists()? { pending_path } else { ended_path };

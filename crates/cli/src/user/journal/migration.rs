@@ -69,7 +69,12 @@ impl Journal {
                     }
                     (1.., PayoutRecordV1::Signed { row, transaction }) => {
                         entry_indexes.insert(row.clone(), entries.len());
-                        entries.push(Entry { transaction, row: Some(row), ending: None });
+                        entries.push(Entry {
+                            transaction,
+                            row: Some(row),
+                            ending: None,
+                            earlier_chain_id: None,
+                        });
                     }
                     (1.., PayoutRecordV1::Ended { row, ending }) => {
                         entries[*entry_indexes

@@ -4,6 +4,7 @@
 //! interruption and no faulty validator can cause a second payment.
 
 mod directory;
+mod earlier_chains;
 mod migration;
 mod nonce_log;
 mod records;
@@ -38,6 +39,8 @@ pub struct Attempt {
     pub row: Option<RowKey>,
     /// `None` while the outcome is unknown.
     pub ending: Option<Ending>,
+    /// The ended chain on which it is proven to have applied.
+    pub earlier_chain_id: Option<ChainId>,
 }
 
 impl Attempt {
@@ -94,14 +97,19 @@ impl Contents {
             Record::Decisions(decisions) => {
                 (self.decisions, self.version_2_rows, self.has_passed_checks) = (decisions, Vec::new(), true)
             }
+            Record::Inherited { entries, decisions } => {
+                self.apply_record(Record::Decisions(decisions), chain_id)?;
+                self.apply_record(Record::Signed(entries), chain_id)?;
+            }
             Record::Signed(entries) => {
-                for Entry { transaction, row, ending } in entries {
-                    let transaction = SignedTransaction::decode(chain_id, transaction.0)?;
+                for Entry { transaction, row, ending, earlier_chain_id } in entries {
+                    let transaction =
+                        SignedTransaction::decode(&earlier_chain_id.unwrap_or(*chain_id), transaction.0)?;
                     if ending.is_none() && !self.version_2_rows.is_empty() {
                         self.convert_version_2_rows(transaction.envelope.nonce);
                     }
                     self.attempt_indexes.insert(transaction.id, self.attempts.len());
-                    self.attempts.push(Attempt { transaction, row, ending });
+                    self.attempts.push(Attempt { transaction, row, ending, earlier_chain_id });
                 }
             }
             Record::Ended(endings) => {

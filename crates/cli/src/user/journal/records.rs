@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use mesa_api::encoding::Base64;
 use mesa_client::SignedTransaction;
-use mesa_types::{Slot, TransactionId};
+use mesa_types::{ChainId, Slot, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::payout::sheet::Payment;
@@ -21,6 +21,11 @@ pub enum Record {
         confirmed_rows: Vec<RowKey>,
     },
     Decisions(Decisions),
+    /// What the payout had paid and decided on earlier chains.
+    Inherited {
+        entries: Vec<Entry>,
+        decisions: Decisions,
+    },
     Signed(Vec<Entry>),
     Ended(Vec<(TransactionId, Ending)>),
     Completed,
@@ -32,11 +37,19 @@ pub struct Entry {
     pub transaction: Base64,
     pub row: Option<RowKey>,
     pub ending: Option<Ending>,
+    /// The ended chain on which it is proven to have applied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_chain_id: Option<ChainId>,
 }
 
 impl Entry {
     pub fn new(transaction: &SignedTransaction, row: Option<&RowKey>) -> Self {
-        Self { transaction: Base64(transaction.bytes.clone()), row: row.cloned(), ending: None }
+        Self {
+            transaction: Base64(transaction.bytes.clone()),
+            row: row.cloned(),
+            ending: None,
+            earlier_chain_id: None,
+        }
     }
 }
 
@@ -65,6 +78,8 @@ pub enum Cutoff {
     Height(u64),
     /// Those that the payer sent with a lower nonce. Earlier versions journaled no height.
     Nonce(u64),
+    /// Those below `height` on the chain of this generation, and all of earlier chains. The first chain has generation 0.
+    EarlierChain { generation: usize, height: u64 },
 }
 
 /// What the user has confirmed since the payout was last complete.

@@ -136,21 +136,19 @@ impl StateDirectory {
                     && earlier.expiry_slot <= state.context.slot,
             )
         };
-        for directory in self.predecessors.iter().chain([self]) {
-            let (_lock, journals) = directory.open_interrupted(wallet)?;
-            for journal in journals {
-                let is_replaceable =
-                    directory.chain_id == self.chain_id && journal.contents.payout_id.is_none();
-                for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
-                    let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
-                    ensure!(
-                        Some(attempt.transaction.id) == own_id
-                            || clear_generated_fields(earlier.instruction) != instruction
-                            || is_replaceable && is_replaced(&attempt.transaction).await.unwrap_or(false),
-                        "nothing was sent, because this could pay twice: {}",
-                        journal.describe_interruption()
-                    );
-                }
+        self.check_earlier_chains(client, wallet, &instruction).await?;
+        let (_lock, journals) = self.open_interrupted(wallet)?;
+        for journal in journals {
+            let is_replaceable = journal.contents.payout_id.is_none();
+            for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
+                ensure!(
+                    Some(attempt.transaction.id) == own_id
+                        || clear_generated_fields(earlier.instruction) != instruction
+                        || is_replaceable && is_replaced(&attempt.transaction).await.unwrap_or(false),
+                    "nothing was sent, because this could pay twice: {}",
+                    journal.describe_interruption()
+                );
             }
         }
         Ok(())

@@ -37,23 +37,21 @@ impl StateDirectory {
     ) -> anyhow::Result<()> {
         let Envelope { wallet, nonce, .. } = body.envelope;
         let instruction = clear_generated_fields(body.instruction.clone());
-        for directory in [self].into_iter().chain(&self.predecessors) {
-            for (path, earlier) in directory.list_transactions(&format!("{wallet}."), UNPROVEN_EXTENSION)? {
-                let id = earlier.id;
-                if (directory.chain_id, earlier.envelope.nonce) == (self.chain_id, nonce)
-                    || clear_generated_fields(Transaction::decode(&earlier.bytes)?.body.instruction)
-                        != instruction
-                {
-                    continue;
-                }
-                if let Err(error) = directory.prove_unapplied(client, &earlier).await {
-                    reopen_journal(&path)?;
-                    return Err(error.context(format!(
+        for (path, earlier) in self.list_transactions(&format!("{wallet}."), UNPROVEN_EXTENSION)? {
+            let id = earlier.id;
+            if earlier.envelope.nonce == nonce
+                || clear_generated_fields(Transaction::decode(&earlier.bytes)?.body.instruction)
+                    != instruction
+            {
+                continue;
+            }
+            if let Err(error) = self.prove_unapplied(client, &earlier).await {
+                reopen_journal(&path)?;
+                return Err(error.context(format!(
                         "nothing was sent, because this could pay twice; run `mesa resolve {id}` before an equal command"
                     )));
-                }
-                std::fs::remove_file(path).ok();
             }
+            std::fs::remove_file(path).ok();
         }
         // A concurrent command may have reopened a journal before the listing above.
         self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
@@ -67,7 +65,6 @@ impl StateDirectory {
         transaction: &SignedTransaction,
     ) -> anyhow::Result<()> {
         let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
-        ensure!(self.chain_id == client.get_genesis().chain_id, "transaction {id} was sent before a restore");
         let proven = client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await;
         let proven = proven.with_context(|| format!("no validator proves how transaction {id} ended"))?;
         ensure!(

@@ -53,12 +53,12 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
     network.wait_for_blocks(0, 1);
     assert_fails(&format!("balances --at {old_time}"), "ask an archive");
     assert_fails(&format!("order events 1 {cursor_arguments}"), "chain");
-    assert_fails("order events 1 --after-height 99999999", "heights start again after a restore");
+    assert_fails("order events 1 --after-height 99999999", "heights start again after a disaster");
     run_command(&rpc_address, "keygen erin.json").unwrap();
     run_command(&rpc_address, &format!("wallet open --key {key_path} --new-key erin.json")).unwrap();
     for (wallet, is_from_old_chain) in [("2", true), ("erin.json", false)] {
         let text = run_command(&rpc_address, &format!("history {wallet}")).unwrap();
-        assert_eq!(text.contains("before the restore are not listed"), is_from_old_chain, "{text}");
+        assert_eq!(text.contains("before the recovery are not listed"), is_from_old_chain, "{text}");
     }
     assert_fails(&format!("transfer --key {key_path} --to 4 --amount 1"), "use the wallet's address");
     network.runtime.block_on(async {

@@ -1,0 +1,123 @@
+//! Extends a payout's search for earlier payments to the chains that disaster recoveries have ended.
+
+use anyhow::Context;
+use mesa_api::ReadOptions;
+use mesa_api::methods::FindHeight;
+use mesa_client::Client;
+use mesa_types::Slot;
+
+use super::earlier_payments::{
+    COPY_PERIOD_MS, EarlierPayment, NodeCache, PaymentRecord, Search, find_first_height,
+};
+use super::own_transactions::{NonceBounds, OwnTransactions};
+use crate::user::account_history::MAX_LAG_BLOCKS;
+use crate::user::journal::Cutoff;
+
+/// What the earlier chains add to a search.
+#[derive(Default)]
+pub struct EarlierChains {
+    /// Oldest first.
+    payments: Vec<EarlierPayment>,
+    /// The payer's lower nonces were consumed on those chains.
+    pub next_nonce: u64,
+}
+
+impl EarlierChains {
+    /// Searches the blocks before this chain that `search` needs for rows with `cutoffs`. Nonces below `first_nonce` need no proof.
+    pub async fn search_chains(
+        search: &Search<'_>,
+        cutoffs: &[Option<Cutoff>],
+        first_nonce: u64,
+    ) -> anyhow::Result<Self> {
+        let (mut result, payer) = (Self::default(), search.sender.wallet.get_id());
+        let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+        for (client, first_height) in list_chains(search, cutoffs).await?.iter().rev() {
+            let Some(wallet) = client.get_verified_final_wallet(payer).await?.value else { continue };
+            let mut transfers = search.transfers.to_vec();
+            transfers.retain(|transfer| transfer.leg.from <= wallet.last_account);
+            let search = Search {
+                client,
+                node_cache: &NodeCache::default(),
+                transfers: &transfers,
+                first_height: *first_height,
+                options: ReadOptions::FINALIZED,
+                ..*search
+            };
+            // The chain's end has expired every reservation.
+            let bounds = NonceBounds {
+                first_nonce: first_nonce.max(result.next_nonce),
+                end_nonce: wallet.nonce,
+                slot: Slot(u64::MAX),
+            };
+            let mut own_transactions = OwnTransactions::new(&search, bounds);
+            let mut payments =
+                search.search_history(true, |record| own_transactions.insert_record(record)).await?;
+            own_transactions.verify_nonces().await?;
+            // The next chain has inherited the live holds.
+            payments.retain(|payment| !payment.is_live_hold);
+            payments.sort_by_key(|payment| payment.height);
+            result.payments.extend(payments.into_iter().map(|payment| {
+                EarlierPayment {
+                    is_recent: payment
+                        .record
+                        .as_ref()
+                        .is_some_and(|record| now_ms.saturating_sub(record.timestamp_ms) < COPY_PERIOD_MS),
+                    earlier_position: Some((get_generation(client), payment.height)),
+                    height: 0,
+                    record: payment.record.map(|record| PaymentRecord {
+                        earlier_chain_id: Some(client.get_genesis().chain_id),
+                        ..record
+                    }),
+                    ..payment
+                }
+            }));
+            result.next_nonce = wallet.nonce;
+        }
+        Ok(result)
+    }
+
+    /// Returns the payments of the earlier chains, and then `later_payments`.
+    pub fn list_with(&self, later_payments: Vec<EarlierPayment>) -> Vec<EarlierPayment> {
+        self.payments.iter().cloned().chain(later_payments).collect()
+    }
+}
+
+fn get_generation(client: &Client) -> usize {
+    client.get_genesis().genesis.list_inherited_wallets().len()
+}
+
+/// Lists the earlier chains with blocks that neither `--since` nor all `cutoffs` exclude, latest first. Each has the
+/// first such height.
+async fn list_chains(search: &Search<'_>, cutoffs: &[Option<Cutoff>]) -> anyhow::Result<Vec<(Client, u64)>> {
+    let (mut client, mut chains, mut options) = (search.client.clone(), Vec::new(), search.options);
+    let get_position = |cutoff: &Option<Cutoff>| match *cutoff {
+        Some(Cutoff::Height(_)) => None,
+        Some(Cutoff::EarlierChain { generation, height }) => Some((generation, height)),
+        Some(Cutoff::Nonce(_)) | None => Some((0, 1)),
+    };
+    let Some((first_generation, first_height)) = cutoffs.iter().filter_map(get_position).min() else {
+        return Ok(chains);
+    };
+    let find_since_height = async |client: &Client, options| match search.since_ms {
+        Some(timestamp_ms) => anyhow::Ok(client.read(&FindHeight { timestamp_ms }, options).await?.value),
+        None => Ok(Some(1)),
+    };
+    while get_generation(&client) > first_generation {
+        let end_height = client.get_chain_tip().map(|tip| tip.height + 1);
+        if find_since_height(&client, options).await?.or(end_height) != Some(1) {
+            break;
+        }
+        (client, options) = (
+            client.connect_predecessor().await?.context("the genesis names no predecessor")?,
+            ReadOptions::FINALIZED,
+        );
+        let end_height = client.get_chain_tip().map_or(1, |tip| tip.height + 1);
+        let since_height = match find_since_height(&client, options).await? {
+            Some(_) => find_first_height(&client, search.since_ms, options).await?,
+            None => end_height.saturating_sub(MAX_LAG_BLOCKS),
+        };
+        let confirmed_height = if get_generation(&client) == first_generation { first_height } else { 1 };
+        chains.push((client.clone(), since_height.max(confirmed_height).min(end_height)));
+    }
+    Ok(chains)
+}

@@ -1,0 +1,96 @@
+//! Continues lookups and lists of transactions on the chains that disaster recoveries have ended.
+
+use mesa_api::methods::GetTransaction;
+use mesa_api::{ErrorCode, Page, ReadMethod, ReadOptions, TransactionRecord};
+use mesa_client::{Client, ClientError};
+use mesa_types::{ChainId, Genesis, TransactionId};
+
+/// Returns the number of chains before `chain_id`, if that is an ancestor of the chain of `genesis`.
+pub fn find_generation(genesis: &Genesis, chain_id: ChainId) -> Option<usize> {
+    genesis.list_inherited_wallets().iter().position(|ancestor| ancestor.chain_prefix == chain_id.into())
+}
+
+/// Whether `error` is a successor's answer for something that only an earlier chain can have.
+pub fn is_boundary(client: &Client, error: &ClientError) -> bool {
+    client.get_genesis().genesis.get_predecessor_tip().is_some()
+        && matches!(error, ClientError::Rpc(error)
+            if error.get_name() == ErrorCode::HistoryUnavailable && error.data.is_permanent == Some(true))
+}
+
+/// Finds transaction `id` on the chains before that of `client`, and returns it with a client of its chain.
+pub async fn find_earlier_record(
+    client: &Client,
+    id: TransactionId,
+) -> Result<Option<(Client, TransactionRecord)>, ClientError> {
+    let mut client = client.clone();
+    while let Some(archive) = client.connect_predecessor().await? {
+        match archive
+            .read(&GetTransaction { id }, ReadOptions::FINALIZED)
+            .await
+            .map(|response| response.value)
+        {
+            Ok(Some(record)) => return Ok(Some((archive, record))),
+            Err(error) if !is_boundary(&archive, &error) => return Err(error),
+            _ => client = archive,
+        }
+    }
+    Ok(None)
+}
+
+/// Reads up to `limit` records, newest first, and continues on the earlier chains if `--old-archive` is given. The
+/// cursor of an earlier chain has the prefix `CHAIN_ID/`. `previous_chain_id` is the first chain that was not reached.
+/// `build_method` takes a cursor and a limit.
+pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionRecord>>>(
+    client: &Client,
+    mut options: ReadOptions,
+    mut cursor: Option<String>,
+    limit: u32,
+    build_method: impl Fn(Option<String>, u32) -> M,
+) -> Result<Page<TransactionRecord>, ClientError> {
+    let (own_id, mut client, mut items) = (client.get_genesis().chain_id, client.clone(), Vec::new());
+    if let Some((prefix, rest)) = cursor.clone().as_deref().and_then(|text| text.split_once('/'))
+        && let Ok(chain_id) = prefix.parse::<ChainId>()
+    {
+        (client, options) = (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED);
+        cursor = (!rest.is_empty()).then(|| rest.to_owned());
+    }
+    loop {
+        let (info, method) = (client.get_genesis(), build_method(cursor, limit - items.len() as u32));
+        let Page { items: new_items, next_cursor, previous_chain_id } =
+            match client.read(&method, options).await {
+                Err(error) if is_boundary(&client, &error) => Page {
+                    previous_chain_id: info.genesis.get_predecessor_tip().map(|tip| tip.chain_id),
+                    ..Page::new(Vec::new(), None)
+                },
+                response => response?.value,
+            };
+        let is_full = items.len() + new_items.len() >= limit as usize;
+        let has_progress = !new_items.is_empty();
+        items.extend(new_items);
+        let next_cursor = match (next_cursor, previous_chain_id.filter(|_| client.has_old_archives())) {
+            (Some(next_cursor), _) if !is_full && has_progress && client.has_old_archives() => {
+                cursor = Some(next_cursor);
+                continue;
+            }
+            (Some(next_cursor), _) if info.chain_id != own_id => {
+                Some(format!("{}/{next_cursor}", info.chain_id))
+            }
+            (None, Some(chain_id)) if is_full => Some(format!("{chain_id}/")),
+            (None, Some(chain_id)) => {
+                (client, options, cursor) =
+                    (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED, None);
+                continue;
+            }
+            (next_cursor, _) => next_cursor,
+        };
+        return Ok(Page { items, next_cursor, previous_chain_id });
+    }
+}
+
+/// Returns the line that tells how to read the records after `page`, if there may be any.
+pub fn describe_continuation(page: &Page<TransactionRecord>) -> Option<String> {
+    let continuation = page.next_cursor.as_ref().map(|cursor| format!("Continue with --cursor {cursor}"));
+    continuation.or(page.previous_chain_id.map(|chain_id| {
+        format!("The transactions before the recovery are not listed; pass --old-archive with an archive of chain {chain_id}")
+    }))
+}

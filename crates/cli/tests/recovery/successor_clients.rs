@@ -1,0 +1,390 @@
+//! What users see across disaster recoveries: interrupted payments, statements and sealed archives.
+
+#[allow(dead_code, clippy::duplicate_mod, reason = "other tests include it too, and use the rest")]
+#[path = "../wallet_commands/proxy.rs"]
+mod proxy;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use mesa_client::api::methods::{GetBalance, GetGenesis, GetSlot};
+use mesa_client::api::{Commitment, ErrorCode, ReadOptions, Topic};
+use mesa_client::{Client, ClientError, ClientOptions, Connection, Resolution, SignedTransaction, Wallet};
+use mesa_testnet::{LocalCluster, PortReservation, TestNetwork, spawn_child};
+use mesa_types::{Instruction, Leg};
+use serde_json::Value;
+
+use self::proxy::Proxy;
+use crate::support::*;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// A block this far below the last one is proven by a confirmation, and not by a link to the last one.
+const CONFIRMATION_DISTANCE: u64 = 70;
+
+/// A `mesa archive` process for the `predecessor` directory that a recovery wrote.
+struct SealedArchive {
+    child: Child,
+    address: String,
+    log_path: PathBuf,
+    _port: PortReservation,
+}
+
+impl SealedArchive {
+    /// Serves the predecessor in `directory`, up to the block that the genesis in `successor_directory` names.
+    /// Returns the log if the process ends instead.
+    fn start(
+        directory: &Path,
+        successor_directory: &Path,
+        source_addresses: &[&str],
+    ) -> Result<Self, String> {
+        let port = PortReservation::reserve_ports(1).unwrap();
+        let (address, config_path) =
+            (format!("127.0.0.1:{}", port.base_port), directory.join("predecessor/test.toml"));
+        let config = format!(
+            "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
+             rpc_listen = {address:?}\nsuccessor_genesis_file = {:?}\nsource_addresses = {source_addresses:?}\n\
+             [tuning]\ncore_count = 1\n",
+            successor_directory.join("genesis.json")
+        );
+        std::fs::write(&config_path, config).unwrap();
+        let (mut command, log_path) = (Command::new(PROGRAM), config_path.with_extension("log"));
+        command.args(["archive", "--config"]).arg(config_path).stderr(File::create(&log_path).unwrap());
+        let (mut archive, start_time) =
+            (Self { child: spawn_child(command).unwrap(), address, log_path, _port: port }, Instant::now());
+        while !Command::new(PROGRAM)
+            .args(["status", "--rpc", &archive.address])
+            .output()
+            .unwrap()
+            .status
+            .success()
+        {
+            if archive.child.try_wait().unwrap().is_some() {
+                return Err(archive.read_log());
+            }
+            assert!(start_time.elapsed() < WAIT_TIMEOUT, "{}", archive.read_log());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(archive)
+    }
+
+    fn read_log(&self) -> String {
+        std::fs::read_to_string(&self.log_path).unwrap()
+    }
+}
+
+impl Drop for SealedArchive {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+/// Runs alice's commands in one directory, with one state directory and one RPC address for all chains.
+#[derive(Clone)]
+struct Shell {
+    directory: PathBuf,
+    rpc_address: String,
+    old_archives: Option<String>,
+}
+
+impl Shell {
+    fn new(network: &PaymentCluster) -> Self {
+        let directory = network.cluster.get_directory().get_path().to_owned();
+        Self { directory, rpc_address: network.cluster.get_rpc_address(0), old_archives: None }
+    }
+
+    fn with_archives(&self, addresses: &[&str]) -> Self {
+        Self { old_archives: Some(addresses.join(",")), ..self.clone() }
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split(' ')).current_dir(&self.directory).env("MESA_RPC", &self.rpc_address);
+        command.envs([("MESA_STATE_DIR", "state"), ("MESA_KEY", "wallets/alice.json")]);
+        command.envs(self.old_archives.iter().map(|addresses| ("MESA_OLD_ARCHIVE", addresses)));
+        command
+    }
+
+    #[track_caller]
+    fn run_json(&self, arguments: &str) -> Value {
+        let output = self.build_command(&format!("{arguments} --output json")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, arguments: &str, expected: &str) {
+        let output = self.build_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected), "{message:?}, expected {expected:?}");
+    }
+
+    /// Runs a command that cannot report its outcome. Returns the id of a transaction that it submitted alone.
+    fn interrupt_command(&self, arguments: &str) -> String {
+        let (_, closed_pipe) = std::io::pipe().unwrap();
+        let output = self.build_command(arguments).stdout(closed_pipe).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains("Broken pipe"), "{message}");
+        message.split_once("Submitting transaction ").map_or("", |(_, rest)| &rest[..64]).to_owned()
+    }
+
+    fn write_payout(&self, name: &str, references: &[&str]) {
+        let rows = (2..).zip(references).map(|(amount, reference)| format!("2,{amount},EUR,{reference}\n"));
+        std::fs::write(
+            self.directory.join(name),
+            format!("wallet,amount,asset,reference\n{}", String::from_iter(rows)),
+        )
+        .unwrap();
+    }
+}
+
+fn start_validator() -> PaymentCluster {
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
+}
+
+/// Writes a successor that ends at the validator's current block, and lets the validator continue beyond it.
+fn write_early_successor(network: &mut PaymentCluster, name: &str) -> PathBuf {
+    let directory = write_successor(network, name);
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    directory
+}
+
+fn write_successor(network: &mut PaymentCluster, name: &str) -> PathBuf {
+    network.cluster.kill_all().unwrap();
+    network.write_successor(name, &network.format_sources([0])).unwrap();
+    network.cluster.get_directory().get_path().join(name)
+}
+
+fn format_transfer(amount: u32, reference: &str) -> String {
+    format!("transfer --to 2 --asset EUR --amount {amount} --reference {reference} --commitment confirmed")
+}
+
+fn list_references(report: &Value) -> Vec<String> {
+    let references = report["rows"].as_array().unwrap().iter().map(|row| row["reference"].as_str().unwrap());
+    references.filter(|reference| !reference.is_empty()).map(String::from).collect()
+}
+
+#[test]
+fn commands_pay_each_payment_once_across_two_recoveries() {
+    const PAYOUT: &str = "payout pay.csv --pay-again=4";
+    const ROWS: [&str; 4] = ["ALPHA", "BRAVO", "MONTHLY", "DELTA"];
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let (kept_transfer, lost_transfer) = (format_transfer(10, "KEPT"), format_transfer(11, "LOST"));
+    shell.run_json(&format_transfer(4, "MONTHLY"));
+    shell.write_payout("pay.csv", &ROWS[..2]);
+    shell.run_json("payout pay.csv");
+    let kept_id = shell.interrupt_command(&kept_transfer);
+    first.wait_for_blocks(0, CONFIRMATION_DISTANCE);
+    let last_id = shell.interrupt_command(&format_transfer(12, "LAST"));
+    let second_directory = write_early_successor(&mut first, "second");
+    let lost_id = shell.interrupt_command(&lost_transfer);
+    let dropped_id = shell.interrupt_command(&format_transfer(13, "DROPPED"));
+    shell.write_payout("pay.csv", &ROWS[..3]);
+    shell.interrupt_command(PAYOUT);
+    first.wait_for_blocks(0, CONFIRMATION_DISTANCE);
+    let longer_directory = write_successor(&mut first, "longer");
+    let mut second = first.start_successor("second");
+
+    let lookup = format!("transaction {lost_id}");
+    for arguments in [&kept_transfer, &lost_transfer, "resolve", PAYOUT, "statement --asset EUR", &lookup] {
+        shell.assert_failure(arguments, "--old-archive");
+    }
+    assert_eq!(shell.run_json("statement --asset EUR --since-restore")["row_count"], 0);
+    let first_archive = SealedArchive::start(&second_directory, &second_directory, &[]).unwrap();
+    let second_id = second.cluster.fetch_status(0).unwrap().chain_id.to_string();
+    shell.assert_failure(&format!("balance --rpc {}", first_archive.address), &second_id);
+    shell.assert_failure("balance --genesis genesis.json", &second_id);
+
+    // This archive has valid confirmations of the lost blocks, and claims to end where the successor starts.
+    static GENESIS_INFO: OnceLock<Value> = OnceLock::new();
+    let read_genesis =
+        async { Connection::connect(&first_archive.address).await?.call(&GetGenesis {}).await };
+    GENESIS_INFO
+        .set(serde_json::to_value(first.runtime.block_on(read_genesis).unwrap().value).unwrap())
+        .unwrap();
+    let longer_archive = SealedArchive::start(&longer_directory, &longer_directory, &[]).unwrap();
+    shell.with_archives(&[&longer_archive.address]).assert_failure("resolve", "does not end at height");
+    let proxy = Proxy::start(&longer_archive.address, None);
+    proxy.alter_values("getGenesis", |info| *info = GENESIS_INFO.get().unwrap().clone());
+    for arguments in ["resolve", &lost_transfer, PAYOUT, &format!("{lookup} --state-dir empty")] {
+        shell.with_archives(&[&proxy.address]).assert_failure(arguments, "proof is invalid");
+    }
+    let proxy = Proxy::start(&first_archive.address, None);
+    proxy.alter_values("getTransactionByNonce", |record| *record = Value::Null);
+    shell.with_archives(&[&proxy.address]).assert_failure(&kept_transfer, "proof is invalid");
+
+    let shell = shell.with_archives(&[&first_archive.address]);
+    shell.assert_failure(&lookup, "will never apply");
+    shell.assert_failure(&kept_transfer, "a proof shows");
+    shell.run_json(&lost_transfer);
+    assert_eq!(shell.run_json(PAYOUT)["paid"], 1);
+    let third_directory = write_early_successor(&mut second, "third");
+    shell.write_payout("pay.csv", &ROWS);
+    assert_eq!(shell.run_json("payout pay.csv")["paid"], 1);
+    second.cluster.kill_all().unwrap();
+    let _third = second.start_successor("third");
+
+    shell.assert_failure("resolve", &format!("needs an archive of chain {second_id}"));
+    let second_archive = SealedArchive::start(&third_directory, &third_directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&first_archive.address, &second_archive.address]);
+    let reports = shell.run_json("resolve");
+    let statuses = reports.as_array().unwrap().iter().map(|report| [&report["id"], &report["status"]]);
+    assert_eq!(
+        Vec::from_iter(statuses),
+        [[&*kept_id, "applied"], [&last_id, "applied"], [&dropped_id, "expired"]]
+    );
+    assert_eq!(shell.run_json(&format!("resolve {kept_id}"))[0], reports[0]);
+    let summary = shell.run_json("payout pay.csv");
+    assert_eq!([&summary["paid"], &summary["already_paid"]], [1, 3]);
+    shell.write_payout("copy.csv", &ROWS);
+    shell.assert_failure("payout copy.csv", "already shows 4 of the 4");
+
+    let expected = ["MONTHLY", "ALPHA", "BRAVO", "KEPT", "LAST", "LOST", "MONTHLY", "DELTA"];
+    let statement = shell.run_json("statement --asset EUR --from 2020-01-01");
+    assert_eq!(list_references(&statement), expected);
+    assert_eq!([&statement["opening_balance"], &statement["closing_balance"]], ["1000000.00", "999949.00"]);
+    for index in [4, 5] {
+        let time = statement["rows"][index + 1]["time"].as_str().unwrap();
+        let [before, after] =
+            ["to", "from"].map(|bound| shell.run_json(&format!("statement --asset EUR --{bound} {time}")));
+        assert_eq!(
+            [list_references(&before), list_references(&after)],
+            [&expected[..index], &expected[index..]]
+        );
+        assert_eq!(before["closing_balance"], after["opening_balance"]);
+    }
+    let mut page = shell.run_json("history --asset EUR --limit 3");
+    let mut references = list_references(&page);
+    while let Some(cursor) = page["next_cursor"].as_str() {
+        page = shell.run_json(&format!("history --asset EUR --limit 3 --cursor {cursor}"));
+        references.extend(list_references(&page));
+    }
+    assert!(references.iter().rev().eq(expected), "{references:?}");
+    assert_eq!(shell.run_json(&format!("transaction {last_id}"))["reference"], "LAST");
+    assert_eq!(shell.run_json("transaction --reference MONTHLY")["items"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
+    let mut first = start_validator();
+    let (address, directory) = (first.cluster.get_rpc_address(0), first.cluster.get_directory().clone());
+    let open_wallet = async |addresses: &[&str]| {
+        let key_file = directory.read_wallet("alice").unwrap();
+        let client = Client::connect(addresses, ClientOptions::default()).await.unwrap();
+        Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap()
+    };
+    let transfer = Instruction::Transfer {
+        leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
+        reference: Default::default(),
+    };
+    let (old_wallet, mut transactions) = first.runtime.block_on(async {
+        let (wallet, other_wallet) = (open_wallet(&[&address]).await, open_wallet(&[&address]).await);
+        let mut transactions = wallet.sign_instructions(vec![transfer.clone(); 2]).await.unwrap();
+        transactions.extend(other_wallet.sign_instructions([transfer.clone()]).await.unwrap());
+        wallet.submit_transactions(&transactions[..1], Commitment::Confirmed).await.unwrap();
+        (wallet, transactions)
+    });
+    let second_directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&second_directory, &second_directory, &[]).unwrap();
+    first.runtime.block_on(async {
+        // The archive of the ended chain neither selects the chain nor answers for it.
+        let wallet = open_wallet(&[&archive.address, &archive.address, &address]).await;
+        let (client, successor) = (wallet.get_client(), wallet.get_client().get_genesis().chain_id);
+        let error =
+            old_wallet.submit_transactions(&transactions[1..2], Commitment::Confirmed).await.unwrap_err();
+        assert!(!error.is_retryable() && error.to_string().contains(&successor.to_string()), "{error}");
+        let error = wallet.resolve_transactions(&transactions, Commitment::Confirmed).await.unwrap_err();
+        assert!(matches!(error, ClientError::ArchiveRequired { .. }), "{error}");
+
+        client.set_old_archives(&[&archive.address]);
+        let applied_id = transactions[0].id;
+        transactions[0] = SignedTransaction::decode(&successor, transactions[0].bytes.clone()).unwrap();
+        transactions.extend(wallet.sign_instructions([transfer]).await.unwrap());
+        let resolutions = wallet.resolve_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+        use Resolution::*;
+        assert!(
+            matches!(&resolutions[..], [Executed(old), Expired(_), Superseded(_), Executed(new)]
+                if [old.value.id, new.value.id] == [applied_id, transactions[3].id]),
+            "{resolutions:?}"
+        );
+
+        let predecessor = client.connect_predecessor().await.unwrap().unwrap();
+        let balance = predecessor
+            .read_with_staleness(&GetBalance { account: BOB_USD }, ReadOptions::FINALIZED)
+            .await
+            .unwrap();
+        let last_height = client.get_genesis().genesis.get_predecessor_tip().unwrap().height;
+        assert_eq!(
+            (balance.value.balance, balance.context.height, balance.stale),
+            (INITIAL_BALANCE + 1, last_height, None)
+        );
+        let error = predecessor.find_outcome(&transactions[1]).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::ChainEnded));
+        let mut subscription =
+            predecessor.subscribe(Topic::Slots, Commitment::Finalized, Some(last_height - 1)).await.unwrap();
+        assert_eq!(subscription.receive_notification().await.unwrap().context.height, last_height);
+        assert_eq!(
+            subscription.receive_notification().await.unwrap_err().get_code(),
+            Some(ErrorCode::ChainEnded)
+        );
+    });
+}
+
+#[test]
+fn an_archive_ends_at_the_block_that_the_successor_names() {
+    let (mut network, mut other_network) = (start_validator(), start_validator());
+    network.confirm_payments(0);
+    let shorter_directory = write_early_successor(&mut network, "shorter");
+    network.confirm_payments(0);
+    let successor_directory = write_early_successor(&mut network, "next");
+    let payments = network.payments.clone();
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 200);
+    let longer_directory = write_successor(&mut network, "longer");
+    network.payments = payments;
+    let genesis = mesa_testnet::NetworkDirectory::new(&successor_directory).read_genesis().unwrap();
+    let assert_sealed = |archive: &SealedArchive| {
+        network.assert_serves_payments(&archive.address);
+        let read_slot = async { Connection::connect(&archive.address).await?.call(&GetSlot {}).await };
+        assert_eq!(
+            network.runtime.block_on(read_slot).unwrap().context.height,
+            genesis.get_predecessor_tip().unwrap().height
+        );
+        network
+            .try_command(&format!(
+                "audit --genesis genesis.json --successor-genesis next/genesis.json --rpc {}",
+                archive.address
+            ))
+            .unwrap();
+    };
+    let longer_archive = SealedArchive::start(&longer_directory, &successor_directory, &[]).unwrap();
+    assert_sealed(&longer_archive);
+    let assert_refused = |directory: &Path, successor_directory: &Path, expected: &str| {
+        let log = SealedArchive::start(directory, successor_directory, &[])
+            .err()
+            .expect("the archive serves the chain");
+        assert!(log.contains(expected), "{log}");
+    };
+    assert_refused(&shorter_directory, &successor_directory, "source_addresses");
+    for sources in [&[&*longer_archive.address][..], &[]] {
+        assert_sealed(&SealedArchive::start(&shorter_directory, &successor_directory, sources).unwrap());
+    }
+    assert_refused(
+        &successor_directory,
+        &write_successor(&mut other_network, "next"),
+        "successor_genesis_file",
+    );
+
+    let mut forked_genesis = genesis.clone();
+    forked_genesis.predecessor.as_mut().unwrap().result_hash = mesa_types::Hash::ZERO;
+    std::fs::write(longer_directory.join("genesis.json"), serde_json::to_vec(&forked_genesis).unwrap())
+        .unwrap();
+    assert_refused(&successor_directory, &longer_directory, "continues other blocks");
+}

@@ -1,0 +1,205 @@
+//! Reaches the chains that disaster recoveries have ended, and proves how the transactions that were signed for them ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::{StreamExt, TryStreamExt};
+use mesa_api::methods::GetWallet;
+use mesa_api::{Commitment, Context, ReadOptions, Response};
+use mesa_types::predecessor::PredecessorTip;
+use mesa_types::{AssetId, ChainId, SequenceId, Slot, WalletId};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::chain_selection::SelectedChain;
+use crate::lookup::CONCURRENT_PROOFS;
+use crate::proof::require_condition;
+use crate::{Client, ClientError, ClientOptions, Resolution, SignedTransaction};
+
+/// The archives of the earlier chains.
+#[derive(Default)]
+pub(crate) struct OldArchives {
+    addresses: Mutex<Vec<String>>,
+    predecessor: OnceCell<Client>,
+}
+
+impl Client {
+    /// Sets the addresses of the archives of the earlier chains, in any order. They are contacted only when needed.
+    /// An ended chain has no validators, so their word counts for what has no proof.
+    pub fn set_old_archives(&self, addresses: &[impl AsRef<str>]) {
+        *self.get_old_archives().addresses.lock() =
+            addresses.iter().map(|address| address.as_ref().into()).collect();
+    }
+
+    /// Whether [`Self::set_old_archives`] has set an address.
+    pub fn has_old_archives(&self) -> bool {
+        !self.get_old_archives().addresses.lock().is_empty()
+    }
+
+    /// Returns the last block, if this client reads a chain that has ended.
+    pub fn get_chain_tip(&self) -> Option<PredecessorTip> {
+        self.get_chain().tip
+    }
+
+    /// Returns a client of the chain that this one continues, or `None` for a first chain. Its proofs lead to the result
+    /// hash in this chain's genesis, and it reaches its own predecessor in the same way.
+    pub async fn connect_predecessor(&self) -> Result<Option<Self>, ClientError> {
+        let Some(tip) = self.get_genesis().genesis.get_predecessor_tip() else { return Ok(None) };
+        let (OldArchives { addresses, predecessor }, chain_id) = (self.get_old_archives(), tip.chain_id);
+        let connect_client = || async {
+            let addresses = addresses.lock().clone();
+            if addresses.is_empty() {
+                return Err("no old archive is listed".to_owned());
+            }
+            let options = ClientOptions {
+                chain_id: Some(chain_id),
+                trusted_set: None,
+                trusts_node: true,
+                ..*self.get_options()
+            };
+            let client =
+                Self::connect_to_chain(&addresses, options, Some(SelectedChain { chain_id, tip: Some(tip) }));
+            let client = client.await.map_err(|error| format!("no listed one is available ({error})"))?;
+            client.set_old_archives(&addresses);
+            Ok(client)
+        };
+        let client = predecessor.get_or_try_init(connect_client).await;
+        client.cloned().map(Some).map_err(|cause| ClientError::ArchiveRequired { chain_id, cause })
+    }
+
+    /// Returns a client of the earlier chain `chain_id`. That needs an archive of each chain from there on.
+    pub async fn connect_ancestor(&self, chain_id: ChainId) -> Result<Self, ClientError> {
+        let mut client = self.clone();
+        while let Some(predecessor) = client.connect_predecessor().await? {
+            if predecessor.get_genesis().chain_id == chain_id {
+                return Ok(predecessor);
+            }
+            client = predecessor;
+        }
+        let own_id = self.get_genesis().chain_id;
+        Err(ClientError::InvalidInput(format!("chain {chain_id} is not an ancestor of chain {own_id}")))
+    }
+
+    /// Proves how each of `transactions` ended that was signed for an earlier chain. The others have `None`. The
+    /// signatures tell the chain, so the chain id with which a transaction was decoded does not matter.
+    pub async fn resolve_earlier_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+    ) -> Result<Vec<Option<Resolution>>, ClientError> {
+        let (mut client, mut resolutions) = (self.clone(), vec![None; transactions.len()]);
+        if self.get_genesis().genesis.get_predecessor_tip().is_none() {
+            return Ok(resolutions);
+        }
+        let mut remaining = Vec::from_iter(0..transactions.len());
+        self.take_own_transactions(transactions, &mut remaining)?;
+        while !remaining.is_empty() {
+            let Some(predecessor) = client.connect_predecessor().await? else { break };
+            let (indexes, own) = predecessor.take_own_transactions(transactions, &mut remaining)?;
+            for (index, resolution) in indexes.into_iter().zip(predecessor.resolve_at_tip(&own).await?) {
+                resolutions[index] = Some(resolution);
+            }
+            client = predecessor;
+        }
+        Ok(resolutions)
+    }
+
+    /// Removes the `indexes` of the `transactions` that are signed for this chain, and returns them with this chain's ids.
+    fn take_own_transactions(
+        &self,
+        transactions: &[SignedTransaction],
+        indexes: &mut Vec<usize>,
+    ) -> Result<(Vec<usize>, Vec<SignedTransaction>), ClientError> {
+        let mut own = Vec::new();
+        for index in std::mem::take(indexes) {
+            let decoded =
+                SignedTransaction::decode(&self.get_genesis().chain_id, transactions[index].bytes.clone())?;
+            if decoded.has_invalid_signature() { indexes.push(index) } else { own.push((index, decoded)) }
+        }
+        Ok(own.into_iter().unzip())
+    }
+
+    /// Proves how `transactions` of this ended chain ended. It needs no key and sends nothing. One whose nonce the
+    /// last block has not consumed is [`Resolution::Expired`].
+    pub async fn resolve_at_tip(
+        &self,
+        transactions: &[SignedTransaction],
+    ) -> Result<Vec<Resolution>, ClientError> {
+        let mut next_nonces = BTreeMap::new();
+        for sequence in
+            BTreeSet::from_iter(transactions.iter().map(|transaction| transaction.envelope.get_sequence()))
+        {
+            next_nonces.insert(sequence, self.prove_final_nonce(sequence).await?);
+        }
+        let next_nonces = &next_nonces;
+        let resolve_transaction = |index: usize| async move {
+            let SignedTransaction { id, envelope, .. } = &transactions[index];
+            let Response { context, value: next_nonce } = &next_nonces[&envelope.get_sequence()];
+            if *next_nonce <= envelope.nonce {
+                return Ok(Resolution::Expired(*context));
+            }
+            let proven = self
+                .get_verified_nonce_receipt(envelope.wallet, envelope.nonce, ReadOptions::FINALIZED)
+                .await?;
+            Ok(if proven.value.id == *id {
+                Resolution::Executed(proven)
+            } else {
+                Resolution::Superseded(proven)
+            })
+        };
+        let resolutions = futures_util::stream::iter(0..transactions.len()).map(resolve_transaction);
+        resolutions.buffered(CONCURRENT_PROOFS).try_collect().await
+    }
+
+    /// Returns a nonce of `sequence` from which on this ended chain has consumed none.
+    async fn prove_final_nonce(&self, sequence: SequenceId) -> Result<Response<u64>, ClientError> {
+        let Response { context, value: wallet } = self.get_verified_final_wallet(sequence.wallet).await?;
+        let Some(wallet) = wallet.filter(|_| sequence.is_trade) else {
+            return Ok(Response { context, value: wallet.map_or(0, |wallet| wallet.nonce) });
+        };
+        self.retry_call(|connection| async move {
+            let nonce = self
+                .read_proven_nonce(connection, sequence, wallet.last_account, ReadOptions::FINALIZED)
+                .await?;
+            self.check_final_state(nonce.context).map(|()| nonce)
+        })
+        .await
+    }
+
+    /// Fails if the chain has ended, and the proven state at `context` is not its last.
+    pub(crate) fn check_final_state(&self, context: Context) -> Result<(), ClientError> {
+        let is_final = self.get_chain_tip().is_none_or(|tip| tip.height == context.height);
+        require_condition(is_final, "the state precedes the chain's last block")
+    }
+
+    /// Returns the proven record of `wallet` after the last block of this ended chain, or `None` if that lacks it. A chain
+    /// without blocks has no proof, and has consumed no nonce, so the result is `None` too.
+    pub async fn get_verified_final_wallet(
+        &self,
+        wallet: WalletId,
+    ) -> Result<Response<Option<mesa_types::state::Wallet>>, ClientError> {
+        let chain_id = self.get_genesis().chain_id;
+        let tip = self
+            .get_chain_tip()
+            .ok_or_else(|| ClientError::InvalidInput(format!("chain {chain_id} has not ended")))?;
+        if tip.height == 0 {
+            let context = Context { slot: Slot::GENESIS, height: 0, commitment: Commitment::Finalized };
+            return Ok(Response { context, value: None });
+        }
+        self.retry_call(|connection| async move {
+            let options = ReadOptions::FINALIZED;
+            let Response { context, value: state } =
+                self.read_proven_commitment(&connection, options).await?;
+            self.check_final_state(context)?;
+            if wallet.0 >= state.wallets.length {
+                return Ok(Response { context, value: None });
+            }
+            let info = connection.read(&GetWallet { wallet }, options).await?.value;
+            let account = info.find_account(AssetId::FEE).ok_or_else(|| {
+                ClientError::InvalidResponse(format!("wallet {wallet} has no account in the fee asset"))
+            })?;
+            let Response { context, value } =
+                self.read_proven_wallet(&connection, wallet, account.id, options).await?;
+            self.check_final_state(context).map(|()| Response { context, value: Some(value.record) })
+        })
+        .await
+    }
+}
