@@ -184,7 +184,7 @@ fn production_network_starts_from_public_keys() {
     let ports = PortReservation::reserve_ports(3).unwrap();
     let (validator_key, operator_key) = (SigningKey::generate(), SigningKey::generate());
     let description = format!(
-        "operator_key = '{}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 100 }}\n\
+        "allow_dominant_stake = true\noperator_key = '{}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 100 }}\n\
          [[validators]]\naddress = '127.0.0.1:{}'\nstake = 5\nkey = '{}'\n",
         operator_key.get_public_key(),
         ports.base_port + 2,

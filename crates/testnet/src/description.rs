@@ -28,6 +28,9 @@ pub struct NetworkDescription {
     #[serde(default)]
     chain: ChainParameters,
     validators: Vec<Validator>,
+    /// Accepts a validator with 1/3 of the stake or more. It is not part of the chain id.
+    #[serde(default)]
+    allow_dominant_stake: bool,
     /// The [`CreationRecord`], which is next to the description.
     #[serde(skip)]
     record_path: PathBuf,
@@ -92,6 +95,19 @@ impl NetworkDescription {
         Ok(chain_ids)
     }
 
+    fn check_stake_distribution(&self) -> anyhow::Result<()> {
+        let total_stake: u128 = self.validators.iter().map(|validator| u128::from(validator.stake)).sum();
+        for Validator { address, stake, .. } in &self.validators {
+            ensure!(
+                self.allow_dominant_stake || 3 * u128::from(*stake) < total_stake,
+                "validator {address} has stake {stake} of {total_stake}, expected under 1/3: its failure would stop the \
+                 ledger, and a second process with its key could fork it. To accept that, put `allow_dominant_stake = true` \
+                 on the description's first line"
+            );
+        }
+        Ok(())
+    }
+
     /// Writes the public files and a configuration per validator, which serves RPC on `rpc_address` and
     /// monitoring on the next port. It writes no key and initializes no data directory.
     pub fn write(
@@ -117,6 +133,7 @@ impl NetworkDescription {
         let stake_table = validators.iter().map(|(info, _)| info.clone()).collect();
         let state_hash = mesa_ledger::compute_state_hash(&tables);
         let chain_id = Committee::new(&self.chain.build_genesis(state_hash, stake_table)?)?.get_chain_id();
+        self.check_stake_distribution()?;
         let earlier_chain_ids = self.check_chain_unused(chain_id)?;
         let monitoring_port =
             rpc_address.port().checked_add(1).context("base port is 65535, expected less")?;
@@ -176,7 +193,8 @@ mod tests {
 
     fn build_description(key: mesa_types::PublicKey, name: &str) -> String {
         format!(
-            "operator_key = '{key}'\nfee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 9 }}\n\
+            "allow_dominant_stake = true\noperator_key = '{key}'\n\
+             fee_asset = {{ symbol = 'USD', decimals = 2, initial_supply = 9 }}\n\
              chain.name = '{name}'\nvalidators = [{{ address = '127.0.0.1:8800', stake = 5, key = '{key}' }}]"
         )
     }
@@ -202,22 +220,44 @@ mod tests {
         assert_eq!(create_network("a", "third").unwrap(), genesis);
     }
 
+    fn create_in_new_directory(text: &str) -> anyhow::Result<ChainId> {
+        let temporary = tempfile::tempdir()?;
+        let path = temporary.path().join("network.toml");
+        std::fs::write(&path, text)?;
+        let directory = NetworkDirectory::new(temporary.path().join("network"));
+        let genesis = NetworkDescription::read(&path)?.write(
+            &directory,
+            "127.0.0.1:8900".parse()?,
+            &Tuning::default(),
+        )?;
+        Ok(genesis.compute_chain_id())
+    }
+
+    /// A stated limit: each operator has a copy, and all must derive one id.
     #[test]
-    #[should_panic(expected = "a copy of the description created the same chain")]
-    fn known_issue_a_copied_description_creates_the_same_chain() {
+    fn a_copied_description_creates_the_same_chain_only_with_the_same_name() {
         let key = mesa_crypto::SigningKey::generate().get_public_key();
-        let [original, copy] = [(); 2].map(|()| {
-            let temporary = tempfile::tempdir().unwrap();
-            let path = temporary.path().join("network.toml");
-            std::fs::write(&path, build_description(key, "a")).unwrap();
-            let directory = NetworkDirectory::new(temporary.path().join("network"));
-            let description = NetworkDescription::read(&path).unwrap();
-            let genesis =
-                description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default());
-            genesis.ok().map(|genesis| genesis.compute_chain_id())
-        });
-        assert!(original.is_some());
-        assert!(copy != original, "a copy of the description created the same chain");
+        let [original, copy, renamed] =
+            ["a", "a", "b"].map(|name| create_in_new_directory(&build_description(key, name)).unwrap());
+        assert!(copy == original && renamed != original);
+    }
+
+    #[test]
+    fn a_third_of_the_stake_in_one_validator_needs_an_option() {
+        let generate_key = || mesa_crypto::SigningKey::generate().get_public_key();
+        for (other_stakes, is_refused) in [([4, 3, 3], true), ([4, 4, 3], false)] {
+            let others = (1..).zip(other_stakes).map(|(port, stake)| {
+                format!("{{ address = '127.0.0.1:{port}', stake = {stake}, key = '{}' }}, ", generate_key())
+            });
+            let text = build_description(generate_key(), "a")
+                .replace('[', &format!("[{}", String::from_iter(others)));
+            create_in_new_directory(&text).unwrap();
+            let result = create_in_new_directory(&text.replace("allow_dominant_stake = true", ""));
+            assert_eq!(
+                result.err().map(|error| error.to_string().contains("stake 5 of 15")),
+                is_refused.then_some(true)
+            );
+        }
     }
 
     #[test]

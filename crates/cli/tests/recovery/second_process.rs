@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use mesa_client::Connection;
 use mesa_client::api::methods::GetBalance;
-use mesa_client::api::{ReadOptions, Readiness};
+use mesa_client::api::{NodeState, ReadOptions, Readiness};
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::Slot;
 use mesa_validator::Config;
 
 use crate::support::*;
 
-/// Returns a stopped network whose validator 0 is a quorum alone, and the index of a copy of that validator.
-fn create_network_with_copy() -> (PaymentCluster, usize) {
+/// Returns a stopped network whose validator 0 has `stake` beside 3,000, and the index of a copy of that validator.
+fn create_network_with_copy(stake: u64) -> (PaymentCluster, usize) {
     let network = TestNetwork {
-        stakes: vec![7_000],
+        stakes: vec![stake],
         tuning: build_tuning(),
         ..TestNetwork::new_local(VALIDATOR_COUNT)
     };
@@ -29,7 +29,7 @@ fn create_network_with_copy() -> (PaymentCluster, usize) {
 
 #[test]
 fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
-    let (mut network, second) = create_network_with_copy();
+    let (mut network, second) = create_network_with_copy(7_000);
 
     // It needs no peer to start.
     network.cluster.restart_validator(0).unwrap();
@@ -47,9 +47,20 @@ fn a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "the second process finalized a chain without the payments")]
-fn known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer() {
-    let (mut network, second) = create_network_with_copy();
+fn an_isolated_second_process_with_two_thirds_of_the_stake_signs_nothing() {
+    let (mut network, second) = create_network_with_copy(6_000);
+    network.cluster.restart_validator(second).unwrap();
+    network.cluster.wait_until_status(second, |_| true).unwrap();
+    // Load can only make this sleep miss a second chain.
+    std::thread::sleep(Duration::from_secs(3));
+    let condition = network.cluster.fetch_status(second).unwrap().node.condition.unwrap();
+    assert_eq!(condition.state, NodeState::Starting);
+}
+
+/// A stated limit: the process cannot tell its peers' outage from a partition.
+#[test]
+fn an_isolated_second_process_with_over_two_thirds_of_the_stake_runs_its_own_chain() {
+    let (mut network, second) = create_network_with_copy(6_001);
     network.cluster.restart_validator(0).unwrap();
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(0);
@@ -63,11 +74,7 @@ fn known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer
         let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
         connection.read(&GetBalance { account: BOB_USD }, options).await
     };
-    assert_eq!(
-        network.runtime.block_on(read_account).unwrap().value.balance,
-        INITIAL_BALANCE + PAYMENTS_PER_BATCH as u64,
-        "the second process finalized a chain without the payments"
-    );
+    assert_eq!(network.runtime.block_on(read_account).unwrap().value.balance, INITIAL_BALANCE);
 }
 
 /// Makes the validator at `index` dial `address` for validator `peer`.
