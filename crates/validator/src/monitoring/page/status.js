@@ -37,12 +37,13 @@ function listNextSteps({ condition, confirmedSlot, incidentFile }) {
 
 function showCondition(status) {
   const { state, reason } = status.condition;
+  const hasRestarted = ["agreeing", "serial"].includes(status.node?.auditor);
   const incidentText =
     `The auditor has caught wrong answers of this validator, and ${status.wrongAnswerCount} of its incident files remain. ` +
-    (state === "ready" ? "It has restarted since, so" : "Restart it, and then") +
+    (hasRestarted ? "It has restarted since, so" : "Restart it, and then") +
     " move incidents/served-answer-*.json out of its data directory.";
   const incidentNotice = Object.assign(getElement("incident-notice"), { hidden: !status.wrongAnswerCount });
-  incidentNotice.className = state === "ready" ? "warning" : "bad";
+  incidentNotice.className = hasRestarted ? "warning" : "bad";
   if (status.wrongAnswerCount && incidentNotice.textContent !== incidentText) incidentNotice.textContent = incidentText;
   const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
   document.title = `Mesa ${getElement("validator").textContent || "validator"}: ${label}`;
