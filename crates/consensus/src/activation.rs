@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mesa_types::ValidatorId;
 
 use crate::config::Config;
@@ -10,9 +11,11 @@ use crate::message::{Message, RangeReply};
 
 /// An announcement from a validator that is not a direct peer counts for this many window timeouts.
 const RELAYED_LIFETIME_TIMEOUTS: u32 = 20;
+/// A build without this rules version discards a whole frame that has a [`Message::Announcement`].
+const ANNOUNCEMENT_MESSAGE_RULES_VERSION: u8 = 5;
 
 /// A validator's statement of its rules versions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     /// The highest version that its build supports.
     pub supported_version: u8,
@@ -21,9 +24,12 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    /// Encodes the announcement as a reply for height 0, which no validator requests. An older build relays it, whereas
-    /// an unknown message would make it discard the frame and penalize us.
-    pub fn to_message(self) -> Message {
+    /// Returns the message that every validator of a chain with `active_version` can decode. Until that excludes release
+    /// ff3b092f, it is a reply for height 0, which no validator requests.
+    pub fn to_message(self, active_version: u8) -> Message {
+        if active_version >= ANNOUNCEMENT_MESSAGE_RULES_VERSION {
+            return Message::Announcement(self);
+        }
         Message::RangeReply(RangeReply {
             first_height: 0,
             block_count: self.supported_version.into(),
@@ -32,12 +38,16 @@ impl Announcement {
         })
     }
 
-    /// Decodes the output of [`Announcement::to_message`]. Returns `None` for the reply to a range request.
-    /// A build of rules version 2 sends a `block_count` of 0, and approves the version that it supports.
-    pub fn from_reply(reply: &RangeReply) -> Option<Self> {
-        let approved_version = u8::try_from(reply.tip_height).ok().filter(|_| reply.first_height == 0)?;
-        let supported_version = u8::try_from(reply.block_count).ok()?.max(approved_version);
-        Some(Self { supported_version, approved_version })
+    /// Returns `None` unless `message` is an output of [`Announcement::to_message`].
+    pub fn from_message(message: &Message) -> Option<Self> {
+        match *message {
+            Message::Announcement(announcement) => Some(announcement),
+            Message::RangeReply(RangeReply { first_height: 0, block_count, tip_height, .. }) => Some(Self {
+                supported_version: block_count.try_into().ok()?,
+                approved_version: tip_height.try_into().ok()?,
+            }),
+            _ => None,
+        }
     }
 }
 

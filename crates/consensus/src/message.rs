@@ -8,6 +8,7 @@ use mesa_types::{
     Block, BlockError, BlockHeader, BlockId, ChainId, Confirmation, SetProof, Signature, ValidatorId, Vote,
 };
 
+use crate::activation::Announcement;
 use crate::statement::{Ack, BlockCertificate, Signed, Timeout, TimeoutCertificate, Veto, encode};
 
 /// The first byte of every encoded message list, proposal and safety state.
@@ -84,6 +85,8 @@ pub enum Message {
     },
     /// The proof of a validator set (C1).
     SetProof(Arc<SetProof>),
+    /// The sender's rules versions (U2).
+    Announcement(Announcement),
 }
 
 impl Message {

@@ -31,8 +31,8 @@ fn two_processes_with_one_key_have_the_stake_of_one_validator() {
     let mut harness = Harness::start(SignatureScheme::Ed25519, 4);
     let proposal = harness.sign_block(&harness.build_template(4, None), 0);
     assert!(has_ack(&harness.receive_proposal(&proposal)));
-    for (peer, signer, expected_slot) in [(2, 2, 0), (3, 2, 0), (2, 2, 0), (1, 1, 4)] {
+    for (peer, signer, is_certified) in [(2, 2, false), (3, 2, false), (2, 2, false), (1, 1, true)] {
         harness.receive_message(peer, Message::Ack(harness.sign_statement(signer, build_ack(&proposal))));
-        assert_eq!(harness.core.get_status().certified_slot.0, expected_slot);
+        assert_eq!(harness.core.get_status().certified_slot.0 == 4, is_certified);
     }
 }

@@ -161,3 +161,34 @@ fn a_first_block_is_acked_only_with_the_version_of_the_genesis() {
         );
     }
 }
+
+#[test]
+fn an_announcement_has_its_own_message_once_version_5_is_active() {
+    let announcement = Announcement { supported_version: 6, approved_version: 5 };
+    let reply = RangeReply { first_height: 0, block_count: 6, first_stored_height: 0, tip_height: 5 };
+    for (rules_version, expected) in
+        [(4, Message::RangeReply(reply)), (5, Message::Announcement(announcement))]
+    {
+        let mut harness = Harness::new(SignatureScheme::Ed25519, 4, |config| {
+            (config.supported_rules_version, config.approved_rules_version) = (6, 5);
+            config.initial_rules_version = rules_version;
+        })
+        .finish_start();
+        let proposal = harness.sign_block(&harness.build_template(4, None), 0);
+        let mut outputs = harness.receive_proposal(&proposal);
+        outputs
+            .extend(harness.receive_message(1, Message::Certificate(harness.build_certificate(&proposal))));
+        let vote = find_vote(&outputs).unwrap();
+        for peer in [1, 2] {
+            harness.receive_message(peer, Message::Vote(harness.sign_statement(peer, vote)));
+        }
+        let sent =
+            Vec::from_iter(harness.advance_time(1_000).into_iter().filter_map(|output| match output {
+                Output::Send { message, .. } => Announcement::from_message(&message).map(|_| message),
+                _ => None,
+            }));
+        assert_eq!(Message::decode_list(&Message::encode_list(&sent)).unwrap(), vec![expected.clone(); 3]);
+        harness.receive_message(2, expected);
+        assert_eq!(harness.core.get_status().rules.list_outdated_peers(6), [1, 3].map(ValidatorId));
+    }
+}

@@ -86,9 +86,8 @@ impl ChainStore {
     ) -> Result<(Self, BackgroundQueues)> {
         let Snapshot { header, tables } = snapshot;
         directory.check_chain_id(&directory.get_snapshot_path(header.height), header.chain_id)?;
-        let (timestamp_ms, rules_version) = sidecar
-            .and_then(|sidecar| sidecar.ancestors.last())
-            .map_or((0, 0), |last| (last.header.timestamp_ms, last.header.rules_version));
+        let timestamp_ms =
+            sidecar.and_then(|sidecar| sidecar.ancestors.last()).map_or(0, |last| last.header.timestamp_ms);
         let anchor = ChainPosition {
             slot: header.slot,
             height: header.height,
@@ -124,7 +123,6 @@ impl ChainStore {
                 finalized_height: header.height,
             })),
             history_height: header.height.into(),
-            history_rules_version: rules_version.into(),
             older_snapshot_height: header.height.into(),
             is_snapshot_running: false.into(),
             is_snapshot_requested: false.into(),

@@ -1,7 +1,7 @@
 //! The state that a [`crate::ChainStore`] shares with its background threads, and the threads' loops.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use crate::background::{PacedWriter, StopSignal, run_at_low_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
-use crate::history::{FIRST_COMPACT_RULES_VERSION, History};
+use crate::history::History;
 use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
@@ -54,8 +54,6 @@ pub(crate) struct Shared {
     pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.
     pub history_height: AtomicU64,
-    /// The rules version of that block.
-    pub history_rules_version: AtomicU8,
     /// The height of the older snapshot, or of the one that the store started from.
     pub older_snapshot_height: AtomicU64,
     pub is_snapshot_running: AtomicBool,
@@ -157,7 +155,6 @@ impl Shared {
             )?;
             self.checkpoints.store_hashes([(height, executed.result.compute_hash())]);
             self.log.add_finalized(height, executed.block.get_id());
-            self.history_rules_version.store(executed.block.get_header().rules_version, Ordering::Relaxed);
             self.history_height.store(height, Ordering::Release);
             let first_replayed_height = self.older_snapshot_height.load(Ordering::Relaxed) + 1;
             self.log
@@ -172,12 +169,8 @@ impl Shared {
         for () in requests {
             self.stop.check_signal()?;
             while self.history.maintain_volumes(self.get_history_height(), &self.stop)?
-                || (self.history_rules_version.load(Ordering::Relaxed) >= FIRST_COMPACT_RULES_VERSION
-                    && self.history.compact_log(&mut next_compaction_sequence, &self.stop)?)
+                || self.history.compact_log(&mut next_compaction_sequence, &self.stop)?
             {}
-            if self.history_rules_version.load(Ordering::Relaxed) >= FIRST_COMPACT_RULES_VERSION {
-                self.log.write_downgrade_guard()?;
-            }
         }
         Ok(())
     }

@@ -226,8 +226,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let receipt_repair = ReceiptRepair {
         store: store.clone(),
         base_height: base_header.map_or(0, |header| header.height),
-        genesis: mesa_types::GenesisValidators::new(&identity.genesis),
-        genesis_snapshot_file: settings.genesis_snapshot_file.to_owned(),
         archive_addresses: config.tuning.archive_addresses.clone(),
         runtime: runtime.handle().clone(),
     };

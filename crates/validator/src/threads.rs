@@ -11,14 +11,6 @@ pub fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuild
     builder.thread_name(|index| format!("worker-{index}")).build_global()
 }
 
-/// Builds a pool of one thread at the workers' priority. Its jobs do not queue in front of those of live blocks.
-pub(crate) fn build_background_pool(
-    name: &'static str,
-) -> Result<rayon::ThreadPool, rayon::ThreadPoolBuildError> {
-    let builder = rayon::ThreadPoolBuilder::new().num_threads(1).start_handler(lower_priority);
-    builder.thread_name(move |_| name.to_owned()).build()
-}
-
 fn lower_priority(_thread_index: usize) {
     if let Err(error) = rustix::process::nice(WORKER_NICE_VALUE) {
         tracing::warn!(%error, "cannot lower a worker's priority");

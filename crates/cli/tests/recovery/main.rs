@@ -206,7 +206,6 @@ fn a_data_directory_of_the_first_release_resumes() {
     copy_directory(&fixture.join("data"), &cluster.get_config(0).data_directory);
     let payments = serde_json::from_slice(&std::fs::read(fixture.join("payments.json")).unwrap()).unwrap();
     let mut network = PaymentCluster::resume(cluster, payments);
-    network.cluster.wait_until_status(0, |status| !status.is_repairing).unwrap();
     network.confirm_payments(0);
     network.assert_has_payments(0);
     assert!(!std::fs::read_to_string(network.cluster.get_log_path(0)).unwrap().contains("damaged"));

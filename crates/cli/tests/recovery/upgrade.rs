@@ -138,7 +138,6 @@ fn assert_network_resumes(fixture_name: &str, other_transaction_count: usize) ->
     }
     let payments = serde_json::from_slice(&std::fs::read(path.join("payments.json")).unwrap()).unwrap();
     let mut network = PaymentCluster::resume(cluster, payments);
-    network.cluster.wait_until_status(0, |status| !status.is_repairing).unwrap();
     network.confirm_payments(0);
     network.assert_has_payments(0);
     let codes: Vec<_> = list_blocks(&network).into_iter().flat_map(|(_, codes)| codes).collect();

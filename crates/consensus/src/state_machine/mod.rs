@@ -291,7 +291,7 @@ impl Core {
 
     /// Applies a message from a peer, or one of our own once it is sent.
     fn handle_message(&mut self, from: ValidatorId, message: Message) {
-        match message {
+        match Announcement::from_message(&message).map_or(message, Message::Announcement) {
             Message::Ack(signed) => self.handle_ack(from, signed),
             Message::Vote(signed) => self.handle_vote(from, signed),
             Message::Timeout(signed, certificate) => self.handle_timeout(from, signed, &certificate),
@@ -300,12 +300,10 @@ impl Core {
             Message::TimeoutCertificate(certificate) => self.apply_timeout_certificate(&certificate),
             Message::BlockRequest(block_id) => self.serve_block(from, block_id),
             Message::RangeRequest(request) => self.serve_range(from, request),
-            Message::RangeReply(reply) => match Announcement::from_reply(&reply) {
-                Some(announcement) => {
-                    self.upgrade.announcements.record_announcement(&self.config, from, announcement, self.now)
-                }
-                None => self.handle_range_reply(from, reply),
-            },
+            Message::RangeReply(reply) => self.handle_range_reply(from, reply),
+            Message::Announcement(announcement) => {
+                self.upgrade.announcements.record_announcement(&self.config, from, announcement, self.now)
+            }
             Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),
             Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),

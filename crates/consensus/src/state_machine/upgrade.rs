@@ -135,7 +135,8 @@ impl Core {
                 supported_version: self.config.supported_rules_version,
                 approved_version: self.upgrade.approved_version,
             };
-            recipients.iter().for_each(|to| self.outputs.send_message(*to, announcement.to_message()));
+            let message = announcement.to_message(self.tree.get_confirmed_tip().rules_version);
+            recipients.iter().for_each(|to| self.outputs.send_message(*to, message.clone()));
         }
     }
 

@@ -8,13 +8,8 @@ use super::{Behavior, Context, Packet, Transmission};
 pub(super) struct FalseApproval;
 
 fn claim_approval(message: &Message) -> Message {
-    if let Message::RangeReply(reply) = message
-        && let Some(announcement) = Announcement::from_reply(reply)
-    {
-        return Announcement { approved_version: announcement.supported_version, ..announcement }
-            .to_message();
-    }
-    message.clone()
+    let Some(announcement) = Announcement::from_message(message) else { return message.clone() };
+    Message::Announcement(Announcement { approved_version: announcement.supported_version, ..announcement })
 }
 
 impl Behavior for FalseApproval {

@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mesa_types::merkle::MerklePath;
 use mesa_types::{BlockHeader, BlockId, BlockResult, Code, Hash, ReceiptList, TransactionId};
 
-use super::FIRST_COMPACT_RULES_VERSION;
 use super::block_file::{BlockFiles, BlockParts};
 use super::row::Row;
 use crate::BlockSummary;
@@ -52,10 +51,7 @@ impl BlockFiles {
     /// Returns how to derive the next block, which has `row`, if that reproduces it exactly.
     pub(super) fn find_derivation(&self, parts: BlockParts<'_>, row: &Row) -> Option<Derivation> {
         let header = *parts.block.get_header();
-        if header.rules_version < FIRST_COMPACT_RULES_VERSION
-            || parts.confirmation.is_some()
-            || *parts.receipts != build_empty_receipts(row.block_id)
-        {
+        if parts.confirmation.is_some() || *parts.receipts != build_empty_receipts(row.block_id) {
             return None;
         }
         let first_height = row.height.saturating_sub(MAX_CONFIRMED_DISTANCE).max(self.first_height);

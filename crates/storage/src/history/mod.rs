@@ -67,9 +67,6 @@ const RETAINED_VOLUME_COUNT: u64 = 4;
 /// Without pruning, a volume has this many blocks, or half as many as precede it.
 const MIN_UNPRUNED_VOLUME_BLOCKS: u64 = 4096;
 const PROPOSAL_PROBE_BLOCKS: usize = 8;
-/// Builds without this rules version read neither derived rows nor compacted segments, and a validator may return to
-/// such a build until the version is active.
-pub(crate) const FIRST_COMPACT_RULES_VERSION: u8 = 3;
 
 /// What the volumes share.
 struct Context {

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mesa_types::{BlockHeader, BlockId, BlockResult, ChainId, Confirmation, Hash};
 
-use super::FIRST_COMPACT_RULES_VERSION;
 use super::block_file::{BlockMetadata, DATA_FILE};
 use super::derivation::{MAX_DEPENDENCY_DISTANCE, build_empty_receipts, compute_empty_result};
 use super::manifest::{MANIFEST_FILE, Manifest};
@@ -170,7 +169,7 @@ fn derive_header(row: &Row, chain_id: ChainId, recent_ids: &BTreeMap<u64, BlockI
     let (parent_id, confirmed_id) = (find_id(1)?, find_id(row.derivation?.confirmed_distance)?);
     let &Row { slot, height, timestamp_ms, .. } = row;
     let payload_hash = Hash::digest(&[]);
-    (FIRST_COMPACT_RULES_VERSION..=u8::MAX)
+    (mesa_types::block::FIRST_RULES_VERSION..=u8::MAX)
         .map(|rules_version| BlockHeader {
             rules_version,
             slot,

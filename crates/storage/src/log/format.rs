@@ -19,9 +19,8 @@ pub(super) const FRAME_BYTES: usize = 8;
 /// The offset of a proposal's bytes in its record: the frame, the tag, the height and the block id.
 pub(super) const PROPOSAL_PREFIX_BYTES: usize = FRAME_BYTES + 1 + 8 + 32;
 const SEGMENT_HEADER_BYTES: usize = 80;
-/// An empty file that stops builds without rules version 3 once the first segment is gone. They parse its name as that
-/// segment's, and fail to open the segment. Without it they would discard the signer state and the snapshots.
-pub(super) const DOWNGRADE_GUARD_FILE: &str = "0000000000000-0.segment";
+/// An empty file that earlier releases wrote. Its name parses as that of the first segment.
+const DOWNGRADE_GUARD_FILE: &str = "0000000000000-0.segment";
 
 /// The name of a segment file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

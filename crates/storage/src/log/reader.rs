@@ -15,12 +15,11 @@ use rustc_hash::FxHashMap;
 
 use super::LogRecord;
 use super::compacted::{CompactedSegment, RecordGroup};
-use super::format::{DOWNGRADE_GUARD_FILE, DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
+use super::format::{DecodedRecord, PROPOSAL_PREFIX_BYTES, SegmentName, decode_record};
 use crate::DataDirectory;
 use crate::background::remove_file_gradually;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
-use crate::files::{NamedFile, sync_directory};
 
 const READ_AHEAD_BYTES: usize = 2 << 20;
 
@@ -278,19 +277,6 @@ impl LogReader {
         while let Some(first) = index.finalized_ids.first_entry().filter(|first| *first.key() < height) {
             first.remove();
         }
-    }
-
-    /// Creates [`DOWNGRADE_GUARD_FILE`] if the first segment is pruned or compacted.
-    pub(crate) fn write_downgrade_guard(&self) -> Result<()> {
-        let log_path = self.directory.get_log_path();
-        let path = log_path.join(DOWNGRADE_GUARD_FILE);
-        if crate::files::is_present(&path)?
-            || crate::files::is_present(&SegmentName::default().get_path(&log_path))?
-        {
-            return Ok(());
-        }
-        NamedFile::open_writable(&path)?;
-        sync_directory(&log_path)
     }
 
     /// Returns the segments that have no record above `height`, oldest first.

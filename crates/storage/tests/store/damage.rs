@@ -360,7 +360,7 @@ fn idle_blocks_are_derived_from_their_rows_and_the_damage_of_an_anchor_is_repair
 }
 
 #[test]
-fn no_row_is_derived_and_no_segment_is_compacted_before_rules_version_3() {
+fn rows_are_derived_and_segments_are_compacted_under_every_rules_version() {
     for rules_version in 1..=3 {
         let model = ChainModel::with_rules_version(rules_version, 4, 1).with_idle_blocks(96);
         let path = tempfile::tempdir().unwrap();
@@ -378,11 +378,11 @@ fn no_row_is_derived_and_no_segment_is_compacted_before_rules_version_3() {
         // The maintenance thread compacts whenever it has no index to rebuild.
         let node = Node::start(path.path(), &model, config);
         (0..3).for_each(|_| wait_for_index_rebuild(&node, path.path()));
-        wait_until(|| rules_version < 3 || find_file(path.path(), "0").extension().unwrap() == "compacted");
+        wait_until(|| find_file(path.path(), "0").extension().unwrap() == "compacted");
         let rows = std::fs::read(find_file(path.path(), "rows")).unwrap();
         let has_derived_row = rows.chunks(109).any(|row| row[76] == 2);
         let is_compacted = find_file(path.path(), "0").extension().unwrap() == "compacted";
-        assert_eq!([has_derived_row, is_compacted], [rules_version == 3; 2], "version {rules_version}");
+        assert_eq!([has_derived_row, is_compacted], [true; 2], "version {rules_version}");
     }
 }
 

@@ -134,7 +134,7 @@ fn the_pruned_time_is_unknown_if_a_state_sync_skipped_blocks() {
 }
 
 #[test]
-fn a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment() {
+fn the_downgrade_marker_of_earlier_releases_is_no_segment() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::with_rules_version(3, 100, 1));
     let config =
         StoreConfig { history_retention_blocks: Some(20), snapshot_interval_blocks: 90, ..build_config() };
@@ -143,9 +143,9 @@ fn a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment() {
     node.log.start_segment().unwrap();
     node.log.append_records(&[LogRecord::SafetyState("state".into())]).unwrap();
     node.advance_to_snapshot(&model, 90);
-    wait_until(|| path.path().join("log/0000000000000-0.segment").exists());
-    assert!(!path.path().join("log/000000000000-0000000000000000.segment").exists());
+    wait_until(|| !path.path().join("log/000000000000-0000000000000000.segment").exists());
     node.store.close();
+    std::fs::write(path.path().join("log/0000000000000-0.segment"), "").unwrap();
     let recovered = BlockLog::open(&node.directory, 90).unwrap().1;
     assert_eq!(recovered.safety_state, StoredSafetyState::Intact("state".into()));
 }

@@ -66,10 +66,13 @@ fn wait_for_right_receipts(network: &mut PaymentCluster) {
 }
 
 #[test]
-fn wrong_receipts_below_every_snapshot_are_recomputed_from_the_genesis() {
-    let mut network = start_with_old_payments(build_tuning());
+fn wrong_receipts_below_every_snapshot_are_recomputed_by_a_new_archive() {
+    let mut archive = Archive::new();
+    let mut network =
+        start_with_old_payments(Tuning { archive_addresses: vec![archive.get_address()], ..build_tuning() });
     network.cluster.kill_all().unwrap();
     store_wrong_receipts(&network);
+    archive.start_process(&network.cluster, &[]);
     wait_for_right_receipts(&mut network);
     network.cluster.wait_until_status(0, |status| !status.is_repairing).unwrap();
     network.assert_has_payments(0);
