@@ -12,3 +12,5 @@ What 0.3.0 has already written stays, so a directory that it has opened cannot g
 **Cost.** A network below version 3 stores its empty blocks at their full size.
 
 **Test.** `damage::no_row_is_derived_and_no_segment_is_compacted_before_rules_version_3`. Two older tests of those formats now use a version 3 chain.
+
+The support for a downgrade to a build without rules version 3 was [deleted later](health.md#programs-before-ff3b092f), with its test.

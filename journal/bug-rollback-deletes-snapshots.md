@@ -15,3 +15,5 @@ but the log can rebuild the state unless the validator has skipped blocks in a s
 **Cost.** None.
 
 **Tests.** `snapshots::a_later_format_is_refused_and_a_changed_version_is_damage` and `retention::a_file_stops_earlier_builds_once_version_3_has_removed_the_first_segment`.
+
+The support for a downgrade to a build without rules version 3 was [deleted later](health.md#programs-before-ff3b092f), with its test.

@@ -7,4 +7,4 @@
 - **Rejected.** One refusal as a veto lets one faulty neighbor block a start, and a time limit on it only delays the second process. An exit of a running process would give faulty neighbors a way to stop it, which shortcuts now deny them.
 - **Cost.** A start with under 1/3 of its neighbors' stake up takes up to 20 s longer if one of the others is frozen. Faulty neighbors with over 2/3 of that stake can block a start, where it took all of them.
 - **What remains.** Both sign if 1/3 of that stake is faulty or disconnected from either process during the start. Requiring more replies would keep a validator with dead neighbors from starting ([the same choice](bug-overlay-isolated-validator.md)).
-- **Tests.** `one_neighbor_does_not_let_a_second_process_sign_in_an_overlay`, on real processes, where the second one voted without the fix. `known_issue_one_neighbor_lets_a_partitioned_second_process_sign` shows what remains.
+- **Tests.** `one_neighbor_does_not_let_a_second_process_sign_in_an_overlay`, on real processes, where the second one voted without the fix. `a_partitioned_second_process_signs_only_after_a_neighbors_reply` shows what remains.

@@ -16,4 +16,4 @@ Requiring a reply would keep it from running while its peers are down, and obeyi
 Requiring a peer at the start would not suffice either: if the first process is cut off afterwards, the peers accept the second, and both are a quorum. Only a quorum that always includes another validator prevents it, which is a stake of at most 2/3.
 
 **Test.** `a_second_process_of_a_validator_with_a_quorums_stake_signs_nothing`, whose last assertion fails on the earlier build.
-`known_issue_a_second_process_with_a_quorums_stake_signs_if_it_reaches_no_peer` shows what remains.
+`an_isolated_second_process_with_over_two_thirds_of_the_stake_runs_its_own_chain` shows what remains.

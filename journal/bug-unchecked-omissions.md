@@ -9,8 +9,4 @@
 - **Cost.** These requests share the check's CPU budget. `docs/guard.md` lists what stays unchecked.
 - **Test.** `an_omission_in_a_search_is_reported`, whose first case was an expected failure before, and `a_change_to_any_field_of_any_answer_is_reported`, which now covers the three methods.
 
-## Open
-
-Each record of a page is checked before it is sent, but the page's completeness is only sampled. So a store that loses one posting serves a history without it.
-A check of every page needs a second index of the whole history, kept by the auditor. The check of `getBalancesAtHeight` avoids that only because it ends at the auditor's current balance, which a page need not reach.
-`known_issue_a_page_that_omits_a_record_is_sent` shows it. The other entries of `docs/guard.md` have no test of their own.
+The pages of `getHistory` are now [checked before they are sent](page-completeness.md).
