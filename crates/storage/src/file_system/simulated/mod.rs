@@ -119,6 +119,11 @@ impl SimulatedFileSystem {
         self.use_inode(path, |inode| inode.unreadable_blocks.insert(offset as usize / ALIGNMENT));
     }
 
+    /// Removes the file at `path` durably.
+    pub fn remove_file(&self, path: &Path) {
+        crate::files::remove_file(path).and(crate::files::sync_parent(path)).expect("no fault is scheduled");
+    }
+
     /// Returns a hash of the sequence of changes and syncs so far, without the written bytes.
     pub fn get_trace_hash(&self) -> u64 {
         self.device.0.lock().trace.finish()

@@ -10,11 +10,13 @@ impl Simulation {
     /// Checks that the log has all that was durable above `snapshot_height`, and returns the heights of its proposals.
     /// What a start has read is durable from then on, because the validator acts on it.
     pub fn check_log(&mut self, recovered: RecoveredLog, snapshot_height: u64) -> Result<BTreeSet<u64>> {
+        let may_lose_state = self.has_new_log_damage || self.is_state_lost;
+        self.is_state_lost = matches!(recovered.safety_state, StoredSafetyState::Lost { .. });
         let state = match recovered.safety_state {
             StoredSafetyState::Genesis => 0,
             StoredSafetyState::Intact(bytes) => str::from_utf8(&bytes).unwrap().parse().unwrap(),
             StoredSafetyState::Lost { reason } => {
-                assert!(self.has_damaged_log, "the safety state is lost: {reason}");
+                assert!(may_lose_state, "the safety state is lost: {reason}");
                 self.durable_state
             }
         };
@@ -30,8 +32,11 @@ impl Simulation {
         }
         let missing_height =
             self.logged_heights.range(snapshot_height + 1..).find(|height| !heights.contains(height));
-        assert!(missing_height.is_none() || self.has_damaged_log, "the log lacks height {missing_height:?}");
-        self.logged_heights.extend(&heights);
+        assert!(
+            missing_height.is_none() || self.has_new_log_damage,
+            "the log lacks height {missing_height:?}"
+        );
+        (self.logged_heights, self.has_new_log_damage) = (heights.clone(), false);
         Ok(heights)
     }
 }
@@ -44,8 +49,7 @@ impl Process<'_> {
         let heights = first_height..=last_height.min(first_height + 30);
         simulation.steps.push(format!("read {heights:?}"));
         check_reads(&self.stepped.store, heights, |height| {
-            simulation.has_damaged_history
-                || simulation.has_damaged_log
+            simulation.has_damage
                 || height <= simulation.prunable_height
                 || simulation.skipped_heights.contains(&height)
         });

@@ -36,14 +36,16 @@ struct Simulation {
     logged_heights: BTreeSet<u64>,
     /// The heights that a snapshot of a peer has skipped, until the history is complete again.
     skipped_heights: BTreeSet<u64>,
-    /// The highest height that any retention so far, and the archive, have allowed to be pruned.
+    /// The highest height that any retention so far, the archive and the older snapshot have allowed to be pruned.
     prunable_height: u64,
     archived_height: u64,
     /// The highest height that any process has given to the history.
     stored_height: u64,
-    has_damaged_history: bool,
-    /// A snapshot's damage counts, because an older one may need a pruned segment.
-    has_damaged_log: bool,
+    has_damage: bool,
+    /// Whether the log or a snapshot was damaged since the last start. An older snapshot may need a pruned segment.
+    has_new_log_damage: bool,
+    /// Whether a start has lost the safety state since the last append.
+    is_state_lost: bool,
     steps: Vec<String>,
 }
 
@@ -71,8 +73,9 @@ impl Simulation {
             prunable_height: 0,
             archived_height: 0,
             stored_height: 0,
-            has_damaged_history: false,
-            has_damaged_log: false,
+            has_damage: false,
+            has_new_log_damage: false,
+            is_state_lost: false,
             steps: Vec::new(),
         }
     }
@@ -82,11 +85,12 @@ impl Simulation {
     }
 
     /// Call it before anything that may prune.
-    fn update_prunable_height(&mut self) {
+    fn update_prunable_height(&mut self, directory: &DataDirectory) {
+        let snapshot_height = directory.list_snapshot_heights().unwrap().pop().unwrap_or(0);
         let height =
             self.stored_height.saturating_sub(self.config.history_retention_blocks.unwrap_or(u64::MAX));
         let max_height = if self.config.prunes_only_archived { self.archived_height } else { u64::MAX };
-        self.prunable_height = self.prunable_height.max(height.min(max_height));
+        self.prunable_height = self.prunable_height.max(height.min(max_height).min(snapshot_height));
     }
 
     fn run_scenario(&mut self) {
@@ -142,17 +146,25 @@ impl Simulation {
         let Some(last_offset) = self.file_system.read_file(&path).iter().rposition(|byte| *byte != 0) else {
             return;
         };
-        let (offset, is_unreadable) =
-            (self.random.random_range(0..=last_offset as u64), self.random.random());
-        match is_unreadable {
-            true => self.file_system.add_unreadable_block(&path, offset),
-            false => self.file_system.flip_bits(&path, offset, 1 << self.random.random_range(0..8)),
-        }
-        self.steps.push(format!("damage {} at {offset}, is_unreadable = {is_unreadable}", path.display()));
-        match path.iter().any(|name| name == "log" || name == "snapshots") {
-            true => self.has_damaged_log = true,
-            false => self.has_damaged_history = true,
-        }
+        let is_history = path.iter().any(|name| name == "history");
+        let offset = self.random.random_range(0..=last_offset as u64);
+        let kind = match self.random.random_range(0..2 + u8::from(is_history)) {
+            0 => {
+                self.file_system.add_unreadable_block(&path, offset);
+                "EIO"
+            }
+            1 => {
+                self.file_system.flip_bits(&path, offset, 1 << self.random.random_range(0..8));
+                "a bit flip"
+            }
+            _ => {
+                self.file_system.remove_file(&path);
+                "removal"
+            }
+        };
+        self.steps.push(format!("damage {} at {offset} by {kind}", path.display()));
+        self.has_damage = true;
+        self.has_new_log_damage |= !is_history;
     }
 
     /// Without further faults, the repair ends with all retained blocks, and a power loss keeps them.

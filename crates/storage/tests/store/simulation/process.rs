@@ -42,7 +42,7 @@ impl<'a> Process<'a> {
             .push(format!("start at {height} with retention {:?}", config.history_retention_blocks));
         let (log, recovered) = BlockLog::open_for_signer(&directory, height)?;
         let replayable_heights = simulation.check_log(recovered, height)?;
-        simulation.update_prunable_height();
+        simulation.update_prunable_height(&directory);
         let hooks = StoreHooks {
             verify_snapshot: Box::new(|path| read_verified_snapshot(path).map(drop)),
             handle_event: Box::new(drop),
@@ -100,6 +100,7 @@ impl<'a> Process<'a> {
                     LogRecord::SafetyState(self.simulation.appended_state.to_string().into()),
                 ])?;
                 self.simulation.durable_state = self.simulation.appended_state;
+                self.simulation.is_state_lost = false;
                 self.simulation.logged_heights.insert(height);
             }
             self.stepped.store.confirm_block(executed.clone())?;
@@ -124,7 +125,7 @@ impl<'a> Process<'a> {
             self.stepped.store.set_archive_tip_height(height);
             self.stepped.store.set_archived_heights(vec![(1..height + 1).into()]);
         }
-        self.simulation.update_prunable_height();
+        self.simulation.update_prunable_height(&self.directory);
         self.record_step("run the maintenance").stepped.run_maintenance()
     }
 
