@@ -94,6 +94,8 @@ impl DataDirectory {
         let snapshot_path = directory.get_snapshots_path();
         for path in [&directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
             files::create_directory(path)?;
+            // The previous process may have ended between a rename and its sync.
+            files::sync_directory(path)?;
         }
         for name in files::list_names(&snapshot_path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX))
         {

@@ -105,6 +105,8 @@ pub(crate) struct History {
 
 /// Opens the volume at `path`, unless it has no block.
 fn open_volume(context: &Arc<Context>, path: &Path, first_height: u64) -> Result<Option<Volume>> {
+    // The previous process may have ended between the manifest's rename and its sync.
+    files::sync_directory(path)?;
     let manifest = match Manifest::read_file(&path.join(MANIFEST_FILE)) {
         Err(error) if error.is_damage() => {
             let manifest = Manifest::reconstruct(path, context.directory.get_chain_id(), first_height)?;

@@ -10,6 +10,11 @@ impl Simulation {
     /// Checks that the log has all that was durable above `snapshot_height`, and returns the heights of its proposals.
     /// What a start has read is durable from then on, because the validator acts on it.
     pub fn check_log(&mut self, recovered: RecoveredLog, snapshot_height: u64) -> Result<BTreeSet<u64>> {
+        let expected = std::mem::replace(&mut self.start_height, snapshot_height);
+        assert!(
+            snapshot_height >= expected || self.has_new_log_damage,
+            "the snapshot has height {snapshot_height}, expected at least {expected}"
+        );
         let may_lose_state = self.has_new_log_damage || self.is_state_lost;
         self.is_state_lost = matches!(recovered.safety_state, StoredSafetyState::Lost { .. });
         let state = match recovered.safety_state {

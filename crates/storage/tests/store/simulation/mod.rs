@@ -39,6 +39,8 @@ struct Simulation {
     /// The highest height that any retention so far, the archive and the older snapshot have allowed to be pruned.
     prunable_height: u64,
     archived_height: u64,
+    /// The height of the snapshot of the last start.
+    start_height: u64,
     /// The highest height that any process has given to the history.
     stored_height: u64,
     has_damage: bool,
@@ -72,6 +74,7 @@ impl Simulation {
             skipped_heights: BTreeSet::new(),
             prunable_height: 0,
             archived_height: 0,
+            start_height: 0,
             stored_height: 0,
             has_damage: false,
             has_new_log_damage: false,
