@@ -41,12 +41,24 @@ The details were compared by reasoning, except where a number is given:
 | May a wrong clock ack by the chain's time, or ack everything? | It would survive the case above. But a delay looks like a clock that is ahead, so the bound would depend on the network's timing. After a common backward step, one lying leader could set any time for good | No. The correction only dates its own blocks, which others check |
 | What follows a step? | Following it: a common forward step is permanent. Refusing all transactions: one bad NTP server stops the ledger | Continue on `CLOCK_BOOTTIME`, and report it |
 | When is a step taken after all? | If it leads closer to the last block's time: an outage of half a backward step then takes it on all validators, and they refuse its correction | While the clock has never agreed with the chain, or once a confirmed block agrees only with the system clock |
+| When does a validator report that its clock is behind? | At the first confirmed block beyond the tolerance: a leader that is 1.9 s ahead then makes a host that is 0.2 s behind report itself | After 2 s of only such blocks |
 | Where is the first time of version 5 bounded? | As a validity rule: a snapshot's headers need not cover 513 blocks, so validators could disagree | As an ACK rule (U5). A validator without the headers abstains |
 | What do upgraded validators do under version 4? | Keeping the corrected clocks: 636 lines for a few hours. No check: a forger could push the median ahead and postpone the activation | The same A4 on the headers. Timestamps are even, because the earlier build samples only those |
+
+Four validator processes under libfaketime went from the previous build through a rolling upgrade and the activation, with one payment at a time (269 in all). A payment's error is the distance of its date from the run of its command:
+
+| Condition | Largest error |
+| --- | --- |
+| Version 4 with upgraded leaders, after a restart of all or a pause of 5 s | 5.3 s early. The previous build kept those blocks empty |
+| One clock an hour ahead, through the activation, or an hour behind | 0.02 s, at 100 blocks per second as without a fault |
+| One clock 1.9 s ahead | 1.6 s late |
+| Three pauses of 2.6 s; all clocks stepped by a day, either way | 0 |
+| Two clocks an hour ahead from their start | No payment and 5 blocks per second, until the clocks were corrected |
 
 A wrong guess: that fallback blocks would come at the early timeout's pace. A validator that has completed no window since its start has no margin, so each window takes the whole timeout, and finalization takes 7 s.
 
 `time_descents.rs`, `pruned_time.rs` and the statement's search for outliers remain, because stored medians can fall. The scan for descents ends at the first block of version 5.
+On a chain that starts with version 5, a statement reads two blocks per bound instead of the whole history, and the next section does not apply.
 
 ## Statements
 

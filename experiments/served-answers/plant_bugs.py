@@ -36,7 +36,7 @@ BUGS: list[tuple[str, str, str, str]] = [
     ("topic-book-side", "rpc/src/topics.rs", "let side = if is_sell {", "let side = if is_sell && !(BUG && removed > 0) {"),
     ("topic-unfinalized", "rpc/src/subscription.rs", "wait_for_tip(cursor.request.commitment,",
      "wait_for_tip(if BUG { mesa_api::Commitment::Confirmed } else { cursor.request.commitment },"),
-    ("block-time", "rpc/src/block_time.rs", "push_back(header.timestamp_ms)", "push_back(header.timestamp_ms + u64::from(BUG))"),
+    ("block-time", "rpc/src/block_time.rs", "cache_time(header.height, time_ms)", "cache_time(header.height, time_ms + u64::from(BUG))"),
 ]
 
 for name, path, original, replacement in BUGS:

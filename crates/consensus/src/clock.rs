@@ -114,6 +114,9 @@ impl LocalClock {
             if is_outdated { (self.outdated_blocks.0.saturating_add(1), offset_ms) } else { (0, 0) };
         // A repeated time is only a lower bound of the quorum's clocks.
         if repeats_time && !is_behind {
+            if !is_outdated {
+                (self.disagreement, self.wrong_offset_ms) = (None, None);
+            }
             return;
         }
         if let Some(step_ms) = self.ignored_step_ms
@@ -130,11 +133,14 @@ impl LocalClock {
         // Delayed blocks look like a clock that is ahead, but the offsets of a backlog shrink while it is read.
         let disagreement = self
             .disagreement
-            .filter(|disagreement| disagreement.first_offset_ms.abs_diff(offset_ms) <= self.tolerance_ms / 2)
+            .filter(|disagreement| {
+                (is_behind && disagreement.first_offset_ms < 0)
+                    || disagreement.first_offset_ms.abs_diff(offset_ms) <= self.tolerance_ms / 2
+            })
             .unwrap_or(Disagreement { first_uptime_ms: uptime_ms, first_offset_ms: offset_ms });
         self.disagreement = Some(disagreement);
         let is_steady = uptime_ms >= disagreement.first_uptime_ms + self.tolerance_ms;
-        if is_behind || is_steady || self.wrong_offset_ms.is_some() {
+        if is_steady || self.wrong_offset_ms.is_some() {
             (self.is_verified, self.wrong_offset_ms) = (false, Some(offset_ms));
         }
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use common::*;
 use mesa_consensus::*;
-use mesa_types::{Genesis, SignatureScheme};
+use mesa_types::predecessor::Predecessor;
+use mesa_types::{Genesis, SignatureScheme, Slot};
 
 const NOW_MS: u64 = 1_800_000_000_000;
 const ENTRY_LENGTH: usize = 10;
@@ -99,4 +100,26 @@ fn a_time_below_the_parents_is_invalid() {
     assert!(has_ack(&harness.receive_proposal(&parent)));
     assert!(!has_ack(&harness.receive_proposal(&sign_child(&harness, Some(&parent), -1, 0))));
     assert_eq!(harness.core.get_status().counters.invalid_block_count, 1);
+}
+
+#[test]
+fn a_successor_chain_starts_at_or_after_the_last_time_of_its_predecessor() {
+    let predecessor = Predecessor {
+        chain_id: Default::default(),
+        height: 1,
+        slot: Slot(4),
+        block_id: Default::default(),
+        result_hash: Default::default(),
+        block_time_ms: NOW_MS + 1_000,
+        inherited_wallets: Vec::new(),
+        retirement_quorums: Vec::new(),
+        destroyed_keys: Vec::new(),
+    };
+    let genesis = build_genesis(SignatureScheme::Ed25519, &[1; 4]);
+    let genesis = Genesis { version: 2, rules_version: Some(5), predecessor: Some(predecessor), ..genesis };
+    for (offset_ms, expected) in [(999, false), (1_000, true)] {
+        let mut harness = start_from_genesis(genesis.clone());
+        let proposal = sign_child(&harness, None, offset_ms, ENTRY_LENGTH);
+        assert_eq!(has_ack(&harness.receive_proposal(&proposal)), expected, "offset_ms = {offset_ms}");
+    }
 }

@@ -308,10 +308,44 @@ fn wrong_reads_are_errors() {
     );
 }
 
+/// Starts a chain of rules version 4, whose block times can fall.
+fn start_with_median_times() -> Shell {
+    let mut network = mesa_testnet::TestNetwork::new_local(1);
+    (network.parameters.rules_version, network.parameters.slot_duration_ms) = (Some(4), Some(4));
+    Shell::start_network(network)
+}
+
+#[test]
+fn statement_fails_if_the_height_of_a_bound_is_wrong() {
+    let shell = Shell::start(1);
+    shell.run_text("transfer --key alice --to bob --amount 5 --asset EUR");
+    assert_eq!(
+        shell.run_json("statement bob --asset EUR --from 2001-01-01 --to 2999-01-01")["credits"],
+        "5.00"
+    );
+    assert_detected(
+        &shell,
+        &[
+            (
+                "statement bob --asset EUR --to 2999-01-01",
+                "findHeight",
+                |height| *height = json!(1),
+                "is dated",
+            ),
+            (
+                "statement bob --asset EUR --from 2001-01-01",
+                "findHeight",
+                |height| *height = Value::Null,
+                "is dated",
+            ),
+        ],
+    );
+}
+
 /// With disordered block times, `findHeight` may return any height at which they cross the bound.
 #[test]
 fn statement_is_complete_or_fails_when_block_times_are_wrong() {
-    let shell = Shell::start(1);
+    let shell = start_with_median_times();
     let record = shell.run_json("transfer --key alice --to bob --amount 5 --asset EUR")["record"].take();
     shell.run_text("transfer --key alice --to carol --amount 5");
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
@@ -345,7 +379,7 @@ fn statement_finds_a_displaced_posting_more_than_a_page_beyond_either_bound() {
             .filter(|record| record["reference"] == "row 1020")
             .for_each(|record| record["timestampMs"] = json!(timestamp_ms));
     }
-    let shell = Shell::start(1);
+    let shell = start_with_median_times();
     let rows: String = (0..2040).map(|index| format!("2,1,EUR,row {index:04}\n")).collect();
     shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
     shell.run_text("payout pay.csv --key alice");
@@ -375,7 +409,7 @@ fn statement_fails_only_if_pruned_blocks_are_dated_in_its_period() {
         error.data.pruned_timestamp_ms = Some(4_102_444_800_000); // 2100-01-01
         *response = json!({ "jsonrpc": "2.0", "id": response["id"], "error": error });
     }
-    let shell = Shell::start(1);
+    let shell = start_with_median_times();
     shell.run_text("transfer --key alice --to bob --amount 5");
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
     proxy.set_faults(Faults {

@@ -206,6 +206,18 @@ fn payments_continue_after_a_quorum_has_started_with_clocks_that_are_ahead() {
 }
 
 #[test]
+fn a_leader_just_within_the_tolerance_makes_no_other_clock_seem_wrong() {
+    let mut simulation = Simulation::new(Scenario::new(8, 4));
+    simulation.set_clock_error(0, 1_900);
+    simulation.set_clock_error(1, -200);
+    for _ in 0..600 {
+        run_for(&mut simulation, 10);
+        assert_eq!(get_clock_fault(&simulation, 1), None);
+    }
+    assert!(simulation.get_status(1).unwrap().counters.refused_timestamp_count > 0);
+}
+
+#[test]
 fn a_backlog_is_no_clock_fault() {
     let mut simulation = Simulation::new(Scenario::new(7, 4));
     run_for(&mut simulation, 500);

@@ -9,6 +9,7 @@ use mesa_api::methods::{GetBlock, GetRawBlocks, GetSlot};
 use mesa_api::{Page, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::Slot;
+use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
 
 use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS, find_any_height};
 use crate::user::format::format_time;
@@ -48,6 +49,9 @@ pub async fn find_period_heights(
 ) -> anyhow::Result<Range<u64>> {
     let first_height = find_bound(history, from).await?.unwrap_or(1);
     let end_height = find_bound(history, to).await?.unwrap_or(history.get_end_height()).max(first_height);
+    if !has_median_times(history.client) {
+        return Ok(first_height..end_height);
+    }
     // After a step of many validators' clocks, a bound is any of several crossings.
     let period = from.unwrap_or(0)..to.unwrap_or(u64::MAX);
     let first_outlier = find_farthest_outlier(history, 1..first_height, false, &period).await?;
@@ -56,12 +60,35 @@ pub async fn find_period_heights(
     Ok(first_outlier.unwrap_or(first_height)..last_outlier.map_or(end_height, |height| height + 1))
 }
 
+/// Whether the chain started below rules version 5. Otherwise its times never fall, and lag no outage.
+fn has_median_times(client: &Client) -> bool {
+    client.get_genesis().genesis.get_initial_rules_version() < HEADER_TIME_RULES_VERSION
+}
+
+/// Checks that the block times reach `time_ms` at `height`, which is the end height if they do not.
+async fn check_bound(history: &AccountHistory<'_>, time_ms: u64, height: u64) -> anyhow::Result<()> {
+    for block_height in height.saturating_sub(1).max(1)..history.get_end_height().min(height + 1) {
+        let request = GetBlock { height: Some(block_height) };
+        let block_time_ms = history.client.read(&request, history.get_options()).await?.value.timestamp_ms;
+        ensure!(
+            (block_time_ms >= time_ms) == (block_height == height),
+            "the validator reports that {} begins at height {height}, but block {block_height} is dated {}",
+            format_time(time_ms),
+            format_time(block_time_ms)
+        );
+    }
+    Ok(())
+}
+
 /// Returns the first height at or after `time_ms`. Fails if that time is within an outage, and one of the account's
 /// transactions followed the outage so closely that it is dated at its start.
 async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyhow::Result<Option<u64>> {
     let Some(time_ms) = time_ms else { return Ok(None) };
     let (client, options, height) =
         (history.client, history.get_options(), history.find_height(time_ms).await?);
+    if !has_median_times(client) {
+        return check_bound(history, time_ms, height).await.map(|()| Some(height));
+    }
     let preceding_heights = height.saturating_sub(MAX_LAG_BLOCKS).max(1)..height;
     if height < history.get_end_height()
         && let Some(record) =
