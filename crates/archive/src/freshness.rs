@@ -69,7 +69,7 @@ pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) ->
     ensure!(
         addresses.iter().skip(stakes.len()).any(|address| !address.is_empty())
             || includes_honest_stake(stakes, addresses.iter().map(|address| !address.is_empty())),
-        "validator_addresses covers at most 1/3 of the stake, expected more"
+        "validator_addresses covers at most 1/3 of the stake, expected more; if the validators have changed, set trusted_set"
     );
     Ok(())
 }

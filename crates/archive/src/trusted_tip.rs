@@ -104,8 +104,8 @@ impl TipFinder {
         }
         anyhow::ensure!(
             self.trusted_set.is_some() || self.has_been_current,
-            "at most half of validator_addresses prove one validator set; replace the removed validators' entries \
-             with \"\", or set trusted_set to the hash that `mesa admin validators` prints"
+            "at most half of validator_addresses prove one validator set; set trusted_set to the hash that \
+             `mesa admin validators` prints, or add the last block that you trust to trusted_results"
         );
         Ok(get_current_committee(&self.stored_sets, self.trusted_set, tip.slot))
     }

@@ -39,8 +39,17 @@ pub struct SyncConfig {
     pub trusted_set: Option<Hash>,
     /// The operator's results, which link the history below a gap.
     pub trusted_results: Vec<TrustedResult>,
+    /// The filter through which the node passes proposals to consensus.
+    pub replay_filter: Arc<crate::ReplayFilter>,
     /// Determines every random choice.
     pub seed: u64,
+}
+
+impl SyncConfig {
+    fn list_members(&self, host: &impl SyncHost) -> Members {
+        let committee = get_current_committee(&self.sets, self.trusted_set, host.get_status().certified_slot);
+        Members::new(committee, self.own_id, &host.list_peers())
+    }
 }
 
 /// The state of the node's consensus.
@@ -99,11 +108,13 @@ impl<H: SyncHost> Client<'_, H> {
                 return Ok(height);
             }
             let height = host.get_chain().get_confirmed_height();
+            let config = &self.config;
+            config.replay_filter.fetch_ids(&mut self.fetcher, || config.list_members(host), height).await;
             if std::mem::replace(&mut confirmed_height, height) != height || !host.is_catching_up() {
                 (progress_time, stall_timeout) = (port.get_time(), STALL_TIMEOUT);
             } else if port.get_time() >= progress_time + stall_timeout && !host.get_status().is_halted {
                 // Consensus only drops the blocks of a chain that forks below its finalized block.
-                let members = self.list_members();
+                let members = self.config.list_members(host);
                 if let Err(conflict) = check_local_tip(host.get_chain(), &mut self.fetcher, &members).await {
                     port.report_conflict(conflict);
                 }
@@ -119,7 +130,7 @@ impl<H: SyncHost> Client<'_, H> {
                 continue;
             }
             if port.get_time() >= checkpoint_time {
-                let members = self.list_members();
+                let members = self.config.list_members(host);
                 let delay = checkpoints.run_step(host, &mut self.fetcher, &members).await;
                 port.update_time().await;
                 checkpoint_time = port.get_time() + delay;
@@ -128,12 +139,6 @@ impl<H: SyncHost> Client<'_, H> {
                 backfill.run_step(host, &mut self.fetcher, &self.config.sets, &host.list_peers()).await?;
             backfill_time = port.get_time() + delay;
         }
-    }
-
-    fn list_members(&self) -> Members {
-        let SyncConfig { sets, trusted_set, own_id, .. } = &self.config;
-        let committee = get_current_committee(sets, *trusted_set, self.host.get_status().certified_slot);
-        Members::new(committee, *own_id, &self.host.list_peers())
     }
 
     /// Installs a snapshot if that is faster than replay, and returns its height. Replay continues meanwhile.
@@ -162,7 +167,7 @@ impl<H: SyncHost> Client<'_, H> {
             }
         };
         let mut download = SnapshotDownload {
-            members: &self.list_members(),
+            members: &self.config.list_members(host),
             fetcher: &mut self.fetcher,
             target: host,
             chain,

@@ -22,6 +22,7 @@ mod members;
 mod peer_results;
 mod peer_selector;
 pub mod protocol;
+mod replay_filter;
 mod snapshot_download;
 #[cfg(test)]
 mod tests;
@@ -35,5 +36,6 @@ pub use client::{HostStatus, SyncConfig, SyncHost};
 pub use engine::{Input, Output, SyncEngine};
 pub use local_chain::{ChainConflict, LocalChain, check_adjacent_blocks};
 pub use protocol::BatchBlock;
+pub use replay_filter::ReplayFilter;
 pub use snapshot_download::SnapshotTarget;
 pub use trust::{StakeTally, get_current_committee, select_trusted_sets};

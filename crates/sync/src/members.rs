@@ -1,5 +1,6 @@
 //! Queries to the members of the current validator set.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -38,12 +39,23 @@ impl Members {
 
     /// Returns the result at `height` that over 1/3 of the stake has.
     pub async fn fetch_trusted_result(&self, fetcher: &mut Fetcher, height: u64) -> Option<BlockResult> {
+        self.fetch_trusted_results(fetcher, height..height.checked_add(1)?).await?.pop()
+    }
+
+    /// Returns the results of all `heights`, ascending, if over 1/3 of the stake has them.
+    pub async fn fetch_trusted_results(
+        &self,
+        fetcher: &mut Fetcher,
+        heights: Range<u64>,
+    ) -> Option<Vec<BlockResult>> {
         let mut tally = StakeTally::new(self.committee.clone());
+        let mut pending_stake: u64 = self.ids.iter().map(|id| self.committee.get_stake(*id)).sum();
         let add_report = |member, results: Vec<BlockResult>| {
-            results.first().is_some_and(|result| tally.add_report(member, *result).is_some())
+            pending_stake -= self.committee.get_stake(member);
+            let is_complete = results.len() as u64 == heights.end - heights.start;
+            (is_complete && tally.add_report(member, results).is_some()) || !tally.can_succeed(pending_stake)
         };
-        let object = Object::Results { heights: height..height.saturating_add(1) };
-        self.collect_reports(fetcher, &object, add_report).await;
-        tally.get_trusted_value().copied()
+        self.collect_reports(fetcher, &Object::Results { heights: heights.clone() }, add_report).await;
+        Some(tally.get_trusted_value()?.iter().rev().copied().collect())
     }
 }

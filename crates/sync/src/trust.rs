@@ -34,6 +34,12 @@ impl<T: PartialEq> StakeTally<T> {
         self.get_trusted_value()
     }
 
+    /// Whether further reports with `pending_stake` can make a value trusted.
+    pub fn can_succeed(&self, pending_stake: u64) -> bool {
+        self.stakes.iter().map(|(_, stake)| *stake).max().unwrap_or(0) + pending_stake
+            > self.faulty_stake_limit
+    }
+
     /// Returns the value that over 1/3 of the stake has reported.
     pub fn get_trusted_value(&self) -> Option<&T> {
         self.stakes.iter().find(|(_, stake)| *stake > self.faulty_stake_limit).map(|(value, _)| value)

@@ -60,6 +60,7 @@ pub(crate) struct Driver {
     pub log_progress: LogProgress,
     /// See [`crate::state_sync::StateSync::log_end_height`].
     pub log_end_height: Arc<AtomicU64>,
+    pub replay_filter: Arc<mesa_sync::ReplayFilter>,
     pub detached_blocks: DetachedBlocks,
     pub inbox: Inbox,
     pub peer_sender: PeerSender,
@@ -141,6 +142,18 @@ impl Driver {
                 if self.stored_records.is_some() || is_unscheduled(&self.store, proof) =>
             {
                 return;
+            }
+            Event::Input(Input::Proposal { proposal, .. }) => {
+                let get_progress = || {
+                    let governance = self.store.read_state(ReadLevel::Confirmed).get_governance();
+                    (
+                        governance.map_or(0, |governance| governance.set.number),
+                        self.health.get_status().certified_slot,
+                    )
+                };
+                if !self.replay_filter.admit_block(&proposal.block, get_progress) {
+                    return;
+                }
             }
             Event::Input(Input::Message { from, message }) => self.health.record_veto(*from, message),
             _ => {}

@@ -191,6 +191,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         stored_records: Some(records),
         log_progress: LogProgress::default(),
         log_end_height: Arc::default(),
+        replay_filter: mesa_sync::ReplayFilter::new(&identity.sets, config.trusted_set).into(),
         detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),
         peer_sender: peer_sender.clone(),
@@ -220,6 +221,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         network: peer_sender.network.clone(),
         health: node.health.clone(),
         inbox: inbox.clone(),
+        replay_filter: driver.replay_filter.clone(),
         log_end_height: driver.log_end_height.clone(),
     };
     state_sync.start(sync_queues, &supervisor)?;

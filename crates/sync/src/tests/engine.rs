@@ -48,6 +48,7 @@ fn build_engine(host: &PartialHistory, seed: u64) -> SyncEngine<'_> {
         protocol: Protocol::new(&host.chain.genesis).into(),
         trusted_set: None,
         trusted_results: Vec::new(),
+        replay_filter: ReplayFilter::new(&host.chain.build_sets(), None).into(),
         seed,
     };
     SyncEngine::new(config, host)

@@ -54,3 +54,24 @@ fn retired_keys_forge_no_history_below_a_block_that_no_holder_has() {
         [(2, 299)]
     );
 }
+
+#[test]
+fn consensus_receives_a_block_of_a_retired_set_only_if_over_a_third_of_the_current_stake_has_it() {
+    let histories = [Chain::with_fork(3_000, 5), Chain::with_height(2_345), Chain::with_height(3_000)];
+    let sets = build_changed_sets(&histories[1], &[1; 4]);
+    let (committee, chain_id) = (sets.get_latest(), sets.get_latest().get_chain_id());
+    let filter = ReplayFilter::new(&sets, Some(committee.get_set().compute_hash()));
+    let count_admitted = |chain: &Chain, progress| {
+        let build_block =
+            |block: &BatchBlock| Block::new(&chain_id, block.summary.header, Default::default()).unwrap();
+        chain.blocks.iter().filter(|block| filter.admit_block(&build_block(block), || progress)).count()
+    };
+    assert_eq!(count_admitted(&histories[2], (0, Slot(0))), 0);
+    let list_members = || Members::new(committee.clone(), OWN_ID, &[]);
+    Peers::with_histories(&histories)
+        .run_task(async |fetcher| filter.fetch_ids(fetcher, list_members, 0).await);
+    assert_eq!(count_admitted(&histories[2], (0, Slot(0))), 2_345);
+    assert_eq!(count_admitted(&histories[0], (0, Slot(0))), 4);
+    assert_eq!(count_admitted(&histories[0], (1, committee.get_set().start_slot)), 4);
+    assert_eq!(count_admitted(&histories[2], (1, Slot(0))), 3_000, "a scheduled set delays no new block");
+}

@@ -14,7 +14,7 @@ use mesa_crypto::SetHistory;
 use mesa_network::{Channel, NetworkHandle};
 use mesa_storage::{ChainStore, DataDirectory, DownloadFile};
 use mesa_sync::protocol::SyncMessage;
-use mesa_sync::{Output, SyncConfig, SyncEngine, TrustedResult};
+use mesa_sync::{Output, ReplayFilter, SyncConfig, SyncEngine, TrustedResult};
 use mesa_types::{Hash, ValidatorId};
 
 use self::host::ValidatorHost;
@@ -75,6 +75,7 @@ pub(crate) struct StateSync {
     pub sets: SetHistory,
     pub trusted_set: Option<Hash>,
     pub trusted_results: Vec<TrustedResult>,
+    pub replay_filter: Arc<ReplayFilter>,
     pub validator: ValidatorId,
     pub protocol: Arc<Protocol>,
     pub network: NetworkHandle,
@@ -105,6 +106,7 @@ impl StateSync {
             protocol: self.protocol.clone(),
             trusted_set: self.trusted_set,
             trusted_results: self.trusted_results.clone(),
+            replay_filter: self.replay_filter.clone(),
             seed: rand::random(),
         };
         let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());

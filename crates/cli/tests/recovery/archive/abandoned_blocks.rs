@@ -138,7 +138,7 @@ fn a_restore_refuses_an_archive_that_has_halted_on_an_abandoned_chain() {
     network.cluster.kill_all().unwrap();
     old_archive.kill_process();
     let message = find_restore_error(&old_archive, "restored").expect("the restore used the abandoned chain");
-    assert!(message.contains("another chain") && message.contains("--accept-height"), "{message}");
+    assert!(message.contains("a restart has abandoned") && message.contains("--accept-height"), "{message}");
     old_archive.start_process(&network.cluster, &[]);
     assert_eq!(old_archive.wait_until_status(&network, |_| true).node.readiness, Readiness::Halted);
 
@@ -247,17 +247,19 @@ fn a_new_archive_takes_shared_blocks_from_a_halted_one_after_the_genesis_quorum_
     wait_until_halted(&mut old_archive, &network);
 
     let proxy = start_pruned_proxy(&network, 1);
-    // Without `trusted_set`, most of the listed validators must answer.
-    for (removed_address, extra_settings) in [
-        (String::new(), String::new()),
-        (network.cluster.get_rpc_address(0), format!("trusted_set = '{}'\n", set.compute_hash())),
-    ] {
-        let validator_addresses = [removed_address, proxy.address.clone()];
-        let mut archive = Archive::new();
-        archive.extra_settings = extra_settings;
-        archive.start_with_validators(&network.cluster, &validator_addresses, &[old_archive.get_address()]);
-        archive.assert_has_payments(&network);
-    }
+    let (mut archive, sources) = (Archive::new(), [old_archive.get_address()]);
+    let validator_addresses = [network.cluster.get_rpc_address(0), proxy.address.clone()];
+    // Only half of the listed validators answer, so the archive needs `trusted_set`.
+    archive.start_with_validators(&network.cluster, &validator_addresses, &sources);
+    let log_path = archive.get_path("log");
+    let status = archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("set trusted_set")
+    });
+    assert_eq!(status.confirmed_height, 0);
+    archive.kill_process();
+    archive.extra_settings = format!("trusted_set = '{}'\n", set.compute_hash());
+    archive.start_with_validators(&network.cluster, &validator_addresses, &sources);
+    archive.assert_has_payments(&network);
 }
 
 static FIRST_CONFIRMATION_SLOT: AtomicU64 = AtomicU64::new(0);
@@ -386,7 +388,10 @@ fn an_archive_copies_no_abandoned_blocks_while_no_validator_answers() {
     old_archive.start_process(&network.cluster, &[]);
     old_archive.wait_until_status(&network, |status| status.finalized_height >= forked_height);
     archive.start_process(&network.cluster, &[old_archive.get_address()]);
-    wait_until_sources_fail(&mut archive, &network);
+    let log_path = archive.get_path("log");
+    archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("set trusted_set")
+    });
     assert_eq!(archive.wait_until_status(&network, |_| true).confirmed_height, 0);
 
     resume_validator(&mut network);

@@ -162,3 +162,39 @@ fn a_trusted_set_of_another_chain_fails_at_once_with_the_remedy() {
         run_initialize(ValidatorSet::from_genesis(&directory.read_genesis().unwrap()).compute_hash());
     assert!(output.status.success(), "{output:?}");
 }
+
+/// Validator 0 is a quorum of the genesis set, and continues that set's chain after it has retired.
+#[test]
+fn an_empty_validator_replays_no_block_that_only_retired_keys_have_confirmed() {
+    let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
+    // Without snapshots, the validator must replay the genuine blocks of the retired set.
+    let tuning = mesa_validator::Tuning { core_count: Some(1), ..Default::default() };
+    let layout = TestNetwork { stakes: vec![98, 1, 1], parameters, tuning, ..TestNetwork::new_local(3) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new());
+    let (data_path, copy_path) = (network.get_data_path(0), network.get_data_path(0).with_file_name("copy"));
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &copy_path);
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    schedule_change(&network.cluster, "change", "--stake 0=1 --stake 1=98", &[0]);
+    let start_slot = wait_for_set(&mut network.cluster, 1);
+    network.cluster.wait_until_status(1, |status| status.finalized_slot > start_slot).unwrap();
+    network.cluster.kill_all().unwrap();
+
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&copy_path, &data_path).unwrap();
+    network.cluster.wipe_validator(2).unwrap();
+    let proofs = read_set_proofs(&network.get_data_path(1)).unwrap();
+    mesa_storage::write_set_proofs(&network.get_data_path(2), &proofs).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    network.wait_for_blocks(0, 50);
+    network.cluster.restart_validator(2).unwrap();
+    network.cluster.wait_until_status(2, |status| status.node.current_slot.0 > 50).unwrap();
+    network.wait_for_blocks(0, 100);
+    assert_eq!(network.cluster.fetch_status(2).unwrap().confirmed_height, 0, "forged blocks were replayed");
+
+    network.cluster.kill_all().unwrap();
+    network.cluster.wipe_validator(2).unwrap();
+    (1..3).for_each(|index| network.cluster.restart_validator(index).unwrap());
+    network.cluster.wait_until_status(2, |status| status.finalized_slot > start_slot).unwrap();
+}
