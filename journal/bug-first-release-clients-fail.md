@@ -5,3 +5,5 @@
 - **No fix exists** outside that client. The id is the hash of the transaction's bytes, which the client checks, so a server that rewrote a sponsored transaction would serve a false id, and one that omitted it a false history.
   After a change, the genesis validators may all have retired, so nobody can sign what it accepts. Later clients pass unknown values through, and follow the validator sets.
 - **Test.** `known_issue_a_client_without_validator_sets_fails_after_a_change` checks a real proof as that release does. The decoder has none: recorded bytes would only be compared with a copy of released code.
+
+That release is no longer supported, and the test is deleted.

@@ -9,3 +9,5 @@
 - **Cost.** One proof per wallet. Both commands need an upgraded validator.
 - **Open.** With one address, a wallet's guardians and the age of its state are that validator's word. The state commits to the policies, but no method proves one, and a refusal would leave the users of a single public endpoint without a remedy.
 - **Tests.** `forged_keys_and_guardians_link_no_wallet`, which linked the wallet before the fix, `wallet_is_neither_linked_nor_found_from_two_states` and `replayed_state_of_a_wallet_is_compared_with_a_second_validator`, which fail on the first version, and `known_issue_the_only_listed_validator_hides_a_guardian`.
+
+[A later design](understood-input.md) closed the open case.

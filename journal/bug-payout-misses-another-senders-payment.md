@@ -25,3 +25,5 @@ Any listed node, not only the active one, can stop a payout with an invented pay
 
 **Tests.** In `payouts/omissions.rs`: the four with `another_listed_node`, and `second_node_must_prove_its_payment_and_its_outage_stops_no_payout`.
 With the previous binary, each payout succeeded. Open: `known_issue_only_answering_node_hides_another_senders_settlement` and `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.
+
+[A later design](understood-input.md) closed the open case.

@@ -11,3 +11,5 @@
 **Cost.** The only answering node can again hide a live hold that precedes `--since`, so that its row is paid too. It can hide another sender's settlement anyway. A second listed node reveals both.
 
 **Tests.** `unrelated_live_hold_needs_no_nonce_before_the_search`, which the previous binary refuses. Open: `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.
+
+[A later design](understood-input.md) closed the open case.

@@ -1,10 +1,10 @@
 //! `mesa asset`: lists, creates, mints, burns and freezes assets.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use mesa_api::methods::{GetMarkets, GetOrders};
-use mesa_api::{MarketInfo, ReadOptions};
-use mesa_client::Client;
-use mesa_types::{AssetId, Code, Instruction, MarketId, WalletId};
+use mesa_api::{MarketInfo, ReadOptions, SeatInfo};
+use mesa_client::{Client, Connection};
+use mesa_types::{AssetId, Code, Instruction, MarketId, Slot, WalletId};
 
 use crate::output::OutputFormat;
 use crate::user::amount::format_amount;
@@ -82,6 +82,10 @@ struct FreezeArguments {
     signer: SignerArguments,
 }
 
+fn is_seat_frozen(seat: &SeatInfo, market: &MarketInfo, asset: AssetId) -> bool {
+    if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen }
+}
+
 /// Lists the markets in which `wallet` has a deposit of `asset` whose flag differs from `is_frozen`.
 async fn list_changed_markets(
     client: &Client,
@@ -94,11 +98,33 @@ async fn list_changed_markets(
     let markets = client.read(&GetMarkets {}, options).await?.value;
     for market in markets.iter().filter(|market| [market.base_asset, market.quote_asset].contains(&asset)) {
         let seat = client.read(&GetOrders { market: market.id, wallet }, options).await?.value;
-        let is_seat_frozen = seat
-            .map(|seat| if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen });
-        ids.extend((is_seat_frozen == Some(!is_frozen)).then_some(market.id));
+        ids.extend(
+            seat.is_some_and(|seat| is_seat_frozen(&seat, market, asset) != is_frozen).then_some(market.id),
+        );
     }
     Ok(ids)
+}
+
+/// Fails unless enough validators report that `wallet` has no unfrozen deposit of `asset` in `markets` from `slot` on.
+async fn confirm_frozen_deposits(
+    client: &Client,
+    wallet: WalletId,
+    asset: AssetId,
+    markets: &[&MarketInfo],
+    slot: Slot,
+) -> anyhow::Result<()> {
+    let confirm_deposits = async |connection: Connection| {
+        for market in markets {
+            let method = GetOrders { market: market.id, wallet };
+            let seat = connection.read(&method, ReadOptions::CONFIRMED.with_min_slot(slot)).await?.value;
+            if seat.is_some_and(|seat| !is_seat_frozen(&seat, market, asset)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    };
+    let result = client.confirm_by_stake("that the other markets have no deposit", confirm_deposits).await;
+    result.context("the account is frozen, but a deposit may not be")
 }
 
 impl FreezeArguments {
@@ -148,6 +174,7 @@ impl FreezeArguments {
         };
         let mut unlisted_seats =
             Vec::from_iter(catalog.markets.iter().filter(is_unlisted).map(|market| freeze_seat(market.id)));
+        let mut skipped_markets = Vec::new();
         if let Some(seat) = unlisted_seats.first() {
             let affordable_count = sender.wallet.count_affordable(seat.clone()).await?;
             // The other half remains for late deposits and for an unfreeze.
@@ -159,6 +186,7 @@ impl FreezeArguments {
                     unlisted_seats.len()
                 );
                 unlisted_seats.clear();
+                skipped_markets.extend(catalog.markets.iter().filter(is_unlisted));
             }
         }
         // Together, so that the holder has no time to react between them.
@@ -177,6 +205,9 @@ impl FreezeArguments {
         let mut result = Ok(());
         for report in reports {
             result = result.and(report.print_outcome(client, catalog, &sender.state, output).await);
+        }
+        if let Some(slot) = slot.filter(|_| !skipped_markets.is_empty()) {
+            result = result.and(confirm_frozen_deposits(client, wallet, asset, &skipped_markets, slot).await);
         }
         result
     }

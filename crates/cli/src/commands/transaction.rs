@@ -210,7 +210,7 @@ async fn find_record(
                 Some(Outcome::Executed(record)) => return Ok(Ok((client.clone(), *record))),
                 Some(outcome) => (
                     get_outcome_name(&outcome),
-                    format!("will never apply: {outcome}; `mesa resolve {id}` proves that"),
+                    format!("will never apply: {outcome}, by one node's unproven report; {remedy}"),
                 ),
                 None => ("pending", format!("{absence}, and can still apply; {remedy}")),
             },

@@ -92,11 +92,12 @@ pub fn check_row_start(record: &StringRecord, columns: &Columns) -> anyhow::Resu
     Ok(())
 }
 
-/// Returns the first word of a title, a comment or a footer that may restrict the payments, which are in `assets`.
-pub fn find_unknown_word<'a>(text: &'a str, assets: &[&AssetInfo], today: Date) -> Option<&'a str> {
+/// Returns the first word of a title, a comment or a footer that may restrict the payments. `is_common_unit`
+/// tells whether a word names the asset of every row.
+pub fn find_unknown_word(text: &str, is_common_unit: impl Fn(&str) -> bool, today: Date) -> Option<&str> {
     let is_known = |word: &str| {
         is_listed(NEUTRAL_WORDS, &word.to_lowercase())
-            || assets.iter().all(|asset| is_unit_of(word, asset))
+            || is_common_unit(word)
             || word.parse().is_ok_and(|year| (2001..=today.year()).contains(&year))
             || is_time(word)
             || check_reached_date(word, today).is_ok()

@@ -8,7 +8,7 @@ use mesa_api::{AddressError, AssetInfo, WalletName};
 use mesa_types::{AssetId, WalletId};
 use serde::{Deserialize, Serialize};
 
-use super::cell::{DecimalSeparator, parse_cell_amount};
+use super::cell::{DecimalSeparator, is_unit_of, parse_cell_amount};
 use super::columns::{Columns, Role};
 use super::conditions::{check_conditions, check_row_start, find_unknown_word};
 use super::ignored::{contains_text, format_option};
@@ -229,8 +229,13 @@ impl Sheet {
         let asset_ids = BTreeSet::from_iter(self.rows.iter().map(|row| row.payment.asset));
         let assets =
             Vec::from_iter(options.catalog.assets.iter().filter(|asset| asset_ids.contains(&asset.id)));
-        let unknown_lines = (self.text_lines.iter())
-            .filter_map(|(line, text)| Some((*line, text, find_unknown_word(text, &assets, options.today)?)));
+        let is_common_unit = |word: &str| {
+            options.catalog.assets.iter().any(|asset| is_unit_of(word, asset))
+                && assets.iter().all(|asset| is_unit_of(word, asset))
+        };
+        let unknown_lines = (self.text_lines.iter()).filter_map(|(line, text)| {
+            Some((*line, text, find_unknown_word(text, is_common_unit, options.today)?))
+        });
         for (line, text, word) in unknown_lines.take(MAX_REPORTED_ERRORS) {
             self.errors.push((line, format!("{text:?} is no payment, and has the unknown word {word:?}")));
             remedies.insert(format_option("ignore-line", text));

@@ -72,6 +72,33 @@ fn omitted_deposit_is_frozen_and_a_market_without_one_is_no_error() {
 }
 
 #[test]
+fn freeze_that_skips_a_market_fails_unless_enough_validators_confirm_it() {
+    let mut network = mesa_testnet::TestNetwork::new_local(4);
+    network.parameters.rules_version = Some(4);
+    let shell = Shell::start_network(network);
+    for command in [
+        "asset create CHF --decimals 2 --freezable --issuer carol --key operator",
+        "market create CHF/USD --lot-size 1 --tick-size 0.01 --key operator",
+        "wallet open-account CHF --key bob",
+        "asset mint --asset CHF --amount 10 --to bob --key carol",
+        "order deposit --amount 4 --asset CHF --market CHF/USD --key bob",
+        // Three fees remain.
+        "transfer --key carol --to alice --amount 999999.95",
+    ] {
+        shell.run_text(&format!("{command} --commitment confirmed"));
+    }
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getOrders", |seat| *seat = Value::Null);
+    let command = format!("asset freeze bob --asset CHF --key carol --rpc {}", proxy.address);
+    for options in [String::new(), format!("--trust-node --rpc {}", shell.cluster.get_rpc_address(1))] {
+        shell.assert_failure(
+            &format!("{command} {options}"),
+            "the account is frozen, but a deposit may not be",
+        );
+    }
+}
+
+#[test]
 fn markets_without_a_deposit_leave_the_issuer_funds_to_unfreeze() {
     let shell = start_version_4();
     for command in [

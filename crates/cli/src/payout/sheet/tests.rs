@@ -279,3 +279,9 @@ fn incomplete_payment_is_never_an_ignorable_line() {
         assert!(error.contains("line 3") && !error.contains("--ignore-line"), "{error}");
     }
 }
+
+#[test]
+fn unknown_title_is_reported_although_no_row_is_valid() {
+    let error = parse_text("Acme\nAmounts in USD\nwallet,amount,asset,status\n2,5,USD,pending").unwrap_err();
+    assert!(error.ends_with("add:\n  --ignore-line='Acme'"), "{error}");
+}

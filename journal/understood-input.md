@@ -1,0 +1,74 @@
+# Commands accept only what they understand or can verify
+
+## The problem
+
+Two designs kept producing wrong payments.
+
+**The payout reader listed bad values.** It knew 26 currency codes and five signs, deleted every other character of a title, and ignored unknown columns and title lines. Ten small files were each paid with exit status 0:
+a `Payout Currency` of KES, a second currency column, `Amount (₦)`, `Amount (¢)`, the title `All amounts in cents`, another payer, a debit, a cancelled row, a date in 2099 and a row that began with `#`. Every earlier fix had added one more bad value.
+
+**Commands inferred an absence from one node.** That node could hide a settlement, a hold or a guardian. The payout only warned, and not at all with one listed node.
+
+## Files
+
+| Option | Result |
+| --- | --- |
+| Longer lists: all of ISO 4217, Unicode's currency signs, words such as `cancelled` | Not built. It fixes the ten files, but not `Beträge in Tausend` or `storniert` |
+| Refuse every further column and every title | Not built. Users would ignore `status` or `from` once in a script, and a later cancelled row would be paid |
+| Skip the rows that are not payable | Not built. An unknown spelling of `approved` would drop a payment silently |
+| **Give each column a role with its good values, and refuse the rest** | Chosen. The ten files are refused, and their ten payable twins are paid without an option |
+
+`--ignore-column` and `--ignore-line` name a part by its text. With a line number, a script would ignore next month's `All amounts in cents`. A line with a wallet or an amount in its column cannot be ignored, so the printed options do not drop an incomplete payment.
+
+A title is understood if each word is neutral, the rows' asset or a past date. Nothing distinguishes a company's name from an unknown currency, so `Acme payroll` needs the option. `Note` and `Remarks` columns need one too, because their text can say anything.
+`all` is neutral only as the first word, since ALL is the Albanian lek. The old reader accepted `$` for every symbol that ends in D, including GOLD.
+
+On 66 generated variants of a plain file, ff3b092f and this design differ in three outcomes: an unknown column, a title with a name, and a comment with a name. Each is now refused with its option. None of those, and none of 75 variants of a file with payer, status and date columns, is misread.
+Dates such as `05/01/2027`, of which one reading is in the future, and serial numbers are refused with their cause.
+
+The hosts file refused eight header words. It now accepts addresses, qualified names and plain names with a digit. Legs, descriptions, change files, drafts and configurations already had closed grammars.
+
+**One list of bad values remains: the labels of total rows.** A payee's name is free text, so it has no list of good values. Sums alone would refuse the payments 10, 20, 30 and accept an outdated total. `--expect-total` and `--expect-rows` are the exact check. For the same reason, `DO NOT PAY` in a name or a reference is not noticed.
+
+## Answers
+
+| Command | Unproven input | Now |
+| --- | --- | --- |
+| `payout`, `resolve` | No further settlement, capture or hold | Over 1/3 of the stake, or `--trust-node` |
+| `payout --skip-paid` | The recipient's reference of a capture | Never counts |
+| `wallet link`, `wallet find` | Guardians | Proven by the policy's leaf |
+| A key file as payee, guardian or issuer | That the wallet has that key | Proven |
+| `hold capture` | The hold's reference | Proven, or omitted |
+| `order cancel`, `wallet open-account` | The market or asset, after a failed proof | Proven. The fallback served release 0.3.0 |
+| `draft sponsor` | No other signer has the sponsor's key now | Stake or `--trust-node` |
+| `asset freeze` before rules version 5, with low funds | No deposit in a skipped market | It freezes first, and then needs stake or `--trust-node` to succeed |
+| `order replace` | The ids of resting orders | Unchanged: only time priority depends on them |
+| `asset unfreeze`, a freeze's draft, before rules version 5 | The list of deposits | Unchanged: no funds move, and version 5 needs no list |
+| `admin submit-approvals` | Which validators run | Unchanged: it is one node's view by definition, and the change itself is proven |
+| Commands that only read | Everything, without `--verify` | Unchanged: they sign nothing |
+
+A link needs no recent state. Once a proven state has only the user's key and chosen guardians, nobody else can have changed it. A validator of ff3b092f sends no policy leaf, but its wallet record proves that a wallet never had a policy. Only the other wallets then need stake.
+
+The quick start lists one of four validators, so it needed an exception:
+
+- Trusting every loopback address fails for a tunnel or a proxy to another party's node.
+- Adding the cluster's other addresses to `--rpc` changes which node every command asks.
+- **Chosen:** a node is the user's own if its loopback port is in a validator's configuration in `mesa-data`, or beside the key's `wallets` directory, and it serves that directory's chain.
+
+A validator and an archive used to suffice for a payout. An archive has no stake, so that pair now needs the option. RPC does not authenticate a node, so one party that controls two listed addresses can report two ids; an address that is listed twice counts once.
+
+The two expected failures for hidden payments ran on one validator, whose lie is outside the fault model because it has all of the stake. Their replacements run the same trigger on four.
+
+## Cost
+
+Release builds against a fresh cluster of four ff3b092f validators, all on four cores of a host with a load average of 47 to 102, alternately. The rows have a name, a status and a date. Times are in seconds.
+
+| Run | ff3b092f | New |
+| --- | --- | --- |
+| 10 rows, dry run | 0.06, 0.02, 0.05 | 0.04, 0.04, 0.04 |
+| The same with two untrusted validators | 0.04, 0.06, 0.04 | 0.05, 0.06, 0.08 |
+| 10 rows, paid | 0.38, 0.41, 0.38 | 0.40, 0.37, 0.36 |
+| 100,000 rows, dry run | 1.07, 1.37, 1.18 | 1.56, 1.57, 1.55 |
+| 100,000 rows, paid | 9.34, 10.14, 9.22 | 9.94, 10.53, 9.86 |
+
+The checks cost about 4 microseconds per row, probably for the 13 date formats; that was not profiled. A key file as a payee costs one more account proof, which was not timed.
