@@ -204,3 +204,31 @@ pub(crate) fn check_account_proof(session: &mut Session, view: View, id: u32) ->
     let expected = session.get_block(answer.height)?.head.compute_result_hash();
     compare_hashes("the proven result_hash", &head.compute_result_hash(), &expected)
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_api::PolicyProofInfo;
+    use mesa_api::encoding::Base64;
+    use mesa_types::catalog::wrap_markets_root;
+    use mesa_types::merkle::{self, MerklePath};
+    use mesa_types::state::TableCommitment;
+
+    use super::*;
+
+    #[test]
+    fn only_the_policy_of_the_wallet_passes() {
+        let (leaves, markets_root) =
+            ([1, 2].map(|byte| mesa_types::Hash([byte; 32])).to_vec(), mesa_types::Hash([9; 32]));
+        let tail = wrap_markets_root(
+            markets_root,
+            TableCommitment { length: 2, root: merkle::compute_root(leaves.clone()) },
+        );
+        let (record, path) = (Base64(vec![2; 32].into()), MerklePath::from_leaves(leaves, 1));
+        let policy = json!(PolicyProofInfo { record, path, policy_count: 2, markets_root });
+        let state = [&[0; 172][..], &tail.0].concat();
+        let is_accepted = |number: u32| {
+            check_policy_proof(&policy, &[&[0; 76][..], &number.to_le_bytes()].concat(), &state).is_ok()
+        };
+        assert_eq!([0, 1, 2].map(is_accepted), [false, false, true]);
+    }
+}
