@@ -40,6 +40,27 @@ Transaction versions 3 and 4 end with `salt` and `reserved_nonce_count`. Every r
 Such a client then cannot capture the hold, shows the payment as `unknown` without a counterparty, and does not see another payout's reservation.
 So both clients always read the fields, and write them in transactions that need version 5 anyway. Other transactions get them with `uses_transaction_version_3`. Once no earlier client is supported, that becomes the default, and the declared reads can go.
 
+## Evidence
+
+The soak ran 61,197,509 random entries of versions 1 to 5 through both executors without a difference. Without the scheduler's new conflict, two tests in `tests/rules/freezing.rs` fail, but no random test does, so those two must stay.
+
+Four validators of `ff3b092f` were upgraded one at a time and approved version 5, while the old and the new commands paid. Afterwards the old commands captured a hold, paid a payout and wrote a statement, and the old Python client traded with a shared key and read records with trade nonces.
+A draft revoked that key after it had consumed another nonce. All validators were killed and restarted with a snapshot of version 3, and `mesa audit` passed.
+One side effect: the old payout takes a trade nonce in the payer's history for a reservation, and waits until that transaction's expiry, 17 s in this run.
+
+Payments are not measurably slower. The builds before and after the change ran alternately on 4 cores of an AMD EPYC with a load average near 100, so only the minimum is stable. Figures are ns per transaction: minimum / median / maximum.
+
+| Stage | Before | After |
+| --- | --- | --- |
+| Decode and plan | 159 / 212 / 308 | 165 / 218 / 324 |
+| Run | 67 / 107 / 164 | 69 / 107 / 157 |
+| Hash | 304 / 446 / 631 | 289 / 402 / 522 |
+| Signatures | 1,342 / 1,971 / 2,834 | 1,341 / 1,933 / 2,448 |
+| Four mempools with their test ledger | 1,811 / 2,059 / 2,542 | 1,689 / 2,049 / 2,510 |
+
+The first four rows are 140 runs of `benchmark --wallets 300000 --accounts 2000000 --payments-only --block-size 1000 --blocks 60 executor --threads 1`. The 6 ns in decoding are 0.3% of their sum.
+The last row is 15 runs of the mempool tests' `Network` with 1,000 transactions per slot.
+
 ## Left as limits
 
 - **A stolen key of a wallet that requires approval consumes nonces**, of either sequence, if a faulty leader packs it. Only a rejection would keep the nonce. Leaders would have to track every policy, and `set_guardians` would become a barrier in the makers' order, which is part of the lanes' wire format. No other record changes, and the guardians recover the wallet with their own nonces.
