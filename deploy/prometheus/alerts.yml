@@ -199,11 +199,11 @@ groups:
           summary: "{{ $labels.instance }} lacks a rules version that other validators support, and stops when it becomes active."
 
       - alert: MesaClockOffset
-        expr: mesa_clock_offset_seconds > 10
+        expr: mesa_clock_offset_seconds >= 2
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The clock of {{ $labels.instance }} differs from the block times by over 10 s."
+          summary: "The clock of {{ $labels.instance }} differs from the block times by 2 s or more."
 
       - alert: MesaRpcRefusals
         expr: rate(mesa_rpc_refusals_total[5m]) > 1

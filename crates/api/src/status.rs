@@ -141,6 +141,9 @@ define_objects! {
         Leaving,
         /// It serves clients, but an answer or stored data has differed from the auditor's since it started.
         Inconsistent,
+        /// It serves clients, but its system clock has stepped, or differs from the other validators'.
+        #[serde(rename = "wrong_clock")]
+        WrongClock,
         /// A value of a later release. No node sends this name.
         #[serde(other)]
         #[schemars(skip)]
@@ -253,7 +256,7 @@ define_objects! {
 
 impl NodeState {
     /// Every state.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Starting,
         Self::Recovering,
         Self::CatchingUp,
@@ -264,6 +267,7 @@ impl NodeState {
         Self::Repairing,
         Self::Leaving,
         Self::Inconsistent,
+        Self::WrongClock,
     ];
 
     /// Returns the name in JSON, metrics and logs.
@@ -275,7 +279,7 @@ impl NodeState {
     pub fn to_readiness(self) -> Readiness {
         match self {
             // Every node may lack the same history or have the same bug, and each refuses only the affected answers.
-            Self::Ready | Self::Repairing | Self::Inconsistent => Readiness::Ready,
+            Self::Ready | Self::Repairing | Self::Inconsistent | Self::WrongClock => Readiness::Ready,
             Self::Starting | Self::Recovering | Self::CatchingUp => Readiness::CatchingUp,
             Self::Stalled | Self::Overloaded | Self::Leaving => Readiness::Unavailable,
             Self::Halted => Readiness::Halted,

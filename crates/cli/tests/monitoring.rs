@@ -136,27 +136,52 @@ fn readiness_follows_the_quorum_while_liveness_holds() {
     wait_for_state(&mut cluster, "recovering");
 }
 
-#[test]
-fn a_hung_fsync_is_named_and_its_age_is_exported() {
+/// Starts a validator whose fsyncs hang while the returned directory has the file `hang`, and whose system clock is an
+/// hour ahead while it has `step`.
+fn start_with_system_faults() -> (LocalCluster, tempfile::TempDir) {
     const LIBRARY_SOURCE: &str = r#"
         #include <stdlib.h>
         #include <sys/syscall.h>
+        #include <time.h>
         #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME && access(getenv("STEP_FILE"), F_OK) == 0) time->tv_sec += 3600;
+            return result;
+        }
         int fdatasync(int descriptor) {
             while (access(getenv("HANG_FILE"), F_OK) == 0) usleep(10000);
             return syscall(SYS_fdatasync, descriptor);
         }"#;
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let [program, library, hang_file] = ["mesa", "hang.so", "hang"].map(|name| directory.path().join(name));
-    let script = format!("#!/bin/sh\nLD_PRELOAD={library:?} HANG_FILE={hang_file:?} exec {PROGRAM:?} \"$@\"");
+    let [program, library, hang_file, step_file] =
+        ["mesa", "faults.so", "hang", "step"].map(|name| directory.path().join(name));
+    let script = format!(
+        "#!/bin/sh\nLD_PRELOAD={library:?} HANG_FILE={hang_file:?} STEP_FILE={step_file:?} exec {PROGRAM:?} \"$@\""
+    );
     // A child writes the script, because a descriptor that another test's child inherits would make it busy.
     let setup =
-        r#"printf %s "$1" | cc -shared -fPIC -o hang.so -x c - && printf %s "$2" >mesa && chmod +x mesa"#;
+        r#"printf %s "$1" | cc -shared -fPIC -o faults.so -x c - && printf %s "$2" >mesa && chmod +x mesa"#;
     let mut command = Command::new("sh");
     command.args(["-c", setup, "sh", LIBRARY_SOURCE, &script]).current_dir(&directory);
     assert!(command.status().unwrap().success());
-    let mut cluster = LocalCluster::start(program, build_network(1)).unwrap();
+    (LocalCluster::start(program, build_network(1)).unwrap(), directory)
+}
 
+#[test]
+fn a_step_of_the_system_clock_is_reported_until_it_is_corrected() {
+    let (mut cluster, directory) = start_with_system_faults();
+    std::fs::write(directory.path().join("step"), "").unwrap();
+    wait_for_state(&mut cluster, "wrong_clock");
+    assert!(assert_unhealthy_everywhere(&cluster, "wrong_clock", "ready").contains("has stepped by +"));
+    std::fs::remove_file(directory.path().join("step")).unwrap();
+    wait_for_state(&mut cluster, "ready");
+}
+
+#[test]
+fn a_hung_fsync_is_named_and_its_age_is_exported() {
+    let (mut cluster, directory) = start_with_system_faults();
+    let hang_file = directory.path().join("hang");
     std::fs::write(&hang_file, "").unwrap();
     wait_for_state(&mut cluster, "stalled");
     let reason = "the disk has not completed the fdatasync of";

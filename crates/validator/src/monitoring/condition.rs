@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use mesa_api::{Condition, NodeState};
-use mesa_consensus::{MAX_FULL_MESH_VALIDATORS, RecoveryPhase};
+use mesa_consensus::{ClockFault, MAX_FULL_MESH_VALIDATORS, RecoveryPhase};
 use mesa_files::PendingIo;
 use mesa_storage::ChainStore;
 
@@ -26,7 +26,7 @@ pub(super) fn find_slow_io() -> Option<PendingIo> {
 pub fn build_condition(store: &ChainStore, state: NodeState, reason: String) -> Condition {
     let storage = store.get_health();
     let (state, mut reason) = match state {
-        NodeState::Ready if has_mismatch() => (
+        NodeState::Ready | NodeState::WrongClock if has_mismatch() => (
             NodeState::Inconsistent,
             "an answer or stored data differed from the auditor's; a restart rebuilds the derived data"
                 .into(),
@@ -93,7 +93,9 @@ pub(crate) fn get_validator_condition(node: &ValidatorNode) -> Condition {
             NodeState::CatchingUp,
             format!("its answers are stale: no quorum has shown within {stall_timeout:?} that it has the latest blocks"),
         ),
+        _ if let Some(fault @ ClockFault::NoQuorum { .. }) = status.clock_fault => (NodeState::Stalled, fault.to_string()),
         _ if service.is_overloaded => (NodeState::Overloaded, "the mempool is full, and admits no transaction".into()),
+        _ if let Some(fault) = status.clock_fault => (NodeState::WrongClock, fault.to_string()),
         _ if identity.get_stake(&node.get_committee()) == 0 => {
             let start_slot = identity.sets.get_latest().get_set().start_slot;
             (NodeState::Ready, format!("accepting transactions, and voting from slot {start_slot}"))

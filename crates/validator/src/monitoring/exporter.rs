@@ -201,6 +201,11 @@ fn collect_consensus(monitor: &Monitor, scrape: &mut Scrape) {
             "Peers' signatures that failed verification",
             counters.invalid_signature_count,
         ),
+        (
+            "refused_timestamps",
+            "Blocks that got no ACK because of their time",
+            counters.refused_timestamp_count,
+        ),
         ("invalid_blocks", "Proposals that broke a validity rule", counters.invalid_block_count),
         ("repair_requests", "Requests for missing blocks", counters.repair_request_count),
     ] {
