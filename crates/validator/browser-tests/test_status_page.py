@@ -339,7 +339,9 @@ def test_replayed_data_is_dated_by_its_block(cluster: Cluster, page: Page) -> No
         expect(page.locator("#confirmed-slot")).not_to_have_text("0")
         submit_lookup(page, "account", "6")
         warning = page.locator("#lookup-warning")
-        expect(warning).to_contain_text(re.compile(r"It shows slot [\d,]+, from 20\d\d-\d\d-\d\d [\d:]+ UTC, and later"))
+        expect(warning).to_contain_text(
+            re.compile(r"It shows slot [\d,]+, from 20\d\d-\d\d-\d\d [\d:]+ UTC, and later")
+        )
         expect(warning).not_to_contain_text("ago")
 
 
