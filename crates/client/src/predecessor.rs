@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt};
-use mesa_api::methods::GetWallet;
-use mesa_api::{Commitment, Context, ReadOptions, Response};
+use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
+use mesa_api::methods::{GetTransactionByNonce, GetWallet};
+use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, Receipt, Response, TransactionRecord};
 use mesa_types::predecessor::PredecessorTip;
-use mesa_types::{AssetId, ChainId, SequenceId, Slot, WalletId};
+use mesa_types::{AssetId, ChainId, Envelope, SequenceId, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -129,24 +130,81 @@ impl Client {
         {
             next_nonces.insert(sequence, self.prove_final_nonce(sequence).await?);
         }
-        let next_nonces = &next_nonces;
-        let resolve_transaction = |index: usize| async move {
-            let SignedTransaction { id, envelope, .. } = &transactions[index];
-            let Response { context, value: next_nonce } = &next_nonces[&envelope.get_sequence()];
-            if *next_nonce <= envelope.nonce {
-                return Ok(Resolution::Expired(*context));
-            }
-            let proven = self
-                .get_verified_nonce_receipt(envelope.wallet, envelope.nonce, ReadOptions::FINALIZED)
-                .await?;
-            Ok(if proven.value.id == *id {
-                Resolution::Executed(proven)
-            } else {
-                Resolution::Superseded(proven)
+        let find_expiry = |transaction: &SignedTransaction| {
+            let Response { context, value: next_nonce } = &next_nonces[&transaction.envelope.get_sequence()];
+            (*next_nonce <= transaction.envelope.nonce).then_some(Resolution::Expired(*context))
+        };
+        let mut resolutions = Vec::with_capacity(transactions.len());
+        for batch in transactions.chunks(MAX_BATCH_TRANSACTIONS) {
+            let consumed = batch.iter().filter(|transaction| find_expiry(transaction).is_none());
+            let envelopes = Vec::from_iter(consumed.map(|transaction| transaction.envelope));
+            let mut receipts = self.prove_nonce_receipts(envelopes).await?.into_iter();
+            resolutions.extend(batch.iter().filter_map(|transaction| {
+                find_expiry(transaction)
+                    .or_else(|| Some(Resolution::from_nonce_receipt(transaction, receipts.next()?)))
+            }));
+        }
+        Ok(resolutions)
+    }
+
+    /// Returns the proven receipt that consumed the nonce of each of `envelopes`. Several share one proof per block.
+    async fn prove_nonce_receipts(
+        &self,
+        envelopes: Vec<Envelope>,
+    ) -> Result<Vec<Response<Receipt>>, ClientError> {
+        let options = ReadOptions::FINALIZED;
+        if let [Envelope { wallet, nonce, .. }] = envelopes[..] {
+            return Ok(vec![self.get_verified_nonce_receipt(wallet, nonce, options).await?]);
+        }
+        let read_record = |Envelope { wallet, nonce, .. }| {
+            self.retry_call(move |connection| async move {
+                let record = self
+                    .read_checked(connection, &GetTransactionByNonce { wallet, nonce }, options)
+                    .await?
+                    .value;
+                record.ok_or_else(|| {
+                    ClientError::InvalidProof(format!(
+                        "the consumed nonce {nonce} of wallet {wallet} has no record"
+                    ))
+                })
             })
         };
-        let resolutions = futures_util::stream::iter(0..transactions.len()).map(resolve_transaction);
-        resolutions.buffered(CONCURRENT_PROOFS).try_collect().await
+        let records: Vec<_> = futures_util::stream::iter(envelopes)
+            .map(read_record)
+            .buffered(CONCURRENT_PROOFS)
+            .try_collect()
+            .await?;
+        self.verify_records(&Vec::from_iter(&records)).await?;
+        let build_response = |TransactionRecord { slot, height, receipt, .. }| Response {
+            context: Context { slot, height, commitment: Commitment::Finalized },
+            value: receipt,
+        };
+        Ok(records.into_iter().map(build_response).collect())
+    }
+
+    /// Returns a client of the chain that consumed `nonce` of `wallet`, as far as the old archives reach, and the options
+    /// of a read there. Those of this chain are `options`.
+    pub async fn find_nonce_chain(
+        &self,
+        wallet: WalletId,
+        nonce: u64,
+        mut options: ReadOptions,
+    ) -> Result<(Self, ReadOptions), ClientError> {
+        let (mut client, method) = (self.clone(), GetTransactionByNonce { wallet, nonce });
+        while client.has_old_archives()
+            && client.read_stored(&method, options).await.is_err_and(|error| client.is_before_genesis(&error))
+            && let Some(predecessor) = client.connect_predecessor().await?
+        {
+            (client, options) = (predecessor, ReadOptions::FINALIZED);
+        }
+        Ok((client, options))
+    }
+
+    /// Whether `error` is this successor chain's answer for a transaction that only an earlier chain can have.
+    pub fn is_before_genesis(&self, error: &ClientError) -> bool {
+        self.get_genesis().genesis.get_predecessor_tip().is_some()
+            && error.get_code() == Some(ErrorCode::HistoryUnavailable)
+            && error.is_permanent()
     }
 
     /// Returns a nonce of `sequence` from which on this ended chain has consumed none.

@@ -58,14 +58,16 @@ impl Client {
         let HoldInfo { from, to, hold_id, .. } = *hold;
         let payer = self.read(&GetBalance { account: from }, ReadOptions::CONFIRMED).await?;
         let method = GetTransactionByNonce { wallet: payer.value.wallet, nonce: hold_id };
-        let record =
-            self.read_stored(&method, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot)).await?.value;
+        let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
+        let (client, options) = self.find_nonce_chain(method.wallet, hold_id, options).await?;
+        let record = client.read_stored(&method, options).await?.value;
         let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
             ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
         })?;
         if let Some(record) = &record {
             // The id covers the transaction's bytes.
-            self.get_verified_receipt(record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot))
+            client
+                .get_verified_receipt(record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot))
                 .await?;
         }
         match transaction.map(|transaction| transaction.body.instruction) {

@@ -78,7 +78,7 @@ struct Export {
 
 impl Export {
     async fn prepare(arguments: &Arguments) -> anyhow::Result<Self> {
-        let client = arguments.network.connect_client().await?;
+        let client = arguments.network.connect_for_history().await?;
         let latest = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.context;
         let options = ReadOptions::FINALIZED.with_min_slot(latest.slot);
         let catalog = Catalog::read_with(&client, ReadOptions::CONFIRMED.with_min_slot(latest.slot)).await?;

@@ -124,13 +124,19 @@ impl HoldArguments {
 impl ResolvedHold<'_> {
     /// Returns the amount in the proven receipt that placed the hold. A capture of less would release the rest.
     async fn prove_amount(&self, client: &Client) -> anyhow::Result<u64> {
-        let HoldInfo { from, to, hold_id, amount, expiry_slot } = self.hold;
+        let HoldInfo { from, to, hold_id, amount, .. } = self.hold;
         let options = ReadOptions::CONFIRMED.with_min_slot(self.slot);
+        let (client, options) = client.find_nonce_chain(self.from, hold_id, options).await?;
         let receipt = client.get_verified_nonce_receipt(self.from, hold_id, options).await;
         let receipt =
             receipt.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
+        // A recovery moves the expiry slot.
+        let is_placement = |event: &EventInfo| {
+            matches!(*event, EventInfo::HoldPlaced { expiry_slot, .. }
+                if *event == EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot })
+        };
         ensure!(
-            receipt.value.events.contains(&EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot }),
+            receipt.value.events.iter().any(is_placement),
             "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt"
         );
         Ok(amount)

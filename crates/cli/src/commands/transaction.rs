@@ -13,9 +13,7 @@ use crate::user::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
 use crate::user::network::{NetworkArguments, parse_predecessor};
-use crate::user::predecessors::{
-    describe_continuation, find_earlier_record, is_boundary, read_page_across_chains,
-};
+use crate::user::predecessors::{describe_continuation, find_earlier_record, read_page_across_chains};
 use crate::user::run_future;
 use crate::user::stored_reads::find_stale_archive_options;
 
@@ -185,7 +183,7 @@ async fn find_record(
             Ok(Response { context, value }) => (context.slot, value),
             // A transaction in the state directory is of this chain, and its nonce shows its outcome.
             Err(_) if sent.is_some() => (options.min_context_slot.unwrap_or_default(), None),
-            Err(error) if is_boundary(client, &error) => match find_earlier_record(client, id).await? {
+            Err(error) if client.is_before_genesis(&error) => match find_earlier_record(client, id).await? {
                 Some(found) => return Ok(Ok(found)),
                 None => (options.min_context_slot.unwrap_or_default(), None),
             },

@@ -1,20 +1,13 @@
 //! Continues lookups and lists of transactions on the chains that disaster recoveries have ended.
 
 use mesa_api::methods::GetTransaction;
-use mesa_api::{ErrorCode, Page, ReadMethod, ReadOptions, TransactionRecord};
+use mesa_api::{Page, ReadMethod, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::{ChainId, Genesis, TransactionId};
 
 /// Returns the number of chains before `chain_id`, if that is an ancestor of the chain of `genesis`.
 pub fn find_generation(genesis: &Genesis, chain_id: ChainId) -> Option<usize> {
     genesis.list_inherited_wallets().iter().position(|ancestor| ancestor.chain_prefix == chain_id.into())
-}
-
-/// Whether `error` is a successor's answer for something that only an earlier chain can have.
-pub fn is_boundary(client: &Client, error: &ClientError) -> bool {
-    client.get_genesis().genesis.get_predecessor_tip().is_some()
-        && matches!(error, ClientError::Rpc(error)
-            if error.get_name() == ErrorCode::HistoryUnavailable && error.data.is_permanent == Some(true))
 }
 
 /// Finds transaction `id` on the chains before that of `client`, and returns it with a client of its chain.
@@ -30,7 +23,7 @@ pub async fn find_earlier_record(
             .map(|response| response.value)
         {
             Ok(Some(record)) => return Ok(Some((archive, record))),
-            Err(error) if !is_boundary(&archive, &error) => return Err(error),
+            Err(error) if !archive.is_before_genesis(&error) => return Err(error),
             _ => client = archive,
         }
     }
@@ -58,7 +51,7 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
         let (info, method) = (client.get_genesis(), build_method(cursor, limit - items.len() as u32));
         let Page { items: new_items, next_cursor, previous_chain_id } =
             match client.read(&method, options).await {
-                Err(error) if is_boundary(&client, &error) => Page {
+                Err(error) if client.is_before_genesis(&error) => Page {
                     previous_chain_id: info.genesis.get_predecessor_tip().map(|tip| tip.chain_id),
                     ..Page::new(Vec::new(), None)
                 },

@@ -10,11 +10,12 @@ use std::process::{Child, Command};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use mesa_client::api::methods::{GetBalance, GetGenesis, GetSlot};
+use mesa_client::api::methods::{GetBalance, GetBlock, GetGenesis};
 use mesa_client::api::{Commitment, ErrorCode, ReadOptions, Topic};
 use mesa_client::{Client, ClientError, ClientOptions, Connection, Resolution, SignedTransaction, Wallet};
-use mesa_testnet::{LocalCluster, PortReservation, TestNetwork, spawn_child};
-use mesa_types::{Instruction, Leg};
+use mesa_testnet::{LocalCluster, NetworkDirectory, PortReservation, TestNetwork, spawn_child};
+use mesa_types::predecessor::Predecessor;
+use mesa_types::{ChainId, Instruction, Leg};
 use serde_json::Value;
 
 use self::proxy::Proxy;
@@ -146,7 +147,8 @@ fn start_validator() -> PaymentCluster {
     PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
 }
 
-/// Writes a successor that ends at the validator's current block, and lets the validator continue beyond it.
+/// Writes a successor that ends at the validator's latest block, and starts the validator again. It may replace that
+/// block, if it had only acked it.
 fn write_early_successor(network: &mut PaymentCluster, name: &str) -> PathBuf {
     let directory = write_successor(network, name);
     network.cluster.start_stopped().unwrap();
@@ -179,6 +181,9 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     shell.run_json(&format_transfer(4, "MONTHLY"));
     shell.write_payout("pay.csv", &ROWS[..2]);
     shell.run_json("payout pay.csv");
+    let hold_id = shell.run_json("hold place --to 2 --amount 7 --expires-in 1h --reference HOTEL")["record"]
+        ["nonce"]
+        .take();
     let kept_id = shell.interrupt_command(&kept_transfer);
     first.wait_for_blocks(0, CONFIRMATION_DISTANCE);
     let last_id = shell.interrupt_command(&format_transfer(12, "LAST"));
@@ -244,6 +249,9 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     assert_eq!([&summary["paid"], &summary["already_paid"]], [1, 3]);
     shell.write_payout("copy.csv", &ROWS);
     shell.assert_failure("payout copy.csv", "already shows 4 of the 4");
+
+    let capture = shell.run_json(&format!("hold capture --key wallets/bob.json --from 1 --id {hold_id}"));
+    assert_eq!(capture["record"]["reference"], "HOTEL");
 
     let expected = ["MONTHLY", "ALPHA", "BRAVO", "KEPT", "LAST", "LOST", "MONTHLY", "DELTA"];
     let statement = shell.run_json("statement --asset EUR --from 2020-01-01");
@@ -339,52 +347,75 @@ fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
 
 #[test]
 fn an_archive_ends_at_the_block_that_the_successor_names() {
-    let (mut network, mut other_network) = (start_validator(), start_validator());
-    network.confirm_payments(0);
-    let shorter_directory = write_early_successor(&mut network, "shorter");
-    network.confirm_payments(0);
-    let successor_directory = write_early_successor(&mut network, "next");
+    let mut network = start_validator();
+    let address = network.cluster.get_rpc_address(0);
+    let read_block = async |address: &str, height| {
+        Connection::connect(address).await?.read(&GetBlock { height }, ReadOptions::CONFIRMED).await
+    };
+    // The history keeps the confirmation of no empty block that closely follows a payment.
+    let [earlier_block, last_block] = [(); 2].map(|()| {
+        network.confirm_payments(0);
+        network.wait_for_blocks(0, 2);
+        network
+            .runtime
+            .block_on(read_block(&address, Some(network.get_last_payment_height() + 2)))
+            .unwrap()
+            .value
+    });
     let payments = network.payments.clone();
     network.confirm_payments(0);
     network.wait_for_blocks(0, 200);
     let longer_directory = write_successor(&mut network, "longer");
     network.payments = payments;
-    let genesis = mesa_testnet::NetworkDirectory::new(&successor_directory).read_genesis().unwrap();
+    let genesis = NetworkDirectory::new(&longer_directory).read_genesis().unwrap();
+    let tip = genesis.get_predecessor_tip().unwrap();
+    let write_genesis = |name: &str, chain_id, height, result_hash| {
+        let (mut genesis, directory) = (genesis.clone(), longer_directory.with_file_name(name));
+        genesis.predecessor =
+            genesis.predecessor.map(|old| Predecessor { chain_id, height, result_hash, ..old });
+        std::fs::create_dir_all(directory.join("predecessor")).unwrap();
+        std::fs::write(directory.join("genesis.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+        directory
+    };
+    let successor_directory = write_genesis("next", tip.chain_id, last_block.height, last_block.result_hash);
     let assert_sealed = |archive: &SealedArchive| {
         network.assert_serves_payments(&archive.address);
-        let read_slot = async { Connection::connect(&archive.address).await?.call(&GetSlot {}).await };
-        assert_eq!(
-            network.runtime.block_on(read_slot).unwrap().context.height,
-            genesis.get_predecessor_tip().unwrap().height
-        );
-        network
-            .try_command(&format!(
-                "audit --genesis genesis.json --successor-genesis next/genesis.json --rpc {}",
-                archive.address
-            ))
-            .unwrap();
+        assert_eq!(network.runtime.block_on(read_block(&archive.address, None)).unwrap().value, last_block);
     };
     let longer_archive = SealedArchive::start(&longer_directory, &successor_directory, &[]).unwrap();
     assert_sealed(&longer_archive);
-    let assert_refused = |directory: &Path, successor_directory: &Path, expected: &str| {
-        let log = SealedArchive::start(directory, successor_directory, &[])
+
+    let directory = write_genesis("shorter", tip.chain_id, earlier_block.height, earlier_block.result_hash);
+    for name in ["predecessor/genesis.json", "predecessor/genesis.snapshot"] {
+        std::fs::copy(longer_directory.join(name), directory.join(name)).unwrap();
+    }
+    let sources = [&*longer_archive.address];
+    drop(SealedArchive::start(&directory, &directory, &sources).unwrap());
+    let assert_refused = |successor_directory: &Path, expected: &str| {
+        let log = SealedArchive::start(&directory, successor_directory, &[])
             .err()
             .expect("the archive serves the chain");
         assert!(log.contains(expected), "{log}");
     };
-    assert_refused(&shorter_directory, &successor_directory, "source_addresses");
-    for sources in [&[&*longer_archive.address][..], &[]] {
-        assert_sealed(&SealedArchive::start(&shorter_directory, &successor_directory, sources).unwrap());
+    assert_refused(&successor_directory, "source_addresses");
+    for sources in [&sources[..], &[]] {
+        assert_sealed(&SealedArchive::start(&directory, &successor_directory, sources).unwrap());
     }
     assert_refused(
-        &successor_directory,
-        &write_successor(&mut other_network, "next"),
-        "successor_genesis_file",
+        &write_genesis("fork", tip.chain_id, last_block.height, tip.result_hash),
+        "continues other blocks",
+    );
+    assert_refused(
+        &write_genesis("other", ChainId::ZERO, last_block.height, last_block.result_hash),
+        "continues chain",
     );
 
-    let mut forked_genesis = genesis.clone();
-    forked_genesis.predecessor.as_mut().unwrap().result_hash = mesa_types::Hash::ZERO;
-    std::fs::write(longer_directory.join("genesis.json"), serde_json::to_vec(&forked_genesis).unwrap())
-        .unwrap();
-    assert_refused(&successor_directory, &longer_directory, "continues other blocks");
+    let audit_chain = |successor: &str| {
+        network.try_command(&format!(
+            "audit --genesis genesis.json --successor-genesis {successor}/genesis.json --rpc {}",
+            longer_archive.address
+        ))
+    };
+    assert!(audit_chain("fork").unwrap_err().contains("the last result_hash"));
+    assert!(audit_chain("next").unwrap().contains(&format!("Finalized height: {}", last_block.height)));
 }

@@ -26,6 +26,13 @@ pub enum Resolution {
     Expired(Context),
 }
 
+impl Resolution {
+    /// `proven` is the receipt of the transaction that consumed the nonce of `transaction`.
+    pub(crate) fn from_nonce_receipt(transaction: &SignedTransaction, proven: Response<Receipt>) -> Self {
+        if proven.value.id == transaction.id { Self::Executed(proven) } else { Self::Superseded(proven) }
+    }
+}
+
 impl Wallet {
     /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
     /// with a `noop`. Repeating the call is safe, and gives the same result. One that was signed for an earlier
@@ -198,13 +205,10 @@ impl Wallet {
     ) -> Result<Vec<Resolution>, ClientError> {
         let nonces = Vec::from_iter(transactions.iter().map(|transaction| transaction.envelope.nonce));
         let receipts = self.read_nonce_receipts(&nonces, slot, commitment).await?;
-        let resolutions = receipts.into_iter().zip(transactions).map(|(proven, transaction)| {
-            if proven.value.id == transaction.id {
-                Resolution::Executed(proven)
-            } else {
-                Resolution::Superseded(proven)
-            }
-        });
+        let resolutions = transactions
+            .iter()
+            .zip(receipts)
+            .map(|(transaction, proven)| Resolution::from_nonce_receipt(transaction, proven));
         Ok(resolutions.collect())
     }
 
