@@ -1,10 +1,11 @@
 //! Fetches snapshots and history from untrusted peers, and accepts only what hashes link to a trusted result
 //! (`docs/storage.md`).
 //!
-//! The crate opens no file or socket, reads no clock, and takes its randomness from a seed.
+//! The crate opens no socket, reads no clock, takes its randomness from a seed, and reaches the disk only through the
+//! store that it is given.
 //!
 //! - [`SyncEngine`] is the client of the peer [`protocol`]. It installs snapshots, fetches checkpoints and backfills
-//!   history, through the traits of its [`SyncHost`].
+//!   history, through the traits of its [`SyncHost`]. [`SyncServer`] answers it.
 //! - [`ChainVerifier`] follows parent hashes from trusted results, and [`verify_linked_blocks`] checks the blocks.
 //!   An archive uses both with its own transport.
 //! - [`StakeTally`] and [`select_trusted_sets`] decide what over 1/3 of the stake reports.
@@ -23,7 +24,9 @@ mod peer_results;
 mod peer_selector;
 pub mod protocol;
 mod replay_filter;
+mod server;
 mod snapshot_download;
+mod store_host;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -37,5 +40,7 @@ pub use engine::{Input, Output, SyncEngine};
 pub use local_chain::{ChainConflict, LocalChain, check_adjacent_blocks};
 pub use protocol::BatchBlock;
 pub use replay_filter::ReplayFilter;
+pub use server::SyncServer;
 pub use snapshot_download::SnapshotTarget;
+pub use store_host::{StoreHost, SyncNode};
 pub use trust::{StakeTally, get_current_committee, select_trusted_sets};

@@ -1,6 +1,6 @@
 //! The node's own confirmed chain, and its comparison with fetched blocks (rule H1).
 
-use std::sync::Arc;
+use std::borrow::Borrow;
 
 use mesa_storage::{BlockSummary, ChainStore, ReadLevel, StoredBlock};
 use mesa_types::{BlockId, Hash};
@@ -44,22 +44,22 @@ pub trait LocalChain {
     }
 }
 
-impl LocalChain for Arc<ChainStore> {
+impl<T: Borrow<ChainStore>> LocalChain for T {
     fn get_confirmed_height(&self) -> u64 {
-        self.get_position(ReadLevel::Confirmed).height
+        self.borrow().get_position(ReadLevel::Confirmed).height
     }
 
     fn find_summary(&self, height: u64) -> Option<BlockSummary> {
-        self.read_summary(height).ok()?
+        self.borrow().read_summary(height).ok()?
     }
 
     fn find_checkpoint(&self, height: u64) -> Option<Hash> {
-        self.get_checkpoints().find_hash(height)
+        self.borrow().get_checkpoints().find_hash(height)
     }
 
     fn find_block_id(&self, height: u64) -> Option<BlockId> {
         // The history lacks the block of a downloaded snapshot.
-        let tip = self.get_position(ReadLevel::Confirmed);
+        let tip = self.borrow().get_position(ReadLevel::Confirmed);
         if tip.height == height {
             Some(tip.block_id)
         } else {

@@ -7,6 +7,7 @@ mod linking;
 mod retired_keys;
 mod shared_link;
 mod snapshots;
+mod stores;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -248,10 +249,8 @@ impl<'a> Peers<'a> {
         engine: &mut SyncEngine<'_, T>,
         is_done: impl Fn() -> bool,
     ) -> Option<Output<T>> {
-        let mut input = Input::Tick;
-        while !is_done() {
-            assert!(self.time < Duration::from_secs(3_600), "the engine makes no progress");
-            engine.handle_input(self.time, input);
+        engine.handle_input(self.time, Input::Tick);
+        loop {
             while let Some(output) = engine.poll_output() {
                 match output {
                     Output::Request(peer, request) => self.send_request(peer, request),
@@ -259,18 +258,24 @@ impl<'a> Peers<'a> {
                     output => return Some(output),
                 }
             }
+            if is_done() {
+                return None;
+            }
+            assert!(self.time < Duration::from_secs(3_600), "the engine makes no progress");
             let deadline = engine.get_next_deadline().max(self.time);
-            (self.time, input) = match self.replies.first_entry().filter(|entry| entry.key().0 <= deadline) {
+            let (time, input) = match self.replies.first_entry().filter(|entry| entry.key().0 <= deadline) {
                 Some(entry) => (entry.key().0.max(self.time), entry.remove()),
                 None => (deadline, Input::Tick),
             };
+            self.time = time;
+            engine.handle_input(time, input);
         }
-        None
     }
 
     fn send_request(&mut self, peer: ValidatorId, Request { id, object, offset }: Request) {
         let (time, answer) = (self.answer_request)(self.time, peer, &object);
         let chunk = match answer {
+            Answer::Object(object) if offset > object.len() as u64 => None,
             Answer::Object(object) => {
                 let bytes =
                     object[offset as usize..object.len().min((offset + CHUNK_BYTES) as usize)].to_vec();

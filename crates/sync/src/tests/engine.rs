@@ -41,17 +41,29 @@ impl SyncHost for PartialHistory {
 }
 
 /// The current set has four equal members.
-fn build_engine(host: &PartialHistory, seed: u64) -> SyncEngine<'_> {
-    let config = SyncConfig {
+pub(super) fn build_config(chain: &Chain, seed: u64) -> SyncConfig {
+    SyncConfig {
         own_id: OWN_ID,
-        sets: retired_keys::build_changed_sets(&host.chain, &[1; 4]),
-        protocol: Protocol::new(&host.chain.genesis).into(),
+        sets: retired_keys::build_changed_sets(chain, &[1; 4]),
+        protocol: Protocol::new(&chain.genesis).into(),
         trusted_set: None,
         trusted_results: Vec::new(),
-        replay_filter: ReplayFilter::new(&host.chain.build_sets(), None).into(),
+        replay_filter: ReplayFilter::new(&chain.build_sets(), None).into(),
         seed,
-    };
-    SyncEngine::new(config, host)
+    }
+}
+
+/// Loses a tenth of the answers, corrupts another tenth, and delays each by up to 4 s.
+pub(super) fn distort_answer(time: Duration, mut answer: Answer, random: &mut StdRng) -> (Duration, Answer) {
+    match (random.random_range(0..10), &mut answer) {
+        (0, _) => answer = Answer::Silence,
+        (1, Answer::Object(bytes)) => {
+            let index = random.random_range(0..bytes.len());
+            bytes[index] ^= 1;
+        }
+        _ => {}
+    }
+    (time + Duration::from_millis(1 << random.random_range(0..13)), answer)
 }
 
 /// Repairs random gaps from one peer with another chain and three with gaps of their own, over a network that loses,
@@ -71,18 +83,11 @@ fn simulate_repair(seed: u64) -> Hash {
     let trace = Cell::new(Hash::ZERO);
     let mut peers = Peers::with_delays(TIMEOUT, |time, peer, object| {
         trace.set(Hash::digest(&[&encode(&(trace.get(), time.as_nanos(), peer, object))]));
-        let mut answer = histories[peer.to_index()].serve_object(object);
-        match (random.random_range(0..10), &mut answer) {
-            (0, _) => answer = Answer::Silence,
-            (1, Answer::Object(bytes)) => {
-                let index = random.random_range(0..bytes.len());
-                bytes[index] ^= 1;
-            }
-            _ => {}
-        }
-        (time + Duration::from_millis(1 << random.random_range(0..13)), answer)
+        distort_answer(time, histories[peer.to_index()].serve_object(object), &mut random)
     });
-    let output = peers.run_engine(&mut build_engine(&host, seed), || host.list_heights().is_empty());
+    let output = peers.run_engine(&mut SyncEngine::new(build_config(&host.chain, seed), &host), || {
+        host.list_heights().is_empty()
+    });
     assert!(output.is_none(), "seed {seed}: {output:?}");
     trace.get()
 }
@@ -103,7 +108,9 @@ fn a_stalled_node_halts_only_if_over_a_third_of_the_stake_has_another_block() {
             request_count.set(request_count.get() + 1);
             Chain::with_fork(20, if peer.0 < forked_count { 5 } else { u64::MAX }).serve_object(object)
         });
-        let output = peers.run_engine(&mut build_engine(&host, 0), || request_count.get() > 12);
+        let output = peers.run_engine(&mut SyncEngine::new(build_config(&host.chain, 0), &host), || {
+            request_count.get() > 12
+        });
         assert_eq!(matches!(output, Some(Output::Halt(_))), expected, "{output:?}");
     }
 }

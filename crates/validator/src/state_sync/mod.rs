@@ -1,30 +1,32 @@
 //! Connects the sync engine to the network and the disk, and serves its requests to other validators.
 //! `docs/storage.md` describes the protocol.
 
-mod host;
 mod queues;
-mod server;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use mesa_consensus::{Input, Protocol};
+use crossbeam_channel::RecvTimeoutError;
+use mesa_consensus::{HaltReason, Input, Protocol};
 use mesa_crypto::SetHistory;
 use mesa_network::{Channel, NetworkHandle};
-use mesa_storage::{ChainStore, DataDirectory, DownloadFile};
-use mesa_sync::protocol::SyncMessage;
-use mesa_sync::{Output, ReplayFilter, SyncConfig, SyncEngine, TrustedResult};
+use mesa_storage::{ChainStore, DataDirectory};
+use mesa_sync::protocol::{Reply, Request, SyncMessage};
+use mesa_sync::{
+    HostStatus, LocalChain, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode, SyncServer,
+    TrustedResult,
+};
 use mesa_types::{Hash, ValidatorId};
 
-use self::host::ValidatorHost;
-use self::queues::EngineInputs;
+use self::queues::{EngineInputs, PeerReceiver};
 pub(crate) use self::queues::{SyncHandle, SyncQueues};
-use self::server::SyncServer;
 use crate::health::Health;
 use crate::inbox::Inbox;
 use crate::threads::Supervisor;
 
+/// An idle server frees its cache at this interval.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 /// Consensus learns at this interval which proposals the store can serve.
 const STORED_RANGE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -89,17 +91,39 @@ pub(crate) struct StateSync {
 impl StateSync {
     /// Starts the server thread and the client thread.
     pub fn start(self, queues: SyncQueues, supervisor: &Supervisor) -> std::io::Result<()> {
-        let (server, network) = (SyncServer::new(&self), self.network.clone());
-        supervisor.spawn_thread("sync-server", || {
-            server.serve_requests(queues.requests, network);
+        let client = Arc::new(self);
+        let server = client.clone();
+        supervisor.spawn_thread("sync-server", move || {
+            server.serve_requests(queues.requests);
             Ok(())
         })?;
-        supervisor.spawn_thread("sync-client", || self.run_engine(queues.inputs))
+        supervisor.spawn_thread("sync-client", move || client.run_engine(queues.inputs))
+    }
+
+    fn serve_requests(&self, requests: PeerReceiver<Request>) {
+        let (mut server, start_time) = (SyncServer::new(&self.store, &self.directory), Instant::now());
+        loop {
+            match requests.receive_message(Instant::now() + EVICTION_INTERVAL) {
+                Ok((peer, request)) => {
+                    let (reply, next_time) = match self.health.get_status().halt {
+                        Some(HaltReason::AbandonedCertificate { .. }) => {
+                            (Reply { id: request.id, chunk: None }, Duration::ZERO)
+                        }
+                        _ => server.answer_request(start_time.elapsed(), &request),
+                    };
+                    self.network.send_frame(peer, Channel::Sync, SyncMessage::Reply(reply).encode());
+                    std::thread::sleep(next_time.saturating_sub(start_time.elapsed()));
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            server.evict_objects(start_time.elapsed());
+        }
     }
 
     /// Fails with [`RestartRequired`] once a snapshot is installed.
-    fn run_engine(self, inputs: EngineInputs) -> anyhow::Result<()> {
-        let host = ValidatorHost { sync: &self, download: DownloadFile::new(&self.directory).into() };
+    fn run_engine(&self, inputs: EngineInputs) -> anyhow::Result<()> {
+        let host = StoreHost::new(&self.store, &self.directory, self);
         let config = SyncConfig {
             own_id: self.validator,
             sets: self.sets.clone(),
@@ -136,5 +160,30 @@ impl StateSync {
             }
         }
         Ok(())
+    }
+}
+
+impl SyncNode for StateSync {
+    fn get_status(&self) -> HostStatus {
+        let StateSync { health, store, log_end_height, .. } = self;
+        let status = health.get_status();
+        HostStatus {
+            is_halted: status.halt.is_some(),
+            certified_slot: status.certified_slot,
+            is_log_replayed: store.get_confirmed_height() >= log_end_height.load(Ordering::Relaxed),
+        }
+    }
+
+    fn list_peers(&self) -> Vec<ValidatorId> {
+        let ids = (0..self.sets.get_latest().get_validator_count() as u16).map(ValidatorId);
+        ids.filter(|peer| self.network.is_connected(*peer)).collect()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.health.get_status().is_catching_up
+    }
+
+    fn verify_snapshot(&self, path: &std::path::Path) -> Result<(), String> {
+        crate::restore::verify_snapshot_file(path)
     }
 }

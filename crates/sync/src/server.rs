@@ -2,26 +2,20 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
-use crossbeam_channel::RecvTimeoutError;
-use mesa_consensus::{HaltReason, Proposal};
-use mesa_network::{Channel, NetworkHandle};
+use mesa_consensus::Proposal;
 use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
 };
-use mesa_sync::protocol::{
-    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SnapshotOffer,
-    SyncMessage, TARGET_BATCH_BYTES, encode,
-};
-use mesa_sync::{LocalChain, MAX_CHECKPOINT_COUNT, MAX_RESULT_COUNT};
-use mesa_types::{BlockHeader, ChainId};
+use mesa_types::BlockHeader;
 
-use super::StateSync;
-use super::queues::PeerReceiver;
-use crate::health::Health;
+use crate::protocol::{
+    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SnapshotOffer,
+    TARGET_BATCH_BYTES, encode,
+};
+use crate::{LocalChain, MAX_CHECKPOINT_COUNT, MAX_RESULT_COUNT};
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
@@ -38,61 +32,42 @@ enum Content {
 struct CachedObject {
     object: Object,
     content: Content,
-    last_use: Instant,
+    last_use: Duration,
 }
 
-pub(super) struct SyncServer {
-    chain_id: ChainId,
-    directory: DataDirectory,
-    store: Arc<ChainStore>,
-    health: Arc<Health>,
+/// Answers the requests of other nodes' [`crate::SyncEngine`].
+pub struct SyncServer<'a> {
+    store: &'a ChainStore,
+    directory: &'a DataDirectory,
     /// The least recently used comes first.
     cache: VecDeque<CachedObject>,
     /// The size of the object that the current request made the server read. It counts even if the reply is short.
     loaded_bytes: usize,
 }
 
-impl SyncServer {
-    pub fn new(sync: &StateSync) -> Self {
-        Self {
-            chain_id: sync.protocol.get_chain_id(),
-            directory: sync.directory.clone(),
-            store: sync.store.clone(),
-            health: sync.health.clone(),
-            cache: VecDeque::new(),
-            loaded_bytes: 0,
-        }
+impl<'a> SyncServer<'a> {
+    /// Serves the history of `store` and the snapshots of its `directory`.
+    pub fn new(store: &'a ChainStore, directory: &'a DataDirectory) -> Self {
+        Self { store, directory, cache: VecDeque::new(), loaded_bytes: 0 }
     }
 
-    pub fn serve_requests(mut self, requests: PeerReceiver<Request>, network: NetworkHandle) {
-        loop {
-            match requests.receive_message(Instant::now() + CACHE_TIMEOUT) {
-                Ok((peer, request)) => {
-                    let start = Instant::now();
-                    let frame = SyncMessage::Reply(self.answer_request(&request)).encode();
-                    let byte_count = frame.len().max(std::mem::take(&mut self.loaded_bytes));
-                    let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
-                    network.send_frame(peer, Channel::Sync, frame);
-                    std::thread::sleep(duration.saturating_sub(start.elapsed()));
-                }
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
-            self.cache.retain(|cached| cached.last_use.elapsed() < CACHE_TIMEOUT);
-        }
-    }
-
-    fn answer_request(&mut self, request: &Request) -> Reply {
-        let chunk = self.read_chunk(&request.object, request.offset).inspect_err(|error| {
+    /// Returns the reply to `request`, and the earliest time for the next call.
+    pub fn answer_request(&mut self, time: Duration, request: &Request) -> (Reply, Duration) {
+        let chunk = self.read_chunk(time, &request.object, request.offset).inspect_err(|error| {
             tracing::debug!(object = ?request.object, "cannot serve a sync request: {error:#}");
         });
-        Reply { id: request.id, chunk: chunk.ok() }
+        let byte_count =
+            chunk.as_ref().map_or(0, |chunk| chunk.bytes.len()).max(std::mem::take(&mut self.loaded_bytes));
+        let duration = Duration::from_secs_f64(byte_count as f64 / SERVED_BYTES_PER_SECOND);
+        (Reply { id: request.id, chunk: chunk.ok() }, time + duration)
     }
 
-    fn read_chunk(&mut self, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
-        if let Some(reason @ HaltReason::AbandonedCertificate { .. }) = self.health.get_status().halt {
-            return Err(reason.into());
-        }
+    /// Drops the objects that are unused at `time`. Call it every few seconds.
+    pub fn evict_objects(&mut self, time: Duration) {
+        self.cache.retain(|cached| time < cached.last_use + CACHE_TIMEOUT);
+    }
+
+    fn read_chunk(&mut self, time: Duration, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
         let index = self.cache.iter().position(|cached| cached.object == *object);
         let mut content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
@@ -120,7 +95,7 @@ impl SyncServer {
             if self.cache.len() == CACHED_OBJECT_COUNT {
                 self.cache.pop_front();
             }
-            self.cache.push_back(CachedObject { object: object.clone(), content, last_use: Instant::now() });
+            self.cache.push_back(CachedObject { object: object.clone(), content, last_use: time });
         }
         Ok(Chunk { object_length, bytes })
     }
@@ -150,7 +125,10 @@ impl SyncServer {
                 let build_offer = |height| {
                     Some(SnapshotOffer {
                         height,
-                        length: self.directory.get_snapshot_path(height).metadata().ok()?.len(),
+                        length: DirectReader::open(&self.directory.get_snapshot_path(height))
+                            .ok()?
+                            .get_length()
+                            .ok()?,
                     })
                 };
                 encode(
@@ -169,7 +147,7 @@ impl SyncServer {
     fn read_header(&self, height: u64) -> Option<BlockHeader> {
         self.store.find_summary(height).map(|summary| summary.header).or_else(|| {
             let bytes = self.store.read_proposal(height).ok()??;
-            Some(*Proposal::decode(&self.chain_id, bytes).ok()?.block.get_header())
+            Some(*Proposal::decode(&self.directory.get_chain_id(), bytes).ok()?.block.get_header())
         })
     }
 
