@@ -10,6 +10,9 @@ use serde::Deserialize;
 
 const SITES_VERSION: u32 = 1;
 const MAX_FILE_BYTES: usize = 1 << 20;
+const DEFAULT_MTU: usize = 1_500;
+/// The IPv4 and TCP headers, with timestamps.
+const HEADER_BYTES: usize = 52;
 const MAX_SITE_COUNT: usize = 64;
 /// A peer handshake takes three round trips, and has a timeout of 2 s.
 const MAX_ROUND_TRIP_MS: f64 = 500.0;
@@ -19,6 +22,7 @@ const MAX_ROUND_TRIP_MS: f64 = 500.0;
 pub struct SiteMap {
     names: Vec<String>,
     round_trips: Vec<Vec<Duration>>,
+    mtu: usize,
 }
 
 #[derive(Deserialize)]
@@ -27,6 +31,7 @@ struct SitesFile {
     sites_version: Option<u32>,
     sites: Vec<String>,
     round_trip_ms: Vec<Vec<f64>>,
+    mtu: Option<usize>,
 }
 
 impl SiteMap {
@@ -46,10 +51,12 @@ impl SiteMap {
 
     /// Like [`Self::read_file`], for the file's content.
     pub fn parse_text(text: &str, validator_count: usize) -> anyhow::Result<Self> {
-        let SitesFile { sites_version, sites: names, round_trip_ms: rows } =
+        let SitesFile { sites_version, sites: names, round_trip_ms: rows, mtu } =
             serde_json::from_str(text.trim_start_matches('\u{FEFF}'))?;
         let version = sites_version.unwrap_or(SITES_VERSION);
         ensure!(version == SITES_VERSION, "sites_version is {version}, expected {SITES_VERSION}");
+        let mtu = mtu.unwrap_or(DEFAULT_MTU);
+        ensure!((576..=65_535).contains(&mtu), "mtu is {mtu}, expected 576 to 65535");
         let (count, limit) = (names.len(), validator_count.min(MAX_SITE_COUNT));
         ensure!(
             (1..=limit).contains(&count),
@@ -77,7 +84,7 @@ impl SiteMap {
         let convert_row = |row: Vec<f64>| {
             row.into_iter().map(|value| Duration::from_micros((value * 1e3) as u64)).collect()
         };
-        Ok(Self { names, round_trips: rows.into_iter().map(convert_row).collect() })
+        Ok(Self { names, round_trips: rows.into_iter().map(convert_row).collect(), mtu })
     }
 
     /// Builds `site_count` sites with `local_round_trip` inside each, and `remote_round_trip` between any two.
@@ -88,6 +95,7 @@ impl SiteMap {
         Self {
             names: (0..site_count).map(|index| format!("site-{index}")).collect(),
             round_trips: (0..site_count).map(build_row).collect(),
+            mtu: DEFAULT_MTU,
         }
     }
 
@@ -99,6 +107,11 @@ impl SiteMap {
     /// Returns the round trip between the sites with the indexes `from` and `to`.
     pub fn get_round_trip(&self, from: usize, to: usize) -> Duration {
         self.round_trips[from][to]
+    }
+
+    /// Returns the longest payload of a TCP segment.
+    pub fn get_segment_bytes(&self) -> usize {
+        self.mtu - HEADER_BYTES
     }
 
     /// Returns the index of the site of `validator`.
@@ -152,6 +165,7 @@ mod tests {
             (r#"["a"]"#, "[[-1]]", "round_trip_ms[0][0] (a to a) is -1, expected 0 to 500"),
             (r#"["a"]"#, r#"[["2"]]"#, "invalid type: string"),
             (r#"["a"]"#, r#"[[1]],"sites_version":2"#, "sites_version is 2, expected 1"),
+            (r#"["a"]"#, r#"[[1]],"mtu":0"#, "mtu is 0, expected 576 to 65535"),
             (r#"["a"]"#, r#"[[1]],"loss":2"#, "unknown field `loss`"),
         ] {
             let error = SiteMap::parse_text(&format!(r#"{{"sites":{names},"round_trip_ms":{rows}}}"#), 2);

@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use rand::Rng;
 
-/// The payload of a TCP segment in a packet of 1,500 bytes.
-pub const ETHERNET_SEGMENT_BYTES: usize = 1_448;
 const MAX_LOSS_PERCENT: f64 = 50.0;
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);

@@ -19,7 +19,7 @@ fn list_cases(reference: &Scenario) -> Vec<(String, Scenario)> {
     };
     let mut cases = vec![
         ("no fault".to_owned(), reference.clone()),
-        ("three sites".to_owned(), Scenario { site_delay: from_millis(20), ..reference.clone() }),
+        ("three sites".to_owned(), reference.clone().with_three_sites(from_millis(20))),
     ];
     for delay_ms in [20, 30, 40, 80, 150, 500] {
         cases.push((

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mesa_types::ValidatorId;
 
 const IO_THREAD_COUNT: usize = 4;
-const THREADS_PER_PROCESS: usize = IO_THREAD_COUNT + 4;
+const THREADS_PER_PROCESS: usize = IO_THREAD_COUNT + 5;
 
 /// What work costs in virtual time. `journal/replica.md` gives the source of each figure.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +24,8 @@ pub struct Costs {
     pub min_execution: Duration,
     /// The most. The time is uniformly distributed.
     pub max_execution: Duration,
+    /// The longest fsync of the log. The time is uniformly distributed.
+    pub max_fsync: Duration,
     /// What each byte of a block's payload adds.
     pub payload: PayloadCosts,
     /// Running a block again, serially and without pipelining.
@@ -66,6 +68,7 @@ impl Costs {
         byte: Duration::from_nanos(1),
         min_execution: Duration::ZERO,
         max_execution: Duration::from_millis(6),
+        max_fsync: Duration::from_millis(3),
         payload: PayloadCosts::with_weight(1),
         rerun: Duration::from_micros(6_400),
         commit: Duration::from_micros(300),
@@ -81,13 +84,14 @@ impl Costs {
         byte: Duration::from_nanos(8),
         min_execution: Duration::from_millis(5),
         max_execution: Duration::from_millis(5),
+        max_fsync: Duration::from_millis(3),
         payload: PayloadCosts::with_weight(1),
         rerun: Duration::from_micros(6_400),
         commit: Duration::ZERO,
         processes_per_core: Some(3),
     };
 
-    /// Multiplies every cost by `factor`.
+    /// Multiplies every CPU cost by `factor`.
     pub fn scale_costs(self, factor: f64) -> Self {
         Self {
             signature: self.signature.mul_f64(factor),
@@ -104,7 +108,7 @@ impl Costs {
             },
             rerun: self.rerun.mul_f64(factor),
             commit: self.commit.mul_f64(factor),
-            processes_per_core: self.processes_per_core,
+            ..self
         }
     }
 
@@ -122,6 +126,8 @@ pub(crate) enum Thread {
     Overlay,
     Guard,
     Committer,
+    /// The kernel and the hypervisor, which handle one packet at a time. Only a deployment charges it.
+    NetworkStack,
 }
 
 /// Each core runs its work in the order of submission.
@@ -154,6 +160,7 @@ impl Cores {
             Thread::Overlay => IO_THREAD_COUNT + 1,
             Thread::Guard => IO_THREAD_COUNT + 2,
             Thread::Committer => IO_THREAD_COUNT + 3,
+            Thread::NetworkStack => IO_THREAD_COUNT + 4,
         };
         let core = match self.processes_per_core {
             Some(process_count) => process / process_count,
@@ -162,6 +169,12 @@ impl Cores {
         self.total_cost += cost;
         self.busy_until[core] = self.busy_until[core].max(now) + cost;
         self.busy_until[core]
+    }
+
+    /// Makes the later work of each thread of `process` wait for a pause of `duration`. Its threads must have their own cores.
+    pub fn pause_process(&mut self, process: usize, now: Duration, duration: Duration) {
+        let times = &mut self.busy_until[process * THREADS_PER_PROCESS..][..THREADS_PER_PROCESS];
+        times.iter_mut().for_each(|time| *time = now.max(*time) + duration);
     }
 
     /// Forgets the work that a killed process had queued on its own cores.

@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use mesa_consensus::Message;
 use mesa_consensus::window::get_window;
-use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound};
+use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, TraceEvent};
+use mesa_types::Block;
 
 use crate::checkers::Violation;
 use crate::costs::Thread;
-use crate::from_millis;
 use crate::guard::GuardStep;
 use crate::network::draw_duration;
 use crate::process::Process;
 use crate::simulation::{LocalEvent, Simulation};
-
-const MAX_FSYNC_DURATION: Duration = from_millis(3);
 
 fn has_vote(outbound: &Outbound) -> bool {
     match outbound {
@@ -26,7 +24,7 @@ fn has_vote(outbound: &Outbound) -> bool {
 
 impl Simulation {
     pub(crate) fn run_effect(&mut self, index: usize, effect: Effect) -> Result<(), Violation> {
-        let Process { running: Some(running), disk, guard_faults, is_honest, is_recovering, .. } =
+        let Process { running: Some(running), disk, is_honest, is_recovering, .. } =
             &mut self.processes[index]
         else {
             return Ok(());
@@ -49,7 +47,10 @@ impl Simulation {
                 }
             }
             Effect::BuildPayload(template) => self.build_block(index, &template),
-            Effect::BlockStored(_, block) => running.mempool.insert_block(block),
+            Effect::BlockStored(_, block) => {
+                running.mempool.insert_block(block.clone());
+                self.trace_event(index, TraceEvent::Stored(block));
+            }
             Effect::ViewChanged(view) => {
                 let route = running.router.route_view(&view);
                 running.window = get_window(view.tip_slot);
@@ -67,20 +68,13 @@ impl Simulation {
                 // Batches that queue behind an fsync share the next one.
                 let time = running
                     .disk_busy_until
-                    .max(self.now + draw_duration(&mut self.random, MAX_FSYNC_DURATION))
+                    .max(self.now + draw_duration(&mut self.random, self.scenario.costs.max_fsync))
                     + write_duration;
                 running.disk_busy_until = time;
                 let length = disk.get_length();
                 self.schedule_local(index, time, LocalEvent::Synced { length, sequence });
             }
-            Effect::Execute(block) => {
-                let costs = &self.scenario.costs;
-                let duration = costs.min_execution
-                    + costs.payload.execution * block.get_payload().len() as u32
-                    + draw_duration(&mut self.random, costs.max_execution - costs.min_execution);
-                let steps = running.guard.execute_block(&block, guard_faults, duration)?;
-                self.run_guard_steps(index, steps);
-            }
+            Effect::Execute(block) => self.execute_block(index, &block)?,
             Effect::Recheck(block_id) => {
                 let steps = running.guard.recheck_block(block_id)?;
                 self.run_guard_steps(index, steps);
@@ -105,10 +99,33 @@ impl Simulation {
         Ok(())
     }
 
+    fn execute_block(&mut self, index: usize, block: &Block) -> Result<(), Violation> {
+        let (costs, byte_count) = (self.scenario.costs, block.get_payload().len());
+        let duration = match self.scenario.deployment {
+            Some(_) => self.draw_execution_cost(index, byte_count),
+            None => {
+                costs.min_execution
+                    + costs.payload.execution * byte_count as u32
+                    + draw_duration(&mut self.random, costs.max_execution - costs.min_execution)
+            }
+        };
+        let Process { running: Some(running), guard_faults, .. } = &mut self.processes[index] else {
+            return Ok(());
+        };
+        let steps = running.guard.execute_block(block, guard_faults, duration)?;
+        self.run_guard_steps(index, steps);
+        Ok(())
+    }
+
     fn run_guard_steps(&mut self, index: usize, steps: Vec<GuardStep>) {
         for GuardStep { duration, events } in steps {
             let start = self.now.max(self.get_running(index).guard_stalled_until);
             let time = self.cores.charge_thread(index, Thread::Guard, start, duration);
+            // A real block passes through stages that use only some cores, so it takes twice as long as it occupies all.
+            let pipeline_delay = if self.scenario.deployment.is_some() { duration } else { Duration::ZERO };
+            let running = self.get_running(index);
+            let time = running.guard_result_time.max(time + pipeline_delay);
+            running.guard_result_time = time;
             for event in events {
                 self.schedule_local(index, time, LocalEvent::Post(Box::new(Event::Guard(event))));
             }

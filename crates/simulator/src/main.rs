@@ -1,6 +1,7 @@
 //! Runs many seeds, or the model checker, for longer than the tests do.
 
 mod measurement;
+mod predict;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -35,6 +36,8 @@ enum Command {
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(..=13))]
         faulty: u16,
     },
+    /// Predicts the clients' latency on virtual machines, and shows its stages and causes.
+    Predict(predict::Arguments),
     /// Prints the scenario of one seed, runs it, and prints every process's final status.
     Replay {
         seed: u64,
@@ -128,6 +131,9 @@ fn main() -> ExitCode {
         }
         Command::Latency { seconds, faulty } => {
             measurement::measure_behaviors(Duration::from_secs(seconds), faulty.into())
+        }
+        Command::Predict(arguments) => {
+            predict::print_prediction(&arguments).inspect_err(|error| eprintln!("error: {error:#}")).is_ok()
         }
         Command::Replay { seed, network } => replay_seed(seed, &network),
     };

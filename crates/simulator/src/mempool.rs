@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mesa_consensus::{BlockTemplate, Input};
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
-use mesa_replica::Event;
+use mesa_replica::{Event, TraceEvent};
 use mesa_types::block::Entries;
 use mesa_types::{PayloadBuilder, Slot, WalletId};
 
@@ -29,6 +29,11 @@ impl Simulation {
         let mut wallets = WalletTable::new(0);
         state.iter_wallets().for_each(|(index, wallet)| wallets.set_wallet(WalletId(index), &wallet));
         let validator = self.processes[index].get_validator();
+        let (block_cost_target, forward_interval) = match &self.scenario.deployment {
+            // The validator's defaults.
+            Some(deployment) => (4_000_000 / u64::from(deployment.get_weight()), Duration::from_millis(3)),
+            None => (BLOCK_COST_TARGET, Duration::ZERO),
+        };
         let config = MempoolConfig {
             committee: self.build_committee(self.processes[index].disk.protocol.get_latest_set()),
             validator,
@@ -36,8 +41,8 @@ impl Simulation {
             is_connected: Box::new(self.network.build_connection_test(index, validator)),
             max_block_bytes: self.scenario.max_block_bytes as usize,
             slot_duration: self.scenario.slot_duration,
-            block_cost_target: BLOCK_COST_TARGET,
-            forward_interval: Duration::ZERO,
+            block_cost_target,
+            forward_interval,
             min_broadcast_bytes: Some(self.scenario.min_broadcast_bytes),
         };
         let mut mempool = Mempool::new(config, Arc::new(Outbox::new(OUTBOX_CAPACITY).into()), wallets);
@@ -100,6 +105,9 @@ impl Simulation {
             );
         }
         for action in actions {
+            if let Some(entries) = action.get_sent_entries(self.processes[index].get_validator()) {
+                self.trace_event(index, TraceEvent::Sent(entries));
+            }
             match action {
                 Action::Send(destination, frame) => {
                     let outbound = self.get_running(index).queue.offer_lane_frame(destination, frame);

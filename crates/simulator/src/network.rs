@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_emulation::SiteMap;
 use mesa_replica::Topology;
 use mesa_types::ValidatorId;
 use parking_lot::RwLock;
@@ -37,8 +38,7 @@ pub(crate) struct Connections {
 pub(crate) struct Network {
     pub topology: Topology,
     pub quality: LinkQuality,
-    /// The extra delay between processes in different thirds of the list.
-    pub site_delay: Duration,
+    sites: SiteMap,
     /// What each process adds to the delay of its frames.
     pub send_delays: Vec<Duration>,
     pub connections: Arc<RwLock<Connections>>,
@@ -57,6 +57,7 @@ impl Network {
     pub fn new(
         topology: Topology,
         quality: LinkQuality,
+        sites: SiteMap,
         validator_count: usize,
         process_count: usize,
     ) -> Self {
@@ -64,7 +65,7 @@ impl Network {
         Self {
             topology,
             quality,
-            site_delay: Duration::ZERO,
+            sites,
             send_delays: vec![Duration::ZERO; process_count],
             connections: Arc::new(connections.into()),
             partition: None,
@@ -113,14 +114,19 @@ impl Network {
         }
     }
 
+    /// Returns the round trip between the sites of two processes.
+    pub fn get_round_trip(&self, from: usize, to: usize) -> Duration {
+        let get_site = |process| self.sites.get_site(process, self.send_delays.len());
+        self.sites.get_round_trip(get_site(from), get_site(to))
+    }
+
     /// Returns the delay of each copy of a frame that arrives.
     pub fn draw_delays(&self, random: &mut Random, from: usize, to: usize) -> [Option<Duration>; 2] {
         let LinkQuality { delay, jitter, loss, duplication } = self.quality;
         if self.is_cut(from, to) || (loss > 0.0 && random.random_bool(loss)) {
             return [None; 2];
         }
-        let get_site = |process: usize| process * 3 / self.send_delays.len();
-        let delay = if get_site(from) == get_site(to) { delay } else { delay + self.site_delay };
+        let delay = delay + self.get_round_trip(from, to) / 2;
         let is_duplicated = duplication > 0.0 && random.random_bool(duplication);
         [true, is_duplicated]
             .map(|arrives| arrives.then(|| self.send_delays[from] + delay + draw_duration(random, jitter)))

@@ -60,16 +60,20 @@ impl Simulation {
         index: usize,
         event: ReceiptEvent,
     ) -> Result<(), Violation> {
-        let (reading, has_clients) =
-            (self.processes[index].read_clock(self.now), self.clients.is_connected_to(index));
+        let (reading, has_clients) = (
+            self.processes[index].read_clock(self.now),
+            self.scenario.deployment.is_some() || self.clients.is_connected_to(index),
+        );
         let Running { receipts, store, is_connected, .. } = self.get_running(index);
         let mut host =
             SimulatedHost { store, is_connected, has_clients, frames: Vec::new(), early_results: Vec::new() };
         receipts.handle_event(reading, event, &mut host);
         let SimulatedHost { frames, early_results, .. } = host;
         frames.into_iter().for_each(|(to, channel, frame)| self.send_frame(index, to, channel, frame));
-        for (block, proof) in early_results.iter().filter(|_| self.processes[index].is_honest) {
+        let is_honest = self.processes[index].is_honest;
+        for (block, proof) in early_results.iter().filter(|_| is_honest) {
             self.report.early_outcome_count += 1;
+            self.report_outcomes(index, block.get_id());
             self.checkers.agreement.check_early_receipts(index, block, proof)?;
         }
         Ok(())

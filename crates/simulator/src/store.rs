@@ -89,6 +89,7 @@ impl Simulation {
                 running.mempool.handle_confirmed(&executed);
                 running.store.recent_blocks.push_back(executed);
                 self.clients.observe_confirmed(index, &state, self.now);
+                self.report_outcomes(index, state.block_id);
             }
             Commit::Finalized(block_id, _) => self.publish_finalized(index, block_id)?,
             Commit::ReadBarrier { request, is_ready: true } => self.answer_reads(index, request)?,

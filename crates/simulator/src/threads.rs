@@ -63,6 +63,7 @@ impl Simulation {
             | self.run_mempool_thread(index, reading)?
             | self.run_overlay_thread(index, reading)?
         {}
+        self.trace_progress(index);
         self.schedule_wake_up(index);
         Ok(())
     }

@@ -72,7 +72,11 @@ impl SiteNetwork {
         }
         let mut network = Self { sites, addresses, control: Arc::default(), threads: Vec::new() };
         for (index, routes) in routes.into_iter().enumerate() {
-            let (relay, control, lag) = (Relay::new(routes)?, network.control.clone(), Arc::default());
+            let (relay, control, lag) = (
+                Relay::new(routes, network.sites.get_segment_bytes())?,
+                network.control.clone(),
+                Arc::default(),
+            );
             let thread_lag = Arc::clone(&lag);
             let handle = std::thread::Builder::new().name(format!("relay-{index}")).spawn(|| {
                 relay.run_event_loop(control, thread_lag).inspect_err(|error| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use mesa_emulation::{ETHERNET_SEGMENT_BYTES, PacketLoss, TcpLink};
+use mesa_emulation::{PacketLoss, TcpLink};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use parking_lot::Mutex;
@@ -158,15 +158,16 @@ pub(super) struct Relay {
     poll: Poll,
     routes: Vec<Route>,
     connections: Slab<Connection>,
+    segment_bytes: usize,
 }
 
 impl Relay {
-    pub fn new(mut routes: Vec<Route>) -> io::Result<Self> {
+    pub fn new(mut routes: Vec<Route>, segment_bytes: usize) -> io::Result<Self> {
         let poll = Poll::new()?;
         for (token, route) in (FIRST_LISTENER_TOKEN..).map(Token).zip(&mut routes) {
             poll.registry().register(&mut route.listener, token, Interest::READABLE)?;
         }
-        Ok(Self { poll, routes, connections: Slab::new() })
+        Ok(Self { poll, routes, connections: Slab::new(), segment_bytes })
     }
 
     /// Forwards until `control` stops it, and records in `lag` the largest possible error of each delay.
@@ -186,7 +187,7 @@ impl Relay {
             let mut pass = Pass {
                 now,
                 half_interval: (now - std::mem::replace(&mut previous_time, now)) / 2,
-                loss: PacketLoss { probability, segment_bytes: ETHERNET_SEGMENT_BYTES },
+                loss: PacketLoss { probability, segment_bytes: self.segment_bytes },
                 clock,
                 buffer: &mut buffer,
                 random: &mut random,

@@ -64,7 +64,7 @@ fn thirteen_consecutive_slow_or_dead_leaders_do_not_each_cost_a_deadline() {
 
 #[test]
 fn three_sites_and_a_large_overlay_miss_no_window() {
-    let sites = Scenario { site_delay: from_millis(20), ..Scenario::new_reference(3, Vec::new()) };
+    let sites = Scenario::new_reference(3, Vec::new()).with_three_sites(from_millis(20));
     [(sites, 3_000), (Scenario::new_large(3, 100), 8_000)].into_par_iter().for_each(
         |(scenario, duration_ms)| {
             let mut simulation = Simulation::new(scenario);
@@ -205,7 +205,7 @@ fn burst_windows_get_no_honest_leader_demoted() {
     let list_demoted = |(site_delay_ms, faulty_count): (u64, usize)| {
         let colluders = (0..faulty_count).map(|index| (3 * index + 1, BehaviorKind::BurstWindow)).collect();
         let scenario = Scenario::new_reference(1, colluders);
-        let scenario = Scenario { site_delay: from_millis(site_delay_ms), ..scenario };
+        let scenario = scenario.with_three_sites(from_millis(site_delay_ms));
         let base_leaders: Vec<_> = scenario.list_leaders(0..).take(700).collect();
         let mut simulation = Simulation::new(scenario);
         while simulation.get_status(0).is_none_or(|status| status.window < 4) {

@@ -1,0 +1,136 @@
+//! The `predict` command.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use mesa_consensus::TimeoutRule;
+use mesa_emulation::{PacketLoss, SiteMap, parse_loss_percent};
+use mesa_replica::{LatencyCause, LatencyStage, LatencyTable};
+use mesa_simulator::{
+    Deployment, Fault, LatencySummary, Machine, Prediction, Processor, Scenario, Simulation, from_millis,
+};
+
+/// The transport closes a silent connection after this time.
+const IDLE_TIMEOUT: Duration = from_millis(2_000);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The sites and their round trips, as for `mesa bench` [default: one site, 2 ms].
+    #[arg(long, value_name = "FILE")]
+    sites: Option<PathBuf>,
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(4..=64))]
+    validators: u16,
+    /// Transactions per second.
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1_000..=300_000))]
+    rate: u32,
+    /// The measured virtual time.
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u64).range(1..=600))]
+    seconds: u64,
+    #[arg(long, value_enum, default_value = "avx2")]
+    processor: Processor,
+    /// The number of machines with slow cores [default: 1 in 8].
+    #[arg(long, value_name = "COUNT")]
+    slow: Option<u16>,
+    /// The number of further slow machines that also pause for 30% of the time [default: 1 in 20].
+    #[arg(long, value_name = "COUNT")]
+    starved: Option<u16>,
+    /// How busy the hosts are. It multiplies the cost of a packet, and the short pauses of every machine.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.7)]
+    contention: f64,
+    /// The packets that each connection between validators loses.
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = parse_loss_percent)]
+    packet_loss: f64,
+    /// Silences this site from 30% to 60% of the time, and then restarts it. Its clients are not measured.
+    #[arg(long, value_name = "INDEX")]
+    site_loss: Option<usize>,
+    /// Broadcasts every ACK and vote.
+    #[arg(long)]
+    no_collectors: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn build_scenario(arguments: &Arguments) -> anyhow::Result<Scenario> {
+    let Arguments { validators, rate, processor, contention, .. } = *arguments;
+    let count = usize::from(validators);
+    let sites = match &arguments.sites {
+        Some(path) => SiteMap::read_file(path, count)?,
+        None => SiteMap::new_uniform(1, from_millis(2), Duration::ZERO),
+    };
+    let slow_count = usize::from(arguments.slow.unwrap_or(validators / 8));
+    let starved_count = usize::from(arguments.starved.unwrap_or(validators / 20));
+    let sum = slow_count + starved_count;
+    ensure!(sum <= count, "--slow plus --starved is {sum}, expected at most the {count} validators");
+    ensure!((0.1..=10.0).contains(&contention), "--contention is {contention}, expected 0.1 to 10");
+    let machines = Machine::list_machines(count, slow_count, starved_count, contention);
+    let packet_loss =
+        PacketLoss { probability: arguments.packet_loss, segment_bytes: sites.get_segment_bytes() };
+    let mut scenario = Scenario::new_deployment(
+        arguments.seed,
+        sites,
+        Deployment { machines, processor, rate, packet_loss },
+    );
+    scenario.uses_collectors = arguments.no_collectors.then_some(false);
+    if let Some(site) = arguments.site_loss {
+        let site_count = scenario.sites.list_names().len();
+        ensure!(site_count > 1, "--site-loss requires --sites with at least 2 sites");
+        ensure!(site < site_count, "--site-loss is {site}, expected 0 to {}", site_count - 1);
+        let lost = Vec::from_iter(scenario.sites.list_validators(site, count));
+        let duration = Duration::from_secs(arguments.seconds) * 3 / 10;
+        let start = Prediction::WARM_UP + duration;
+        scenario.faults = vec![
+            (start, Fault::Silence(lost.clone())),
+            (start + IDLE_TIMEOUT.min(duration), Fault::Kill(lost.clone())),
+            (start + duration, Fault::Start(lost)),
+        ];
+    }
+    Ok(scenario)
+}
+
+fn print_latency(label: &str, summary: Option<LatencySummary>) {
+    if let Some(LatencySummary { p50, p99, max }) = summary {
+        println!("{label:<20}{:>8}{:>12}{:>8}", p50.as_millis(), p99.as_millis(), max.as_millis());
+    }
+}
+
+pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
+    let scenario = build_scenario(arguments)?;
+    let (sites, count) = (scenario.sites.clone(), scenario.stakes.len());
+    let prediction = Simulation::new(scenario).predict_latency(Duration::from_secs(arguments.seconds))?;
+
+    println!("{:<20}{:>8}{:>12}{:>8}", "confirm, ms", "p50", "p99", "max");
+    print_latency("all clients", prediction.summarize_clients(0..count));
+    for (site, name) in sites.list_names().iter().enumerate() {
+        let label = format!("site {}", name.escape_debug());
+        print_latency(&label, prediction.summarize_clients(sites.list_validators(site, count)));
+    }
+    let mut validators =
+        Vec::from_iter((0..count).filter_map(|index| prediction.summarize_clients(index..index + 1)));
+    validators.sort_by_key(|summary| summary.p99);
+    print_latency("median validator", validators.get(validators.len() / 2).copied());
+    print_latency("slowest validator", validators.last().copied());
+
+    let [all, tail] = [1.0, LatencyTable::TAIL_SHARE].map(|share| prediction.table.sum_slowest(share));
+    println!("\n{:<20}{:>8}{:>12}", "mean stage, ms", "all", "slowest 1%");
+    for stage in LatencyStage::ALL {
+        let [all_ms, tail_ms] = [all, tail].map(|totals| 1e3 * totals.compute_mean_seconds(stage));
+        println!("{:<20}{all_ms:>8.1}{tail_ms:>12.1}", stage.get_name());
+    }
+    let mut causes =
+        LatencyCause::ALL.map(|cause| (cause.get_name(), (100.0 * tail.compute_share(cause)).round() as u64));
+    let mut rules = TimeoutRule::ALL.map(|rule| (rule.get_name(), prediction.timeout_counts[rule as usize]));
+    println!("\ncauses of the slowest 1%, in percent: {}", format_counts(&mut causes));
+    println!("TIMEOUTs: {}", format_counts(&mut rules));
+    println!("frames per validator and second: {:.0}", prediction.frame_rate);
+    Ok(())
+}
+
+/// Lists the names whose count is above 0, from the highest.
+fn format_counts(counts: &mut [(&str, u64)]) -> String {
+    counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+    let parts = Vec::from_iter(
+        counts.iter().filter(|(_, count)| *count > 0).map(|(name, count)| format!("{name} {count}")),
+    );
+    if parts.is_empty() { "none".to_owned() } else { parts.join(", ") }
+}
