@@ -1,14 +1,16 @@
 //! Open-loop clients in their validator's site. The validator's own tracer measures them, from and to the client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mesa_mempool::SenderState;
-use mesa_replica::{LatencyCause, TraceEvent};
+use mesa_replica::{LatencyCause, LatencyStage, TraceEvent};
 use mesa_types::{BlockId, WalletId};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use rand_distr::Exp1;
 
-use super::DeploymentEvent;
+use super::{DeploymentEvent, DeploymentState};
 use crate::clients::build_transaction;
 use crate::from_millis;
 use crate::network::draw_duration;
@@ -17,29 +19,74 @@ use crate::simulation::{Event, LocalEvent, Simulation};
 /// A client collects transactions for up to this long.
 const SEND_INTERVAL: Duration = from_millis(1);
 
+/// As in the benchmark, clients leave a validator that confirms nothing for this long while others do. They return once
+/// it confirms a probe within this time.
+const FAILOVER_TIMEOUT: Duration = from_millis(200);
+/// A longer time without any confirmation counts as this much toward a failover.
+const MAX_PROGRESS_STEP: Duration = from_millis(25);
+
+/// What the clients know about one validator.
+#[derive(Clone, Default)]
+pub(super) struct Endpoint {
+    /// The home validator of each transaction that awaits its outcome here, by its first send time.
+    pending_transactions: BTreeMap<Duration, usize>,
+    /// The progress time since which it has had pending transactions, and has confirmed none.
+    silent_since: Duration,
+    /// Present while the clients avoid it.
+    next_probe_time: Option<Duration>,
+}
+
 impl Simulation {
-    pub(super) fn send_transaction(&mut self, index: usize) {
+    fn get_mean_send_interval(&self) -> Duration {
         let deployment = self.get_deployment();
-        let mean_seconds = f64::from(deployment.get_weight()) * deployment.machines.len() as f64
-            / f64::from(deployment.rate);
-        let packet_count = deployment.get_weight().min((mean_seconds / SEND_INTERVAL.as_secs_f64()) as u32);
-        let interval = Duration::from_secs_f64(mean_seconds * self.random.sample::<f64, _>(Exp1));
-        self.schedule_event(self.now + interval, Event::Deployment(DeploymentEvent::SendTransaction(index)));
-        self.deployment.clients[index].send_times.push(self.now);
-        self.deployment.clients[index].was_stopped |= self.processes[index].running.is_none();
-        let delay =
-            draw_duration(&mut self.random, SEND_INTERVAL) + self.network.get_round_trip(index, index) / 2;
-        let time = self.charge_network_stack(index, packet_count, 0) + delay;
-        self.schedule_local(index, time, LocalEvent::Admit { send_time: self.now });
+        Duration::from_secs(1) * deployment.get_weight() * deployment.machines.len() as u32 / deployment.rate
     }
 
-    /// A transaction that the outbox refuses is never confirmed.
+    pub(super) fn send_transaction(&mut self, home: usize) {
+        let interval = self.get_mean_send_interval().mul_f64(self.random.sample(Exp1));
+        self.schedule_event(self.now + interval, Event::Deployment(DeploymentEvent::SendTransaction(home)));
+        self.deployment.clients[home].send_times.push(self.now);
+        self.deployment.clients[home].was_stopped |= self.processes[home].running.is_none();
+        let endpoint = &mut self.deployment.endpoints[home];
+        let is_silent = !endpoint.pending_transactions.is_empty()
+            && self.deployment.progress_time >= endpoint.silent_since + FAILOVER_TIMEOUT;
+        if is_silent || endpoint.next_probe_time.is_some_and(|time| time <= self.now) {
+            endpoint.next_probe_time = Some(self.now + FAILOVER_TIMEOUT);
+            let transactions = std::mem::take(&mut endpoint.pending_transactions);
+            transactions.into_iter().for_each(|(send_time, home)| self.route_transaction(home, send_time));
+            self.submit_to_validator(home, home, self.now);
+        }
+        self.route_transaction(home, self.now);
+    }
+
+    /// Sends a transaction to its `home` validator, or to a random one while the clients avoid that.
+    fn route_transaction(&mut self, home: usize, send_time: Duration) {
+        let endpoints = &mut self.deployment.endpoints;
+        let is_available = |index: &usize| endpoints[*index].next_probe_time.is_none();
+        let choose_other = || (0..endpoints.len()).filter(is_available).choose(&mut self.random);
+        let index = Some(home).filter(is_available).or_else(choose_other).unwrap_or(home);
+        if endpoints[index].pending_transactions.is_empty() {
+            endpoints[index].silent_since = self.deployment.progress_time;
+        }
+        endpoints[index].pending_transactions.insert(send_time, home);
+        self.submit_to_validator(home, index, send_time);
+    }
+
+    fn submit_to_validator(&mut self, home: usize, index: usize, send_time: Duration) {
+        let interval_count = self.get_mean_send_interval().div_duration_f64(SEND_INTERVAL) as u32;
+        let packet_count = self.get_deployment().get_weight().min(interval_count);
+        let delay =
+            draw_duration(&mut self.random, SEND_INTERVAL) + self.network.get_round_trip(home, index) / 2;
+        let time = self.charge_network_stack(index, packet_count, 0) + delay;
+        self.schedule_local(index, time, LocalEvent::Admit { send_time });
+    }
+
+    /// Each validator's transactions use one wallet. One that the outbox refuses waits for a failover.
     pub(crate) fn admit_transaction(&mut self, index: usize, send_time: Duration) {
-        let (nonce, duration) = (self.deployment.clients[index].next_nonce, self.now - send_time);
-        let running = self.get_running(index);
+        let (duration, running) = (self.now - send_time, self.get_running(index));
         let sender = SenderState { nonce: running.store.confirmed.nonces[index], fee_funds: u64::MAX };
+        let nonce = sender.nonce + running.mempool.get_outbox().lock().get_occupancy() as u64;
         if running.mempool.get_outbox().lock().insert(build_transaction(index, nonce), sender).is_ok() {
-            self.deployment.clients[index].next_nonce += 1;
             self.trace_event(index, TraceEvent::Admitted { wallet: WalletId(index as u32), nonce, duration });
         }
     }
@@ -50,10 +97,22 @@ impl Simulation {
     }
 
     pub(super) fn trace_event_at(&mut self, index: usize, time: Duration, event: TraceEvent) {
-        if let (Some(record), Some(running)) =
-            (self.deployment.clients.get_mut(index), &mut self.processes[index].running)
-        {
-            record.samples.extend(running.tracer.handle_event(time, event));
+        let DeploymentState { endpoints, clients, progress_time, last_confirmation_time, .. } =
+            &mut self.deployment;
+        let (Some(endpoint), Some(running)) = (endpoints.get_mut(index), &mut self.processes[index].running)
+        else {
+            return;
+        };
+        for mut sample in running.tracer.handle_event(time, event) {
+            *progress_time +=
+                (self.now - std::mem::replace(last_confirmation_time, self.now)).min(MAX_PROGRESS_STEP);
+            endpoint.silent_since = *progress_time;
+            endpoint.next_probe_time.take_if(|_| sample.get_latency() < FAILOVER_TIMEOUT);
+            if let Some(home) = endpoint.pending_transactions.remove(&sample.submitted_at) {
+                sample.stages[LatencyStage::Publication as usize] +=
+                    self.network.get_round_trip(index, home) / 2;
+                clients[home].samples.push(sample);
+            }
         }
     }
 
@@ -73,7 +132,7 @@ impl Simulation {
     /// Sends the outcomes of a block to the clients of a deployment.
     pub(crate) fn report_outcomes(&mut self, index: usize, block_id: BlockId) {
         if self.scenario.deployment.is_some() {
-            let time = self.charge_network_stack(index, 1, 0) + self.network.get_round_trip(index, index) / 2;
+            let time = self.charge_network_stack(index, 1, 0);
             self.trace_event_at(index, time, TraceEvent::Reported(block_id));
         }
     }

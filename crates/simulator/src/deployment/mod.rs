@@ -13,6 +13,7 @@ use mesa_emulation::{PacketLoss, SiteMap};
 use mesa_replica::LatencySample;
 use rustc_hash::FxHashMap;
 
+use self::clients::Endpoint;
 use self::links::Link;
 pub use self::machines::{Machine, Processor};
 pub use self::prediction::Prediction;
@@ -83,7 +84,6 @@ pub(crate) enum DeploymentEvent {
 /// What one validator's clients have done and seen.
 #[derive(Clone, Default)]
 struct ClientRecord {
-    next_nonce: u64,
     /// Whether a client has found the validator stopped.
     was_stopped: bool,
     send_times: Vec<Duration>,
@@ -95,6 +95,10 @@ struct ClientRecord {
 pub(crate) struct DeploymentState {
     links: FxHashMap<(usize, usize), Link>,
     clients: Vec<ClientRecord>,
+    endpoints: Vec<Endpoint>,
+    /// A clock that advances only while some validator confirms transactions.
+    progress_time: Duration,
+    last_confirmation_time: Duration,
 }
 
 impl Simulation {
@@ -107,6 +111,7 @@ impl Simulation {
         let machine_count =
             self.scenario.deployment.as_ref().map_or(0, |deployment| deployment.machines.len());
         self.deployment.clients = vec![ClientRecord::default(); machine_count];
+        self.deployment.endpoints = vec![Endpoint::default(); machine_count];
         for index in 0..machine_count {
             self.schedule_event(self.now, Event::Deployment(DeploymentEvent::Pause(index, Duration::ZERO)));
             self.schedule_event(self.now, Event::Deployment(DeploymentEvent::SendTransaction(index)));

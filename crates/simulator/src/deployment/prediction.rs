@@ -15,7 +15,7 @@ const MISS_LATENCY: Duration = from_millis(10_000);
 /// The result of [`Simulation::predict_latency`].
 #[derive(Clone, Debug, Default)]
 pub struct Prediction {
-    /// Per validator, its clients' latencies. A validator that has been stopped has none, because no client fails over.
+    /// Per validator, its clients' latencies. A validator that has been stopped has none.
     pub latencies: Vec<Vec<Duration>>,
     /// The stages and causes of the confirmed ones.
     pub table: LatencyTable,

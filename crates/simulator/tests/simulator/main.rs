@@ -11,6 +11,7 @@ mod known_delays;
 mod model;
 mod overlay;
 mod performance;
+mod predictions;
 mod recovery;
 mod seeds;
 mod slow_validators;

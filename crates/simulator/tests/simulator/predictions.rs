@@ -1,0 +1,62 @@
+//! Predictions for deployments in five sites.
+
+use mesa_consensus::TimeoutRule;
+use mesa_replica::{LatencyCause, LatencyTable};
+use mesa_simulator::{
+    Deployment, Fault, Machine, PacketLoss, Prediction, Processor, Scenario, Simulation, SiteMap, from_millis,
+};
+
+const VALIDATOR_COUNT: usize = 10;
+
+fn build_scenario(machines: Vec<Machine>, loss_probability: f64) -> Scenario {
+    let sites = SiteMap::parse_text(include_str!("../../../../docs/sites.json"), machines.len()).unwrap();
+    let packet_loss = PacketLoss { probability: loss_probability, segment_bytes: sites.get_segment_bytes() };
+    Scenario::new_deployment(
+        1,
+        sites,
+        Deployment { machines, processor: Processor::Avx2, rate: 10_000, packet_loss },
+    )
+}
+
+fn predict_latency(scenario: Scenario) -> Prediction {
+    Simulation::new(scenario).predict_latency(from_millis(4_000)).unwrap()
+}
+
+#[test]
+fn packet_loss_delays_transactions_and_loses_none() {
+    let [lossless, lossy] = [0.0, 0.02].map(|probability| {
+        let prediction =
+            predict_latency(build_scenario(vec![Machine::TYPICAL; VALIDATOR_COUNT], probability));
+        assert_eq!(
+            prediction.table.sum_slowest(1.0).count_transactions(),
+            prediction.latencies.concat().len() as f64
+        );
+        prediction.summarize_clients(0..VALIDATOR_COUNT).unwrap()
+    });
+    assert!(
+        lossless.p50 > from_millis(50) && lossy.p99 > lossless.p99 + from_millis(20),
+        "{lossless:?}, {lossy:?}"
+    );
+}
+
+#[test]
+fn the_tail_is_attributed_to_a_starved_origin() {
+    let prediction = predict_latency(build_scenario(Machine::list_machines(VALIDATOR_COUNT, 0, 1, 1.0), 0.0));
+    let get_p99 = |index: &usize| prediction.summarize_clients(*index..index + 1).unwrap().p99;
+    assert_eq!((0..VALIDATOR_COUNT).max_by_key(get_p99), Some(VALIDATOR_COUNT / 2));
+    let tail = prediction.table.sum_slowest(LatencyTable::TAIL_SHARE);
+    assert!(tail.compute_share(LatencyCause::OriginPause) > 0.5, "{tail:?}");
+}
+
+#[test]
+fn timeouts_for_silent_leaders_are_counted_by_their_rule() {
+    let mut scenario = build_scenario(vec![Machine::TYPICAL; VALIDATOR_COUNT], 0.0);
+    scenario.faults = vec![(from_millis(1_000), Fault::Silence(vec![7, 8, 9]))];
+    let with_early_timeouts = predict_latency(scenario.clone());
+    assert!(with_early_timeouts.summarize_clients(7..VALIDATOR_COUNT).is_none());
+    let counts = with_early_timeouts.timeout_counts;
+    assert!(counts[TimeoutRule::LateLeader as usize] > counts.iter().sum::<u64>() / 2, "{counts:?}");
+    let counts = predict_latency(Scenario { uses_early_timeouts: false, ..scenario }).timeout_counts;
+    let expired_count = counts[TimeoutRule::Expired as usize];
+    assert!(expired_count > 0 && expired_count == counts.iter().sum::<u64>(), "{counts:?}");
+}
