@@ -38,6 +38,8 @@ pub enum Target {
     Local {
         /// The `mesa` binary.
         program: PathBuf,
+        /// If present, `program genesis` writes the cluster's files with these arguments, which must select the same state.
+        genesis_arguments: Option<Vec<std::ffi::OsString>>,
         /// The cluster's size and settings.
         network: Box<TestNetwork>,
         /// The sites whose round trips are emulated.
@@ -231,11 +233,16 @@ fn open_target(
     state: InitialState,
 ) -> anyhow::Result<(RunningTarget, Vec<String>, Option<PathBuf>)> {
     match target {
-        Target::Local { program, network, sites, .. } => {
+        Target::Local { program, genesis_arguments, network, sites, .. } => {
             let description =
                 format!("Building the genesis and starting {} validators", network.validators_per_host);
             let (cluster, site_network) = run_step(&description, || {
-                let mut cluster = LocalCluster::create(program, TestNetwork { state, ..*network.clone() })?;
+                let mut cluster = match genesis_arguments {
+                    Some(arguments) => {
+                        LocalCluster::create_with_program(program, network.validators_per_host, arguments)?
+                    }
+                    None => LocalCluster::create(program, TestNetwork { state, ..*network.clone() })?,
+                };
                 let connect_sites = |sites| SiteNetwork::connect_cluster(sites, &mut cluster);
                 let site_network = sites.clone().map(connect_sites).transpose()?;
                 cluster.start_stopped()?;

@@ -1,5 +1,6 @@
 //! Runs the validators of a network directory as child processes.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -57,12 +58,42 @@ impl LocalCluster {
 
     /// Like [`Self::start`], but starts no process.
     pub fn create(program: impl AsRef<Path>, network: TestNetwork) -> anyhow::Result<Self> {
-        let ports =
-            PortReservation::reserve_ports(PORTS_PER_VALIDATOR.saturating_mul(network.validators_per_host))?;
+        Self::create_temporary(program, network.validators_per_host, |directory, base_port| {
+            TestNetwork { base_port, ..network }.write_all(directory).map(drop)
+        })
+    }
+
+    /// Like [`Self::create`], but `program genesis` writes the files, with `arguments`, in the formats of its release.
+    pub fn create_with_program(
+        program: &Path,
+        validator_count: usize,
+        arguments: &[OsString],
+    ) -> anyhow::Result<Self> {
+        Self::create_temporary(program, validator_count, |directory, base_port| {
+            let mut command = Command::new(program);
+            command.args(["genesis", "--data-dir"]).arg(directory.get_path()).args(arguments);
+            command.args([
+                format!("--validators-per-host={validator_count}"),
+                format!("--base-port={base_port}"),
+            ]);
+            let output = command.output().with_context(|| format!("cannot run {}", program.display()))?;
+            let (program, stderr) = (program.display(), String::from_utf8_lossy(&output.stderr));
+            ensure!(output.status.success(), "{program} genesis exited with {}: {stderr}", output.status);
+            Ok(())
+        })
+    }
+
+    /// `write_files` gets the temporary directory and the first reserved port.
+    fn create_temporary(
+        program: impl AsRef<Path>,
+        validator_count: usize,
+        write_files: impl FnOnce(&NetworkDirectory, u16) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
+        let ports = PortReservation::reserve_ports(PORTS_PER_VALIDATOR.saturating_mul(validator_count))?;
         let temporary_directory =
             TemporaryDirectory::create().context("cannot create a temporary directory")?;
         let directory = NetworkDirectory::new(temporary_directory.get_path());
-        TestNetwork { base_port: ports.base_port, ..network }.write_all(&directory)?;
+        write_files(&directory, ports.base_port)?;
         let mut cluster = Self::open(program, directory)?;
         cluster._temporary_resources = Some((temporary_directory, ports));
         Ok(cluster)

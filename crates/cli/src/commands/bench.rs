@@ -1,5 +1,6 @@
 //! `mesa bench`: sends a workload open loop, measures it and checks the history.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -152,7 +153,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     };
     let half_core_count = std::thread::available_parallelism().map_or(1, usize::from) / 2;
     let report = mesa_bench::run_benchmark(Benchmark {
-        target: build_target(&arguments)?,
+        target: build_target(&arguments, state)?,
         description,
         state,
         operations,
@@ -224,7 +225,22 @@ fn describe_layout(layout: &StateLayout) -> String {
     format!("{} wallets, {} accounts", layout.wallet_count, layout.account_count)
 }
 
-fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
+/// Lists the arguments with which `mesa genesis` builds `state` and applies the overrides.
+fn list_genesis_arguments(arguments: &Arguments, state: InitialState) -> Vec<OsString> {
+    let OverrideArguments { chain, tuning } = &arguments.overrides;
+    let mut list = Vec::from_iter(chain.iter().map(|setting| format!("--chain={setting}")));
+    list.extend(tuning.iter().map(|setting| format!("--tuning={setting}")));
+    if let InitialState::Workload(layout) = state {
+        list.extend([
+            format!("--wallets={}", layout.wallet_count),
+            format!("--accounts={}", layout.account_count),
+        ]);
+    }
+    let trace = arguments.state.trace.iter().flat_map(|path| ["--trace".into(), path.into()]);
+    list.into_iter().map(OsString::from).chain(trace).collect()
+}
+
+fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Target> {
     let Some(validator_count) = arguments.local else {
         ensure!(arguments.overrides == OverrideArguments::default(), "--chain and --tuning require --local");
         let (actual, limit) = (arguments.replacement_rpc.len(), arguments.rpc.len());
@@ -260,6 +276,10 @@ fn build_target(arguments: &Arguments) -> anyhow::Result<Target> {
             .validator_program
             .as_ref()
             .map_or_else(std::env::current_exe, std::path::absolute)?,
+        genesis_arguments: arguments
+            .validator_program
+            .is_some()
+            .then(|| list_genesis_arguments(arguments, state)),
         sites,
         network: Box::new(arguments.overrides.build_network(validator_count)?),
         log_directory: arguments.log_directory.clone(),
