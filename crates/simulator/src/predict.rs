@@ -32,11 +32,11 @@ pub struct Arguments {
     /// The number of machines with slow cores [default: 1 in 8].
     #[arg(long, value_name = "COUNT")]
     slow: Option<u16>,
-    /// The number of further slow machines that also pause for 30% of the time [default: 1 in 20].
+    /// The number of further machines that pause for 30% of the time [default: 1 in 20].
     #[arg(long, value_name = "COUNT")]
     starved: Option<u16>,
     /// How busy the hosts are. It multiplies the cost of a packet, and the short pauses of every machine.
-    #[arg(long, value_name = "FACTOR", default_value_t = 1.7)]
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.8)]
     contention: f64,
     /// The packets that each connection between validators loses.
     #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = parse_loss_percent)]

@@ -13,7 +13,7 @@ use crate::simulation::{Event, Simulation};
 
 /// The time of a packet in the network stack of its sender, and again in that of its receiver.
 const PACKET_COST: Duration = Duration::from_micros(27);
-const PACKET_BYTE_COST: Duration = Duration::from_nanos(5);
+const PACKET_BYTE_COST: Duration = Duration::from_nanos(3);
 /// Behind a backlog of this length, packets share wake-ups, which halves their cost.
 const BATCHING_BACKLOG: Duration = Duration::from_millis(10);
 /// A packet takes about 80 us of CPU time at each end. That is this much of the eight cores on which blocks run.
@@ -61,8 +61,8 @@ impl Machine {
     };
     /// Its cores are slow all the time, without more steal time.
     pub const SLOW: Self = Self { execution_slowdown: 1.7, network_slowdown: 1.7, ..Self::TYPICAL };
-    /// Its host is overcommitted.
-    pub const STARVED: Self = Self { pauses: PauseModel::STARVED, ..Self::SLOW };
+    /// Its host is overcommitted. With the pauses, its executors are about as slow as those of [`Self::SLOW`].
+    pub const STARVED: Self = Self { execution_slowdown: 1.15, pauses: PauseModel::STARVED, ..Self::SLOW };
 
     /// Lists `count` machines, among which the slow and the starved ones are evenly spaced. `contention` multiplies every
     /// machine's network costs, and the pauses of those that are not starved.
