@@ -17,7 +17,7 @@ use crate::safety_state::SafetyState;
 use crate::statement::{BlockCertificate, TimeoutCertificate};
 use crate::tree::BlockTree;
 use crate::verification::Verifier;
-use crate::window::is_first_slot;
+use crate::window::{get_window, is_first_slot};
 
 /// Verifies stored statements without a key of its own.
 pub struct EvidenceVerifier {
@@ -39,6 +39,11 @@ impl EvidenceVerifier {
 
     fn get_verifier(&self) -> Verifier<'_> {
         Verifier { protocol: &self.protocol, authenticators: &self.authenticators, meter: &self.meter }
+    }
+
+    /// Returns the validator set of `slot`.
+    pub fn get_set(&self, slot: Slot) -> &ValidatorSet {
+        self.protocol.get_set(get_window(slot))
     }
 
     /// Whether a quorum signed `certificate`. That of the genesis has no signature.

@@ -31,6 +31,8 @@ pub(crate) struct ChainRequest<'a> {
     pub source_paths: &'a [PathBuf],
     /// Whether the blocks below every source's newest snapshot are skipped.
     pub skips_history: bool,
+    /// Whether any confirmation suffices for the history below a missing header.
+    pub trusts_earlier_blocks: bool,
     /// The tip of an existing successor. Without it, one is selected.
     pub tip_id: Option<BlockId>,
     pub kept_id: Option<BlockId>,
@@ -97,11 +99,13 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
     let mut search = Search::new(replayer, request, &sets, min_height)?;
     let mut scheduled_sets = BTreeMap::new();
     loop {
-        let (tip_id, mut snapshots, losses) = match search.link_chain() {
-            // Every operator must get the same tip, so a doubt is settled with all blocks.
-            result
-                if search.min_height > 0 && !result.as_ref().is_ok_and(|(.., losses)| losses.is_empty()) =>
-            {
+        // With skipped blocks, the tip is the same only if its replay and its leaders need none of them.
+        let needs_no_skipped_block = |(tip, snapshots, _): &(Tip, Vec<SnapshotFile>, _)| {
+            tip.unchecked_slot.is_none()
+                && snapshots.last().is_some_and(|base| base.header.height >= search.min_height)
+        };
+        let (Tip { block_id: tip_id, .. }, mut snapshots, losses) = match search.link_chain() {
+            result if search.min_height > 0 && !result.as_ref().is_ok_and(needs_no_skipped_block) => {
                 search.min_height = 0;
                 search.scan_sources(&sets)?;
                 continue;
@@ -184,7 +188,7 @@ fn compute_block_time(index: &Index, genesis: &Genesis, block_id: BlockId) -> Re
     let mut timestamps =
         ancestors.map(|ancestor| Ok(ancestor?.1.timestamp_ms)).collect::<Result<Vec<_>>>()?;
     timestamps.reverse();
-    Ok(if header.rules_version >= 5 { header.timestamp_ms } else { rule.compute_time(&timestamps) })
+    Ok(header.get_time_ms().unwrap_or_else(|| rule.compute_time(&timestamps)))
 }
 
 /// What is known about the sources so far.
@@ -217,9 +221,11 @@ impl<'a> Search<'a> {
     fn scan_sources(&mut self, sets: &Sets) -> Result<()> {
         self.verifier = sets.build_verifier(self.replayer.genesis)?;
         self.replayer.index.clear_statements()?;
+        let min_height =
+            BlockTimeRule::new(self.replayer.genesis).list_input_heights(self.min_height).start - 1;
         let scan = |path: &PathBuf| {
             (self.request.report_progress)(&format!("reading {}", path.display()));
-            scan_source(self.replayer.index, &self.verifier, path, self.min_height)
+            scan_source(self.replayer.index, &self.verifier, path, min_height)
         };
         self.sources = self.request.source_paths.iter().map(scan).collect::<Result<_>>()?;
         Ok(())
@@ -262,14 +268,13 @@ impl<'a> Search<'a> {
         selector.select_tip()
     }
 
-    /// Selects the tip and links its chain. Returns its id, the snapshots on that chain, and the losses.
-    fn link_chain(&self) -> Result<(BlockId, Vec<SnapshotFile>, Vec<String>)> {
+    /// Selects the tip and links its chain. Returns it, the snapshots on that chain, and the losses.
+    fn link_chain(&self) -> Result<(Tip, Vec<SnapshotFile>, Vec<String>)> {
         let (index, candidates) = (self.replayer.index, self.list_snapshots()?);
         let tip = self.select_tip(&candidates)?;
-        let first_slot = index
-            .link_chain(tip.block_id)?
-            .filter(|lowest| lowest.height > 1)
-            .map_or(Slot(0), |lowest| lowest.slot);
+        index.chain.clear()?;
+        let lowest = index.link_chain(tip.block_id)?.filter(|lowest| lowest.height > 1);
+        let first_slot = lowest.map_or(Slot(0), |lowest| lowest.slot);
         let tip_slot = index.headers.get(tip.block_id)?.map_or(Slot::GENESIS, |header| header.slot);
         let comparison = Comparison { index, sources: &self.sources, slots: first_slot..=tip_slot };
         let mut losses = comparison.list_losses(self.replayer.genesis)?;
@@ -292,10 +297,17 @@ impl<'a> Search<'a> {
         losses.extend(tip.unchecked_slot.map(|slot| {
             format!("the uncertified block at slot {slot} is dated after this machine's clock, or its leader is unknown")
         }));
+        // A confirmation by the tip's own set is as good as the tip's, unless `mesa recover apply` can have abandoned it.
+        let set_start_slot =
+            (self.replayer.genesis.version > 1).then(|| self.verifier.get_set(tip_slot).start_slot);
+        let first_trusted_slot = self.request.trusts_earlier_blocks.then_some(Slot(0)).or(set_start_slot);
+        lowest
+            .zip(first_trusted_slot)
+            .map_or(Ok(()), |(lowest, slot)| index.link_below_gaps(lowest, slot))?;
         let mut snapshots = Vec::new();
         for snapshot in candidates {
             snapshots.extend(index.is_on_chain(snapshot.header.block_id)?.then_some(snapshot));
         }
-        Ok((tip.block_id, snapshots, losses))
+        Ok((tip, snapshots, losses))
     }
 }

@@ -140,7 +140,7 @@ pub(crate) struct Index {
     pub switch_slots: Table<Slot>,
     /// By slot and block id: the validators that signed the block.
     pub signers: Table<Vec<ValidatorId>>,
-    /// By height: the blocks that parent ids link to the selected tip.
+    /// By height: the selected tip and its known ancestors.
     pub chain: Table<ChainEntry>,
     /// The ids of the blocks that the current selection has passed.
     pub visited: Table<()>,
@@ -285,9 +285,8 @@ impl Index {
         })
     }
 
-    /// Replaces [`Self::chain`] with that of `tip_id`, and returns its lowest header.
+    /// Adds `tip_id` and its ancestors to [`Self::chain`], and returns the lowest header.
     pub fn link_chain(&self, tip_id: BlockId) -> Result<Option<BlockHeader>> {
-        self.chain.clear()?;
         let (mut linked_hash, mut lowest_header) = (None, None);
         for ancestor in self.iter_ancestors(tip_id) {
             let (block_id, header) = ancestor?;
@@ -301,6 +300,23 @@ impl Index {
             lowest_header = Some(header);
         }
         Ok(lowest_header)
+    }
+
+    /// Continues [`Self::chain`] below the missing parent of `lowest`, with the ancestors of the blocks that were confirmed
+    /// from `first_trusted_slot` on.
+    pub fn link_below_gaps(&self, mut lowest: BlockHeader, first_trusted_slot: Slot) -> Result<()> {
+        for entry in self.certificates.iter_blocks_from(lowest.slot) {
+            let (slot, block_id, confirmation) = entry?;
+            if slot < first_trusted_slot || lowest.height == 1 {
+                break;
+            }
+            if confirmation.is_some()
+                && self.headers.get(block_id)?.is_some_and(|header| header.height + 1 < lowest.height)
+            {
+                lowest = self.link_chain(block_id)?.unwrap_or(lowest);
+            }
+        }
+        Ok(())
     }
 
     pub fn is_on_chain(&self, block_id: BlockId) -> Result<bool> {

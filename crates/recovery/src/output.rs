@@ -56,6 +56,7 @@ pub struct RecoveryOptions {
     pub kept_block_id: Option<BlockId>,
     pub approved_rules_version: Option<u8>,
     pub skips_history: bool,
+    pub trusts_earlier_blocks: bool,
 }
 
 /// What [`write_successor`] has written.
@@ -109,6 +110,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         genesis_snapshot_file: &genesis_snapshot_file,
         source_paths: &options.source_paths,
         skips_history: options.skips_history,
+        trusts_earlier_blocks: options.trusts_earlier_blocks,
         tip_id: None,
         kept_id: options.kept_block_id,
         approved_rules_version: options.approved_rules_version,

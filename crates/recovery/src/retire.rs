@@ -117,6 +117,7 @@ fn verify_successor(
         genesis_snapshot_file: &archive_directory.join(SNAPSHOT_FILE),
         source_paths: &source_paths,
         skips_history: true,
+        trusts_earlier_blocks: false,
         tip_id: Some(predecessor.block_id),
         kept_id: None,
         approved_rules_version: None,

@@ -14,7 +14,7 @@ use mesa_types::{Block, BlockId, Confirmation, Slot};
 use crate::damaged_records::{DamagedProposal, find_proposals};
 use crate::index::Index;
 
-/// An archive of an earlier release wrote these files when the validators followed another chain.
+/// The files with which an archive records a conflict, and their meanings. Only earlier releases write the second.
 const CONFLICT_FILES: [(&str, &str); 2] = [
     ("abandoned-chain", "a restart has abandoned its last blocks"),
     ("disputed-chain", "a restart may have abandoned its last blocks"),

@@ -3,23 +3,19 @@
 //! The sources' proofs are only a first guess, because one may be of an abandoned fork and all may be lost. The
 //! replayed state corrects it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mesa_consensus::EvidenceVerifier;
 use mesa_crypto::{Committee, SetHistory};
-use mesa_types::{BlockResult, Genesis, Hash, ScheduledSet, SetProof, Slot, ValidatorSet};
+use mesa_types::{BlockResult, Genesis, ScheduledSet, SetProof, Slot, ValidatorSet};
 
 use crate::index::Index;
 
 pub(crate) struct Sets {
     committee: Arc<Committee>,
-    /// Every source's proofs, unverified.
-    offered_proofs: Vec<Arc<SetProof>>,
-    /// The hashes of the offered sets that the replayed chain did not schedule.
-    rejected_hashes: HashSet<Hash>,
     /// The sets in replayed states, by number.
     replayed_sets: BTreeMap<u32, ValidatorSet>,
     /// The verified proofs, from that of set 1.
@@ -32,32 +28,35 @@ impl Sets {
     pub fn read(genesis: &Genesis, source_paths: &[PathBuf]) -> Result<Self> {
         let mut sets = Self {
             committee: Arc::new(Committee::new(genesis)?),
-            offered_proofs: Vec::new(),
-            rejected_hashes: HashSet::new(),
             replayed_sets: BTreeMap::new(),
             proofs: Vec::new(),
             sets: Vec::new(),
         };
+        let mut first_offers = BTreeMap::new();
         for path in source_paths {
-            sets.offered_proofs.extend(mesa_storage::read_set_proofs(path)?);
+            let history = SetHistory::new(sets.committee.clone());
+            let is_valid =
+                |proof: &Arc<SetProof>| history.append_proof(proof.clone()).is_ok_and(|is_new| is_new);
+            for proof in mesa_storage::read_set_proofs(path)?.into_iter().take_while(is_valid) {
+                // Retired keys can prove a forged set, whose snapshot no header need link to the other sources.
+                let (number, hash) = (proof.set.number, proof.set.compute_hash());
+                let (first_path, first_hash) = *first_offers.entry(number).or_insert((path, hash));
+                ensure!(
+                    hash == first_hash,
+                    "validator set {number} is {first_hash} in {}, but {hash} in {}; omit the sources of the abandoned or forged one",
+                    first_path.display(),
+                    path.display()
+                );
+                if number as usize > sets.proofs.len() {
+                    sets.proofs.push(proof);
+                }
+            }
         }
-        // The result must not depend on the order of the sources.
-        sets.offered_proofs.sort_by_cached_key(|proof| (proof.set.number, proof.set.compute_hash()));
         sets.select_sets();
         Ok(sets)
     }
 
     fn select_sets(&mut self) {
-        let history = SetHistory::new(self.committee.clone());
-        for proof in self
-            .offered_proofs
-            .iter()
-            .filter(|proof| !self.rejected_hashes.contains(&proof.set.compute_hash()))
-        {
-            // Another source may have a valid proof of that number.
-            drop(history.append_proof(proof.clone()));
-        }
-        self.proofs = history.list_proofs(1);
         self.sets = vec![self.committee.get_set().clone()];
         self.sets.extend(self.proofs.iter().map(|proof| proof.set.clone()));
         while let Some(set) = self.replayed_sets.get(&(self.sets.len() as u32)) {
@@ -86,8 +85,7 @@ impl Sets {
             Some(set) => *set != proof.set,
             None => proof.set.number > last_number && proof.confirmation.vote.slot <= tip_slot,
         };
-        self.rejected_hashes
-            .extend(self.proofs.iter().filter(is_abandoned).map(|proof| proof.set.compute_hash()));
+        self.proofs.truncate(self.proofs.iter().take_while(|proof| !is_abandoned(proof)).count());
         let previous_sets = std::mem::take(&mut self.sets);
         self.select_sets();
         Ok(self.sets != previous_sets)

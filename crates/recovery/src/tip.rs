@@ -156,7 +156,7 @@ impl TipSelector<'_> {
         let Some(first) = headers.last().filter(|first| first.parent_id == parent.1) else { return Ok(None) };
         let switch_slot = index.switch_slots.get(get_window(first.slot) - 1)?;
         let is_parent_certified =
-            parent == certified || parent.0 == Slot::GENESIS || index.certificates.contains(parent)?;
+            parent == certified || parent.1.0 == index.chain_id.0 || index.certificates.contains(parent)?;
         let is_justified = (parent == certified && first.slot == get_next_slot(parent.0))
             || (is_parent_certified && EvidenceVerifier::has_switch_proof(first, parent.0, switch_slot));
         let is_replayable = is_justified
@@ -168,9 +168,6 @@ impl TipSelector<'_> {
     fn check_extension(&self, headers: &[BlockHeader]) -> Result<Option<bool>> {
         let (index, mut blocks) = (self.index, Vec::new());
         for header in headers.iter().rev() {
-            if header.rules_version >= 5 && header.timestamp_ms > self.max_time_ms {
-                return Ok(None);
-            }
             let block = index.read_block(header)?.context("a replayable block has no payload")?;
             let signers = index.signers.get((header.slot, block.get_id()))?.unwrap_or_default();
             blocks.push((block, signers));
@@ -179,7 +176,8 @@ impl TipSelector<'_> {
         let ancestors = index.iter_ancestors(blocks[0].0.get_header().parent_id);
         let ancestors = ancestors.map_while(|ancestor| ancestor.map_err(|cause| error = Some(cause)).ok());
         let is_valid = self.verifier.check_blocks(ancestors.map(|(_, header)| header), &blocks);
-        error.map_or(Ok(is_valid), Err)
+        let is_ahead = headers.iter().any(|header| header.get_time_ms() > Some(self.max_time_ms));
+        error.map_or(Ok(is_valid.filter(|is_valid| !(*is_valid && is_ahead))), Err)
     }
 }
 

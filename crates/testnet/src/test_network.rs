@@ -57,22 +57,27 @@ impl TestNetwork {
         }
     }
 
-    /// Writes `genesis.json`, `genesis.snapshot` and `peers.json`.
-    pub fn write_genesis(&self, directory: &NetworkDirectory) -> anyhow::Result<Genesis> {
+    /// Lists every validator's stake.
+    pub fn list_stakes(&self) -> anyhow::Result<Vec<u64>> {
         let validator_count = self.count_validators()?;
         let stake_count = self.stakes.len();
         ensure!(
             stake_count <= validator_count,
             "stakes has {stake_count} values, expected at most {validator_count}"
         );
-        let scheme = self.parameters.get_scheme(validator_count);
-        let build_validator = |index| {
-            let stake = self.stakes.get(index).copied().unwrap_or(STAKE);
+        Ok((0..validator_count).map(|index| self.stakes.get(index).copied().unwrap_or(STAKE)).collect())
+    }
+
+    /// Writes `genesis.json`, `genesis.snapshot` and `peers.json`.
+    pub fn write_genesis(&self, directory: &NetworkDirectory) -> anyhow::Result<Genesis> {
+        let stakes = self.list_stakes()?;
+        let scheme = self.parameters.get_scheme(stakes.len());
+        let build_validator = |(index, stake): (usize, u64)| {
             let host = &self.hosts[index / self.validators_per_host];
             let address = format!("{host}:{}", self.get_listeners(index).peer.port());
             (ValidatorKeys::new(self.derive_validator_key(index)).to_validator_info(stake, scheme), address)
         };
-        let validators = (0..validator_count).into_par_iter().map(build_validator).collect();
+        let validators = stakes.into_par_iter().enumerate().map(build_validator).collect();
         let min_fee = self.parameters.min_fee.unwrap_or(self.state.get_default_min_fee());
         let tables = self.state.build_tables(&self.seed, min_fee, self.parameters.get_block_cost_limit());
         directory.write_genesis(&self.parameters, tables, validators)

@@ -13,7 +13,7 @@ use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
 use crate::membership::{Discovery, Retired, require_trusted_set};
 use crate::node_parts::NodeSettings;
-use crate::retirement::{RetirementRecord, check_statements};
+use crate::retirement::RetirementRecord;
 use crate::{Config, RestartRequired};
 
 /// The network and our place in its stake table.
@@ -76,7 +76,7 @@ impl Identity {
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
         // `mesa recover retire` holds the directory's lock while it writes the record.
-        RetirementRecord::open(&config.key_file)?.permit_signing(&identity.genesis, &key)?;
+        RetirementRecord::permit_signing(&config.key_file, &key, &identity.genesis)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = require_trusted_set(config, sets, &directory)? {
             discovery.wait_for_trusted_set(sets, hash, &directory)?;
@@ -208,10 +208,7 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
         "{} already holds a chain",
         config.data_directory.display()
     );
-    let (mut record, key) = (RetirementRecord::open(&config.key_file)?, identity.keys.get_public_key());
-    check_statements(&config.genesis_file, &identity.genesis)?;
-    record.permit_signing(&identity.genesis, &key)?;
-    record.initialize_once(&identity.genesis, || Ok(BlockLog::initialize(&directory)?))?;
+    RetirementRecord::initialize_chain(config, &identity.genesis, || Ok(BlockLog::initialize(&directory)?))?;
     Ok(directory.bind_owner(DirectoryOwner::Validator(identity.validator))?)
 }
 

@@ -14,6 +14,8 @@ use mesa_types::predecessor::StakedKey;
 use mesa_types::{ChainId, Genesis, PublicKey, Signature, SigningDomain};
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
+
 /// The directory of the statements, beside a successor's `genesis.json`.
 pub const STATEMENT_DIRECTORY: &str = "retirements";
 const FORMAT_VERSION: u32 = 1;
@@ -28,25 +30,27 @@ struct RecordFields {
     initialized_chain_id: Option<ChainId>,
 }
 
-/// The retirements of one validator key. No other process can change them while this exists.
+/// The retirements of one validator key.
 pub struct RetirementRecord {
     path: PathBuf,
     fields: RecordFields,
-    _locked_key_file: File,
+    _locked_key_file: Option<File>,
 }
 
 impl RetirementRecord {
-    /// Reads `KEY_FILE.retirements`. Only an absent file means that nothing is retired.
+    /// Reads the record, and keeps other processes from changing it while the result exists.
     pub fn open(key_file: &Path) -> Result<Self> {
-        let lock_key_file = || {
-            let file = File::open(key_file)?;
-            file.lock()?;
-            std::io::Result::Ok((file, key_file.canonicalize()?.with_added_extension("retirements")))
-        };
-        let (file, path) = lock_key_file().with_context(|| format!("cannot lock {}", key_file.display()))?;
+        let file = File::open(key_file).and_then(|file| file.lock().map(|()| file));
+        let file = file.with_context(|| format!("cannot lock {}", key_file.display()))?;
+        Ok(Self { _locked_key_file: Some(file), ..Self::read(key_file)? })
+    }
+
+    /// Reads `KEY_FILE.retirements`. Only an absent file means that nothing is retired.
+    fn read(key_file: &Path) -> Result<Self> {
+        let path = key_file.canonicalize()?.with_added_extension("retirements");
         let empty =
             RecordFields { version: FORMAT_VERSION, successors: BTreeMap::new(), initialized_chain_id: None };
-        Ok(Self { fields: read_file(&path)?.unwrap_or(empty), path, _locked_key_file: file })
+        Ok(Self { fields: read_file(&path)?.unwrap_or(empty), path, _locked_key_file: None })
     }
 
     /// Returns the last successor for which a data directory was initialized.
@@ -106,33 +110,44 @@ impl RetirementRecord {
         self.store_fields(fields)
     }
 
-    /// Fails unless `key` may sign for the chain of `genesis`. If its record is lost, it adopts that chain.
-    pub(crate) fn permit_signing(&mut self, genesis: &Genesis, key: &PublicKey) -> Result<()> {
-        let chain_id = genesis.compute_chain_id();
+    /// Fails unless `key` of `key_file` may sign for the chain of `genesis`. If its record is lost, it adopts that chain.
+    pub(crate) fn permit_signing(key_file: &Path, key: &PublicKey, genesis: &Genesis) -> Result<()> {
+        let (record, chain_id) = (Self::read(key_file)?, genesis.compute_chain_id());
         let mut quorums = genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums);
         let must_adopt = quorums.any(|quorum| {
             quorum.members.iter().any(|member| member.key == *key)
-                && self.find_last_successor(quorum.chain_id) != chain_id
+                && record.find_last_successor(quorum.chain_id) != chain_id
         });
-        if must_adopt { self.adopt_successor(genesis) } else { self.check_not_retired(chain_id) }
+        if must_adopt {
+            Self::open(key_file)?.adopt_successor(genesis)
+        } else {
+            record.check_not_retired(chain_id)
+        }
     }
 
-    /// Calls `initialize` for the chain of `genesis`. A successor is initialized only once: equal sources give the same
-    /// chain id, so a repeated recovery could otherwise make the key sign twice.
-    pub(crate) fn initialize_once(
-        &mut self,
+    /// Calls `initialize` if the validator with `config` may start the chain of `genesis`. A successor is initialized only
+    /// once: equal sources give the same chain id, so a repeated recovery could otherwise make the key sign twice.
+    pub(crate) fn initialize_chain(
+        config: &Config,
         genesis: &Genesis,
         initialize: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let chain_id = genesis.compute_chain_id();
+        Self::read(&config.key_file)?.check_not_retired(chain_id)?;
+        let Some(predecessor) = &genesis.predecessor else { return initialize() };
+        let mut record = Self::open(&config.key_file)?;
         ensure!(
-            self.fields.initialized_chain_id != Some(chain_id),
+            record.find_last_successor(predecessor.chain_id) == chain_id,
+            "this key has not retired chain {} for {chain_id}; run `mesa recover retire` with its previous configuration",
+            predecessor.chain_id
+        );
+        ensure!(
+            record.fields.initialized_chain_id != Some(chain_id),
             "this key has initialized chain {chain_id} before; start without --initialize"
         );
+        check_statements(&config.genesis_file, genesis)?;
         initialize()?;
-        let initialized_chain_id =
-            genesis.predecessor.as_ref().map(|_| chain_id).or(self.fields.initialized_chain_id);
-        self.store_fields(RecordFields { initialized_chain_id, ..self.fields.clone() })
+        record.store_fields(RecordFields { initialized_chain_id: Some(chain_id), ..record.fields.clone() })
     }
 
     fn store_fields(&mut self, fields: RecordFields) -> Result<()> {

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Builds a production network from a TOML file of public keys, stakes and addresses.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "hosts", "hosts_file", "validators_per_host", "host_index", "public_only", "reuse_genesis", "seed",
-        "stakes", "wallets", "accounts", "trace", "chain",
+        "stakes", "allow_dominant_stake", "wallets", "accounts", "trace", "chain",
     ])]
     description: Option<PathBuf>,
     /// The address on which RPC and monitoring listen.
@@ -48,6 +48,9 @@ pub struct Arguments {
     /// The stakes of the first validators. The others get 1000.
     #[arg(long, value_name = "STAKE", value_delimiter = ',', help_heading = TEST_NETWORK)]
     stakes: Vec<u64>,
+    /// Accepts a validator with 1/3 of the stake or more in a network of several hosts.
+    #[arg(long, help_heading = TEST_NETWORK)]
+    allow_dominant_stake: bool,
     /// Writes only the validators of the host at this index in the host list [default: all].
     #[arg(long, value_name = "INDEX", requires = "seed", help_heading = TEST_NETWORK)]
     host_index: Option<usize>,
@@ -101,6 +104,17 @@ fn write_test_network(arguments: &Arguments, directory: &NetworkDirectory) -> an
         ..network
     };
     let host_count = network.hosts.len();
+    if host_count > 1 && !arguments.allow_dominant_stake {
+        let stakes = network.list_stakes()?;
+        let (stake, total) = (
+            stakes.iter().max().map_or(0, |stake| u128::from(*stake)),
+            stakes.iter().copied().map(u128::from).sum::<u128>(),
+        );
+        ensure!(
+            3 * stake < total,
+            "a validator has stake {stake} of {total}, expected under 1/3; to accept that, pass --allow-dominant-stake"
+        );
+    }
     let host_indexes = match arguments.host_index {
         Some(index) => {
             ensure!(index < host_count, "--host-index is {index}, expected less than {host_count}");

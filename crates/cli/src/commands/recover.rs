@@ -8,6 +8,7 @@ use mesa_types::{BlockId, ValidatorId};
 use mesa_validator::{Config, clear_halt};
 
 use crate::output::OutputFormat;
+use crate::user::format::format_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -76,6 +77,9 @@ struct SuccessorArguments {
     /// Reads only the latest blocks. The chain id is the same, but the predecessor's archive lacks the earlier ones.
     #[arg(long)]
     skip_history: bool,
+    /// Also archives the blocks below a missing header that former validators confirmed, or that may be an abandoned fork.
+    #[arg(long)]
+    trust_earlier_blocks: bool,
     /// The data directories of stopped validators and archives, or copies of them, even damaged ones.
     #[arg(value_name = "SOURCE", required = true)]
     source_paths: Vec<PathBuf>,
@@ -104,6 +108,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 kept_block_id: arguments.keep_block,
                 approved_rules_version: arguments.rules_version,
                 skips_history: arguments.skip_history,
+                trusts_earlier_blocks: arguments.trust_earlier_blocks,
             };
             let report = mesa_recovery::write_successor(&options, report_progress)?;
             output.print_result(&report, || describe_successor(&report))
@@ -126,6 +131,7 @@ fn describe_successor(report: &RecoveryReport) -> String {
             "chain {chain_id} starts with the state after height {} (slot {}) of chain {}",
             predecessor.height, predecessor.slot, predecessor.chain_id
         ),
+        format!("that block has the time {}", format_time(predecessor.block_time_ms)),
         format!("its validators, in the order of their new ids, had the ids {}", ids.join(", ")),
     ];
     lines.extend(

@@ -160,6 +160,27 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
 }
 
 #[test]
+fn halted_survivors_give_a_successor_with_the_right_result_of_the_vetoed_block() {
+    let mut network = start_cluster();
+    let (payment, balance) = (sign_payment(&network), read_operator_balance(&network));
+    inject_fault(&network, "lost-write", 0..VALIDATOR_COUNT);
+    submit_payment(&network, 0, &payment);
+    (0..VALIDATOR_COUNT).for_each(|index| drop(wait_until_halted(&mut network, index)));
+    network.cluster.kill_all().unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    // A veto can precede the block's write.
+    let is_logged = (0..2).any(|index| {
+        let log =
+            std::fs::read(&list_files(&network.get_data_path(index).join("log"), "segment")[0]).unwrap();
+        log.windows(payment.0.len()).any(|window| window == payment.0)
+    });
+    network.write_successor("next", &network.format_sources(0..2)).unwrap();
+    let mut successor = network.start_successor("next");
+    successor.confirm_payments(0);
+    assert_eq!(read_operator_balance(&successor), balance + u64::from(is_logged));
+}
+
+#[test]
 fn a_veto_with_the_right_result_causes_a_rerun_only_if_the_signature_checks_were_divided() {
     for (min_divided_signatures, is_rerun_expected) in [(1, true), (1_000_000, false)] {
         let tuning = Tuning { core_count: Some(1), min_divided_signatures, ..Tuning::default() };

@@ -33,7 +33,10 @@ pub fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexe
     for index in indexes {
         run_admin(
             cluster,
-            &format!("approve-change {name} {name}-{index} --validator-key validator-{index}/key.json"),
+            &format!(
+                "approve-change {name} {name}-{index} --allow-dominant-stake --validator-key {}",
+                cluster.get_config(*index).key_file.display()
+            ),
         );
         run_admin(cluster, &format!("submit-approvals {name}-{index} --key wallets/carol.json"));
     }

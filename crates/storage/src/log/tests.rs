@@ -281,16 +281,28 @@ fn a_damaged_header_keeps_records_below_the_prior_height_of_their_segment() {
 }
 
 #[test]
-#[should_panic(expected = "the intact batches of the segment are unreadable")]
-fn known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment() {
+fn a_damaged_header_and_first_batch_hide_no_record_from_a_recovery_even_after_a_start() {
     let fixture = Fixture::new();
     let (mut log, _) = fixture.open(0);
-    let expected = [build_proposal(1, 1200)];
-    log.append_records(&expected).unwrap();
-    let mut files = fixture.read_files();
+    // As in a validator's proposal, the height is at offset 10.
+    let bytes = Bytes::from([&[1; 10][..], &1u64.to_le_bytes(), &[1; 1200]].concat());
+    log.append_records(&[LogRecord::Proposal {
+        block_id: BlockId([1; 32]),
+        height: 1,
+        bytes: bytes.clone(),
+    }])
+    .unwrap();
+    let (mut files, mut actual) = (fixture.read_files(), Vec::new());
     files.values_mut().next().unwrap()[..2 * SECTOR_BYTES].fill(0);
-    let actual = fixture.recover_from(&files).records;
-    assert!(actual == expected, "the intact batches of the segment are unreadable");
+    fixture.recover_from(&files);
+    let mut collect_proposal = |item: crate::salvage::SalvagedItem<'_>| {
+        if let crate::salvage::SalvagedItem::Proposal { bytes, .. } = item {
+            actual.push(bytes);
+        }
+        Ok::<_, StorageError>(())
+    };
+    salvage::salvage_log(&fixture.directory.get_log_path(), CHAIN_ID, 0, &mut collect_proposal).unwrap();
+    assert!(actual == [bytes], "the intact batches of the segment are unreadable");
 }
 
 #[test]

@@ -74,6 +74,21 @@ pub fn check_running_stake(
     Ok(())
 }
 
+/// Fails if `next` raises one validator's share of the stake to 1/3 or more.
+pub fn check_dominant_stake(current: &ValidatorSet, next: &ValidatorSet) -> anyhow::Result<()> {
+    let [current, next] =
+        [current, next].map(|set| Vec::from_iter(set.list_stakes().into_iter().map(u128::from)));
+    let [current_total, total] = [&current, &next].map(|stakes| stakes.iter().sum::<u128>());
+    for (id, stake) in next.iter().enumerate() {
+        ensure!(
+            3 * stake < total || stake * current_total <= current.get(id).unwrap_or(&0) * total,
+            "validator {id} would have stake {stake} of {total}, expected under 1/3: its failure would stop the ledger, and a \
+             second process with its key could fork it. To accept that, pass --allow-dominant-stake"
+        );
+    }
+    Ok(())
+}
+
 /// Fails if `next` reassigns the id of a removed validator, which then exits, while the validator with `status` may still
 /// need its history.
 pub fn check_history(current: &ValidatorSet, next: &ValidatorSet, status: &Status) -> anyhow::Result<()> {

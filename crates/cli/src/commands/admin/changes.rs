@@ -18,7 +18,7 @@ use mesa_types::{
     ValidatorSet,
 };
 
-use super::change_checks::{check_connectivity, check_history, check_running_stake};
+use super::change_checks::{check_connectivity, check_dominant_stake, check_history, check_running_stake};
 use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
 use super::change_report::{ChangeReport, format_validators};
 use crate::output::OutputFormat;
@@ -61,6 +61,9 @@ pub enum Operation {
         /// The validator's key file.
         #[arg(long, value_name = "FILE")]
         validator_key: PathBuf,
+        /// Sign although the change gives one validator 1/3 of the stake or more.
+        #[arg(long = "allow-dominant-stake")]
+        allows_dominant_stake: bool,
         #[command(flatten)]
         network: NetworkArguments,
     },
@@ -316,12 +319,21 @@ impl Operation {
                 state
                     .build_report(&ChangeFile::read_json(&file, state.latest.get_chain_id())?.to_change()?)?
             }
-            Self::ApproveChange { file, approval_file, validator_key, network } => {
+            Self::ApproveChange { file, approval_file, validator_key, allows_dominant_stake, network } => {
                 let key = KeyFile::read(&validator_key)?.key;
                 let state = SetState::read_from(network.connect_client().await?).await?;
                 let proposal = ChangeFile::read_json(&file, state.latest.get_chain_id())?;
                 let change = proposal.to_change()?;
                 let report = state.build_report(&change)?;
+                if !allows_dominant_stake {
+                    let next = check_change(
+                        &state.client.get_genesis().genesis,
+                        &state.latest,
+                        &change,
+                        state.slot,
+                    )?;
+                    check_dominant_stake(state.latest.get_set(), &next)?;
+                }
                 let ChangeApproval { validator, signature, .. } =
                     build_approval(&state.client.get_genesis().genesis, &state.latest, &change, &key)?;
                 ChangeFile { approval: Some(Approval { validator, signature }), ..proposal }

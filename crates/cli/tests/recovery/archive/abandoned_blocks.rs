@@ -26,10 +26,13 @@ struct ForkedNetwork {
 impl ForkedNetwork {
     /// Leaves the validator stopped on the current chain, which is shorter than the abandoned one. `archive` has
     /// followed that chain if it is given, and is stopped.
-    fn create(tuning: Tuning, mut archive: Option<&mut Archive>) -> Self {
+    fn create(tuning: Tuning, archive: Option<&mut Archive>) -> Self {
         let cluster = LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(1) });
-        let (mut network, mut old_archive) =
-            (PaymentCluster::resume(cluster.unwrap(), Vec::new()), Archive::new());
+        Self::fork_cluster(cluster.unwrap(), archive)
+    }
+
+    fn fork_cluster(cluster: LocalCluster, mut archive: Option<&mut Archive>) -> Self {
+        let (mut network, mut old_archive) = (PaymentCluster::resume(cluster, Vec::new()), Archive::new());
         let [data_path, shared_path, current_path] =
             [network.get_data_path(0), old_archive.get_path("shared"), old_archive.get_path("current")];
         network.confirm_payments(0);
@@ -409,7 +412,20 @@ fn an_archive_copies_no_abandoned_blocks_while_no_validator_answers() {
 
 #[test]
 fn a_restore_warns_about_an_archive_that_has_seen_only_the_abandoned_chain() {
-    let forked = ForkedNetwork::create(build_tuning(), None);
+    // Only a chain with a version 1 genesis can have run the restart procedure.
+    let mut cluster =
+        LocalCluster::create(PROGRAM, TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) })
+            .unwrap();
+    let directory = cluster.get_directory().clone();
+    let genesis =
+        mesa_types::Genesis { version: 1, rules_version: None, ..directory.read_genesis().unwrap() };
+    let mut snapshot = mesa_storage::Snapshot::read(&directory.get_snapshot_path()).unwrap();
+    snapshot.header = mesa_storage::SnapshotHeader::from_genesis(&genesis);
+    snapshot.write(&directory.get_snapshot_path()).unwrap();
+    std::fs::write(directory.get_genesis_path(), serde_json::to_vec(&genesis).unwrap()).unwrap();
+    cluster.wipe_validator(0).unwrap();
+    mesa_validator::initialize_data_directory(cluster.get_config(0)).unwrap();
+    let forked = ForkedNetwork::fork_cluster(cluster, None);
     let message =
         find_restore_error(&forked.old_archive, "restored").expect("the restore used the abandoned chain");
     assert!(message.contains("abandoned"), "{message}");

@@ -31,7 +31,7 @@ fn apply_change(network: &mut PaymentCluster, number: u32, proposal: &str) -> Ha
         let key_path = network.cluster.get_config(index).key_file.display();
         run_command(
             network,
-            &format!("admin approve-change change-{number} {number}-{index} --validator-key {key_path}"),
+            &format!("admin approve-change change-{number} {number}-{index} --allow-dominant-stake --validator-key {key_path}"),
         )
         .unwrap();
     }

@@ -1,13 +1,50 @@
 //! Disaster recovery on real processes (`docs/recovery.md`). `crates/recovery/tests` has the cases of damaged and lying sources.
 
+mod membership;
 mod procedure;
+mod random;
+
+use std::time::{Duration, Instant};
 
 use mesa_client::Connection;
-use mesa_client::api::ReadOptions;
-use mesa_client::api::methods::GetBalance;
+use mesa_client::api::methods::{GetBalance, GetTransaction};
+use mesa_client::api::{Commitment, ReadOptions, TransactionRecord};
 use mesa_types::Slot;
 
+use crate::replacement::schedule_change;
 use crate::support::*;
+
+/// Checks that the predecessor's archive in `output_directory` serves every payment of `network`.
+fn assert_archive_has_payments(network: &PaymentCluster, output_directory: &str) {
+    let path =
+        network.cluster.get_directory().get_path().join(output_directory).join("predecessor/archive.toml");
+    let port = mesa_testnet::PortReservation::reserve_ports(1).unwrap();
+    let address = format!("127.0.0.1:{}", port.base_port);
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("127.0.0.1:8890", &address))
+        .unwrap();
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["archive", "--config"]).arg(path).env("RUST_LOG", "warn");
+    let mut child = mesa_testnet::spawn_child(command).unwrap();
+    let read_balance = async || {
+        Connection::connect(&address)
+            .await?
+            .read(&GetBalance { account: BOB_USD }, ReadOptions::FINALIZED)
+            .await
+    };
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while let Err(error) = network.runtime.block_on(read_balance()) {
+        assert!(child.try_wait().unwrap().is_none() && Instant::now() < deadline, "{error}");
+        std::thread::sleep(Duration::from_millis(25));
+    }
+    let read_record = async |id| {
+        Connection::connect(&address).await?.read(&GetTransaction { id }, ReadOptions::FINALIZED).await
+    };
+    for (id, expected) in &network.payments {
+        let actual = network.runtime.block_on(read_record(*id)).unwrap().value;
+        assert_eq!(actual, Some(TransactionRecord { commitment: Commitment::Finalized, ..expected.clone() }));
+    }
+    child.kill().and_then(|()| child.wait()).unwrap();
+}
 
 /// Returns the number of payments that validator `index` has confirmed, on this chain and its predecessors.
 fn count_payments(network: &PaymentCluster, index: usize) -> usize {
@@ -25,6 +62,61 @@ fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, expected: &str)
         result.as_ref().is_err_and(|message| message.contains(expected)),
         "{result:?}, expected {expected:?}"
     );
+}
+
+#[test]
+fn a_survivor_with_a_snapshot_above_its_log_keeps_its_earlier_records_and_the_later_payments() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.wait_for_blocks(0, 1);
+    network.cluster.kill_validator(0).unwrap();
+    network.confirm_payments(1);
+    // No sidecar's headers reach the survivor's last block.
+    (0..10).for_each(|_| network.wait_for_blocks(1, 180));
+    network.cluster.kill_all().unwrap();
+    // A state sync has installed a snapshot, and has fetched no block yet.
+    copy_directory(&network.get_data_path(1).join("snapshots"), &network.get_data_path(0).join("snapshots"));
+    (1..4).for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    let report = network.accept_losses("next", &network.format_sources([0]), "was certified");
+    assert!(
+        matches!(&report.missing_heights[..], [heights] if heights.contains(&network.get_last_payment_height())),
+        "{report:?}"
+    );
+    network.payments.truncate(PAYMENTS_PER_BATCH);
+    assert_archive_has_payments(&network, "next");
+    let mut successor = network.start_successor("next");
+    successor.confirm_payments(1);
+    assert_eq!(count_payments(&successor, 1), 3 * PAYMENTS_PER_BATCH);
+}
+
+#[test]
+fn a_validator_with_higher_abandoned_blocks_does_not_disturb_the_successor() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_validator(0).unwrap();
+    network.confirm_payments(1);
+    network.wait_for_blocks(1, 300);
+    let abandoned_slot = network.cluster.fetch_status(1).unwrap().confirmed_slot;
+    network.cluster.pause_validator(1).unwrap();
+    [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
+    network.write_successor("next", &network.format_sources([0])).unwrap();
+    [0, 2, 3].into_iter().for_each(|index| drop(network.retire_validator(index, "next").unwrap()));
+    let mut successor = PaymentCluster::resume(network.initialize_successor("next").cluster, Vec::new());
+    // Its process outlives the procedure, and then starts again. Every validator of the successor is needed.
+    network.cluster.resume_validator(1).unwrap();
+    successor.wait_for_blocks(0, 100);
+    network.cluster.restart_validator(1).unwrap();
+    network.cluster.wait_until_status(1, |_| true).unwrap();
+    successor.confirm_payments(0);
+    for index in 0..3 {
+        let status = successor
+            .cluster
+            .wait_until_status(index, |status| status.finalized_slot > abandoned_slot)
+            .unwrap();
+        assert_eq!(status.node.halt_reason, None);
+    }
+    assert_eq!(count_payments(&successor, 0), PAYMENTS_PER_BATCH);
+    network.cluster.kill_validator(1).unwrap();
+    assert_refused(network.retire_validator(1, "next"), "--accept-height");
 }
 
 #[test]

@@ -1,0 +1,209 @@
+//! Sources that are damaged, compacted or incomplete.
+
+use std::path::Path;
+
+use mesa_storage::{BlockLog, HistoryReader, Snapshot, StoreConfig};
+
+use crate::support::*;
+
+/// The bytes of a proposal's record before the proposal, and before its header.
+const PREFIX_BYTES: usize = 49;
+const HEADER_RANGE: std::ops::Range<usize> = 50..171;
+
+/// Passes the log record of `block` to `edit_bytes`.
+fn edit_record(source: &Path, block: &TestBlock, edit_bytes: impl FnOnce(&mut [u8])) {
+    let proposal = block.proposal.encode();
+    edit_file(&find_file(source, ".segment"), |bytes| {
+        let start = bytes.windows(proposal.len()).position(|window| window == proposal).unwrap();
+        edit_bytes(&mut bytes[start - PREFIX_BYTES..start + proposal.len()]);
+    });
+}
+
+fn damage_payload(source: &Path, block: &TestBlock) {
+    edit_record(source, block, |record| *record.last_mut().unwrap() ^= 1);
+}
+
+#[test]
+fn a_destroyed_segment_header_and_first_batch_hide_no_other_block() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 40);
+    let (source, lagging) = (network.write_source(&chain), network.write_source(&chain[..4]));
+    edit_file(&find_file(&source, ".segment"), |bytes| bytes[..1024].fill(0));
+    network.assert_recovers(&[&source], &chain);
+    edit_file(&find_file(&source, ".segment"), |bytes| bytes[..4096].fill(0xA5));
+    network.assert_recovers(&[&source, &lagging], &chain);
+    network.assert_loses(&[&source], &[], "shows that slot 43 was certified");
+}
+
+#[test]
+fn one_changed_byte_outside_a_payload_loses_no_block() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 7);
+    for offset in (0..PREFIX_BYTES + chain[4].proposal.encode_prefix().len()).rev().step_by(3).chain([0]) {
+        let source = network.write_source(&chain);
+        edit_record(&source, &chain[4], |record| record[offset] ^= 0xFF);
+        println!("offset {offset}");
+        network.assert_recovers(&[&source], &chain);
+    }
+}
+
+#[test]
+fn the_history_fills_a_hole_of_the_log_even_after_a_start_has_cut_its_rows() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 60);
+    let source = network.write_source(&chain);
+    drop(network.write_history(&source, &chain[..3]));
+    let manifest_path = find_file(&source, "manifest");
+    let manifest = std::fs::read(&manifest_path).unwrap();
+    drop(network.write_history(&source, &chain[..28]));
+    // The rows above height 3 are not durable, as after a crash.
+    std::fs::write(&manifest_path, manifest).unwrap();
+    for block in &chain[12..16] {
+        edit_record(&source, block, |record| record[..HEADER_RANGE.end].fill(0));
+    }
+    network.assert_recovers(&[&source], &chain);
+    for _ in 0..2 {
+        drop(network.open_store(&source));
+        assert!(std::fs::metadata(find_file(&source, "/rows")).unwrap().len() < 500);
+        network.assert_recovers(&[&source], &chain);
+    }
+}
+
+#[test]
+fn logs_with_alternating_holes_complete_each_other() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 40);
+    let sources = [[4, 24], [14, 34]].map(|indexes| {
+        let source = network.write_source(&chain);
+        indexes.into_iter().for_each(|index| edit_record(&source, &chain[index], |record| record.fill(0)));
+        source
+    });
+    network.assert_recovers(&[&sources[0], &sources[1]], &chain);
+    network.assert_loses(&[&sources[1]], &chain[..14], "shows that slot 43 was certified");
+}
+
+#[test]
+fn a_destroyed_payload_ends_the_chain_unless_a_snapshot_follows_it() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 70);
+    let source = network.write_source(&chain);
+    drop(network.write_history(&source, &chain[..38]));
+    damage_payload(&source, &chain[19]);
+    network.assert_loses(&[&source], &chain[..19], "was certified");
+    let snapshot_path = network.write_snapshot(&source, &chain, 30);
+    assert_eq!(assert_tip(&network.build_options(&[&source]), &chain).missing_heights, [20..=20]);
+
+    // The log has all that the sidecar had, and a quarantine hides nothing.
+    std::fs::remove_file(snapshot_path.with_extension("sidecar")).unwrap();
+    network.open_directory(&source).quarantine_snapshot(30).unwrap();
+    assert_eq!(assert_tip(&network.build_options(&[&source]), &chain).missing_heights, [20..=20]);
+}
+
+#[test]
+fn an_installed_snapshot_is_kept_without_any_later_block() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 90);
+    for block_count in [0, 8] {
+        let source = network.write_source(&chain[..block_count]);
+        network.write_snapshot(&source, &chain, 50);
+        let report = network.assert_loses(&[&source], &chain[..50], "shows that slot 85 was certified");
+        assert_eq!(report.missing_heights, [block_count as u64 + 1..=50]);
+    }
+}
+
+#[test]
+fn a_damaged_or_forged_snapshot_is_not_used() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 70);
+    let source = network.write_source(&chain);
+    for (height, updates_hash) in [(20, false), (30, true)] {
+        let path = network.write_snapshot(&source, &chain, height);
+        let mut snapshot = Snapshot::read(&path).unwrap();
+        snapshot.tables.global.min_fee += 1;
+        if updates_hash {
+            snapshot.header.state_hash = mesa_ledger::compute_state_hash(&snapshot.tables);
+        }
+        snapshot.write(&path).unwrap();
+    }
+    network.assert_recovers(&[&source], &chain);
+}
+
+#[test]
+fn a_history_without_a_log_contributes_the_blocks_that_a_confirmation_covers() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 43);
+    let (source, lagging) = (network.create_path(), network.write_source(&chain[..6]));
+    drop(network.write_history(&source, &chain[..40]));
+    network.assert_recovers(&[&source, &lagging], &chain[..40]);
+    network.assert_loses(&[&source], &chain[..40], "may lack the latest blocks");
+    drop(network.write_history(&source, &chain));
+    network.assert_loses(&[&source, &lagging], &chain[..40], "shows that slot 46 was certified");
+}
+
+#[test]
+fn a_truncated_log_is_used_only_explicitly() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let source = network.write_source(&chain[..10]);
+    let path = find_file(&source, ".segment");
+    drop(network.open_store(&source));
+    let length = std::fs::metadata(&path).unwrap().len();
+    network.append_to_log(&source, &chain[10..]);
+    edit_file(&path, |bytes| bytes.truncate(length as usize));
+    network.assert_loses(&[&source], &chain[..10], "last synced records are unreadable");
+}
+
+#[test]
+fn a_compacted_segment_is_read_without_its_index() {
+    let network = Network::new(4);
+    let (chain, source) = (network.extend_chain(&[], 70), network.create_path());
+    network.append_to_log(&source, &chain[..30]).start_segment().unwrap();
+    network.append_to_log(&source, &chain[30..]);
+    network.write_snapshot(&source, &chain, 35);
+    let segment_path = find_file(&source, ".segment");
+    let store = network.write_history(&source, &chain[..38]);
+    while segment_path.exists() {
+        store.flush().unwrap();
+    }
+    drop(store);
+    ["snapshots", "history"].iter().for_each(|name| std::fs::remove_dir_all(source.join(name)).unwrap());
+    network.assert_recovers(&[&source], &chain);
+    edit_file(&find_file(&source, ".compacted"), |bytes| bytes[..100].fill(0));
+    network.assert_recovers(&[&source], &chain);
+}
+
+#[test]
+fn the_archive_has_the_receipts_of_logged_blocks_that_a_snapshot_has_skipped() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 90);
+    let (source, lagging) = (network.write_source(&chain), network.write_source(&chain[..12]));
+    damage_payload(&source, &chain[9]);
+    drop(network.write_history(&lagging, &chain[..7]));
+    edit_file(&find_file(&lagging, "/data"), |bytes| {
+        *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1
+    });
+    network.write_snapshot(&source, &chain, 50);
+    let options = network.build_options(&[&lagging, &source]);
+    assert_eq!(assert_tip(&options, &chain).missing_heights, []);
+    let directory = network.open_directory(&options.output_directory.join("predecessor/data"));
+    let log = BlockLog::open(&directory, 50).unwrap().0.get_reader();
+    let history = HistoryReader::open(&directory, log, &StoreConfig::default()).unwrap();
+    for (height, expected) in (1..).zip(&chain[..50]) {
+        let actual = history.find_block_without_receipts(height).unwrap().unwrap();
+        assert_eq!((&actual.block, actual.result), (&expected.proposal.block, expected.executed.result));
+    }
+}
+
+#[test]
+fn a_directory_of_another_chain_or_kind_is_refused() {
+    let (network, other) = (Network::new(4), Network::new(4));
+    let source = other.write_source(&other.extend_chain(&[], 3));
+    assert_refused(
+        run_recovery(&network.build_options(&[&source])),
+        &format!("belongs to chain {}", other.chain_id),
+    );
+    assert_refused(
+        run_recovery(&network.build_options(&[&network.directory.get_validator_path(0)])),
+        "not a data directory",
+    );
+}

@@ -1,0 +1,199 @@
+//! No two chains can both collect the statements that they need to start.
+
+use std::path::{Path, PathBuf};
+
+use mesa_recovery::{Membership, RecoveryOptions, RetirementOptions, RetirementReport, retire_predecessor};
+use mesa_testnet::NetworkDirectory;
+use mesa_types::{Genesis, Hash, ValidatorId};
+use mesa_validator::{Config, initialize_data_directory};
+
+use crate::support::*;
+
+/// Five validators whose disks are lost, and a source.
+struct Disaster {
+    network: Network,
+    chain: Vec<TestBlock>,
+    source: PathBuf,
+}
+
+fn list_ids(ids: &[u16]) -> Vec<ValidatorId> {
+    ids.iter().copied().map(ValidatorId).collect()
+}
+
+impl Disaster {
+    fn new() -> Self {
+        let network = Network::new(5);
+        let chain = network.extend_chain(&[], 10);
+        Self { source: network.write_source(&chain), network, chain }
+    }
+
+    fn write_successor(
+        &self,
+        dropped: &[u16],
+        edit_options: impl FnOnce(&mut RecoveryOptions),
+    ) -> anyhow::Result<PathBuf> {
+        let membership = Membership { dropped: list_ids(dropped), ..Membership::default() };
+        let mut options = RecoveryOptions { membership, ..self.network.build_options(&[&self.source]) };
+        edit_options(&mut options);
+        run_recovery(&options).map(|_| options.output_directory)
+    }
+
+    fn load_config(&self, index: usize) -> Config {
+        Config::load(&self.network.directory.get_config_path(index)).unwrap()
+    }
+
+    fn retire_validator(&self, index: usize, successor: &Path) -> anyhow::Result<RetirementReport> {
+        retire_predecessor(&self.load_config(index), &build_options(successor), &|_| ())
+    }
+}
+
+fn build_options(successor: &Path) -> RetirementOptions {
+    RetirementOptions { successor_directory: successor.to_owned(), ..RetirementOptions::default() }
+}
+
+fn load_successor_config(successor: &Path, id: usize) -> Config {
+    Config::load(&NetworkDirectory::new(successor).get_config_path(id)).unwrap()
+}
+
+fn initialize_validator(successor: &Path, id: usize) -> anyhow::Result<()> {
+    initialize_data_directory(&load_successor_config(successor, id))
+}
+
+#[test]
+fn two_partitions_cannot_both_start_a_successor() {
+    let disaster = Disaster::new();
+    assert_refused(disaster.write_successor(&[0, 1, 2], |_| ()), "leaves 2000 of the 5000 stake");
+    assert_refused(disaster.write_successor(&[5], |_| ()), "validator id is 5, expected 0 to 4");
+    let [left, right] = [[3, 4], [0, 1]].map(|dropped| disaster.write_successor(&dropped, |_| ()).unwrap());
+    let reports = [(0, &left), (1, &left), (3, &right), (4, &right)]
+        .map(|(index, path)| disaster.retire_validator(index, path).unwrap());
+    assert_refused(initialize_validator(&left, 0), "stake 2000 has retired");
+    let statement_path = disaster.retire_validator(2, &left).unwrap().statement_file.unwrap();
+    assert_refused(disaster.retire_validator(2, &right), "--supersede");
+    // Neither a statement for another successor nor one of another key counts.
+    for path in [&statement_path, reports[3].statement_file.as_ref().unwrap()] {
+        std::fs::copy(path, right.join("retirements").join(statement_path.file_name().unwrap())).unwrap();
+        assert_refused(initialize_validator(&right, 1), "stake 2000 has retired");
+    }
+    initialize_validator(&left, 0).unwrap();
+    disaster.retire_validator(0, &left).unwrap();
+
+    // The losers can follow the winner, and then never start their own successor.
+    assert_eq!(disaster.retire_validator(3, &left).unwrap().statement_file, None);
+    assert_refused(disaster.retire_validator(3, &right), "has retired chain");
+}
+
+#[test]
+fn a_successor_that_supersedes_failed_attempts_ends_them() {
+    let disaster = Disaster::new();
+    let [left, right] = [[3, 4], [0, 1]].map(|dropped| disaster.write_successor(&dropped, |_| ()).unwrap());
+    for (index, path) in [(0, &left), (1, &left), (3, &right), (4, &right)] {
+        disaster.retire_validator(index, path).unwrap();
+    }
+    let supersede = |paths: &[&PathBuf]| {
+        let files = paths.iter().map(|path| path.join("genesis.json")).collect();
+        disaster.write_successor(&[2], |options| options.superseded_genesis_files = files).unwrap()
+    };
+    let partial = supersede(&[&left]);
+    disaster.retire_validator(0, &partial).unwrap();
+    assert_refused(disaster.retire_validator(3, &partial), "--supersede");
+    let last = supersede(&[&partial, &right]);
+    for index in [0, 1, 3] {
+        disaster.retire_validator(index, &last).unwrap();
+    }
+    assert_refused(initialize_validator(&last, 0), "stake 3000 has retired");
+    disaster.retire_validator(4, &last).unwrap();
+    initialize_validator(&last, 0).unwrap();
+
+    // The missing validator returns and completes the statements of an attempt, which the others no longer join.
+    disaster.retire_validator(2, &left).unwrap();
+    for id in [0, 1] {
+        assert_refused(initialize_validator(&left, id), "this key has retired chain");
+    }
+}
+
+#[test]
+fn a_key_that_has_started_an_attempt_retires_it_through_that_configuration() {
+    let disaster = Disaster::new();
+    let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    initialize_validator(&first, 0).unwrap();
+    let config = load_successor_config(&first, 0);
+    let options = RecoveryOptions {
+        genesis_file: config.genesis_file.clone(),
+        ..disaster.network.build_options(&[&config.data_directory])
+    };
+    assert_refused(run_recovery(&RecoveryOptions { accepted_height: Some(0), ..options }), "--supersede");
+    let second = disaster
+        .write_successor(&[3, 4], |options| {
+            options.superseded_genesis_files.push(config.genesis_file.clone())
+        })
+        .unwrap();
+    assert_refused(disaster.retire_validator(0, &second), "on which this key last ran");
+    retire_predecessor(&config, &build_options(&second), &|_| ()).unwrap();
+}
+
+#[test]
+fn destroyed_keys_count_as_retired_only_if_each_operator_confirms_them() {
+    let (disaster, destroyed) = (Disaster::new(), list_ids(&[1, 2, 3, 4]));
+    let successor =
+        disaster.write_successor(&[], |options| options.membership.destroyed = destroyed.clone()).unwrap();
+    assert_refused(disaster.retire_validator(0, &successor), "--destroyed 1,2,3,4");
+    let [genesis_file, genesis_snapshot_file, peers_file] =
+        ["genesis.json", "genesis.snapshot", "peers.json"].map(|name| successor.join(name));
+    let config = Config { genesis_file, genesis_snapshot_file, peers_file, ..disaster.load_config(0) };
+    assert_refused(initialize_data_directory(&config), "mesa recover retire");
+    let options = RetirementOptions { destroyed, ..build_options(&successor) };
+    retire_predecessor(&disaster.load_config(0), &options, &|_| ()).unwrap();
+    initialize_validator(&successor, 0).unwrap();
+}
+
+#[test]
+fn a_validator_retires_only_explicitly_for_a_successor_that_lacks_its_blocks() {
+    let disaster @ Disaster { network, chain, .. } = &Disaster::new();
+    let successor = disaster.write_successor(&[], |_| ()).unwrap();
+    let disks = [
+        (network.extend_chain(chain, 1), "slot 14 was certified"),
+        (network.extend_chain(&chain[..3], 4), "on another fork"),
+    ];
+    for (index, (blocks, expected)) in disks.iter().enumerate() {
+        let config = disaster.load_config(index);
+        network.append_to_log(&config.data_directory, blocks);
+        assert_refused(disaster.retire_validator(index, &successor), expected);
+        assert!(!config.key_file.with_added_extension("retirements").exists());
+        let options = RetirementOptions { accepted_height: Some(10), ..build_options(&successor) };
+        retire_predecessor(&config, &options, &|_| ()).unwrap();
+    }
+    let _running = network.open_directory(&disaster.load_config(2).data_directory);
+    assert_refused(disaster.retire_validator(2, &successor), "stop the validator first");
+}
+
+#[test]
+fn nobody_retires_for_an_altered_genesis() {
+    let edits: [fn(&mut Genesis); 5] = [
+        |genesis| genesis.state_hash = Hash::ZERO,
+        |genesis| genesis.validators[0].stake += 1,
+        |genesis| genesis.slot_duration_ms += 1,
+        |genesis| genesis.predecessor.as_mut().unwrap().retirement_quorums[0].required_stake -= 1,
+        |genesis| genesis.predecessor.as_mut().unwrap().retirement_quorums[0].members[0].stake *= 9,
+    ];
+    let disaster = Disaster::new();
+    for edit_genesis in edits {
+        let directory = NetworkDirectory::new(disaster.write_successor(&[], |_| ()).unwrap());
+        let mut genesis = directory.read_genesis().unwrap();
+        edit_genesis(&mut genesis);
+        std::fs::write(directory.get_genesis_path(), serde_json::to_vec(&genesis).unwrap()).unwrap();
+        assert_refused(disaster.retire_validator(0, directory.get_path()), "does not follow from");
+    }
+}
+
+#[test]
+fn a_damaged_record_permits_nothing() {
+    let disaster = Disaster::new();
+    let successor = disaster.write_successor(&[], |_| ()).unwrap();
+    disaster.retire_validator(0, &successor).unwrap();
+    let config = disaster.load_config(0);
+    edit_file(&config.key_file.with_added_extension("retirements"), Vec::clear);
+    assert_refused(initialize_data_directory(&config), "key.json.retirements");
+    assert_refused(disaster.retire_validator(0, &successor), "key.json.retirements");
+}
