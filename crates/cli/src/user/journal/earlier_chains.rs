@@ -1,7 +1,7 @@
 //! The journals of chains that a disaster recovery has ended. Their recorded endings do not count, because the recovery
 //! may have lost those blocks. Each is proven again against the last block that the successor has inherited.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use mesa_client::{Client, Resolution};
 use mesa_types::{ChainId, Instruction, Transaction, WalletId};
 
@@ -117,12 +117,17 @@ impl StateDirectory {
                 let results =
                     journal.resolve_on_archive(client, |attempt| has_instruction(&attempt.transaction.bytes));
                 let results = results.await.with_context(|| refusal.clone())?;
-                for (attempt, resolution) in &results {
-                    ensure!(
-                        !matches!(Some(resolution).into(), Ending::Applied { .. }),
+                let applied = results
+                    .iter()
+                    .filter(|(_, resolution)| matches!(Some(resolution).into(), Ending::Applied { .. }));
+                let inherited = (journal.contents.attempts.iter()).filter(|attempt| {
+                    attempt.earlier_chain_id.is_some() && has_instruction(&attempt.transaction.bytes)
+                });
+                if let Some(attempt) = applied.map(|(attempt, _)| *attempt).chain(inherited).next() {
+                    bail!(
                         "{refusal}; a proof shows that transaction {} applied on chain {}",
                         attempt.transaction.id,
-                        directory.chain_id
+                        attempt.earlier_chain_id.unwrap_or(directory.chain_id)
                     );
                 }
                 if let ([(attempt, _)], None) = (&results[..], &journal.contents.payout_id) {
