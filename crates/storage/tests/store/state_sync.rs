@@ -57,7 +57,7 @@ fn a_complete_backfill_is_durable_before_a_later_block_is_finalized() {
 #[test]
 fn checkpoints_are_restored_from_the_history_and_outlast_it() {
     const HEIGHT: u64 = 2 * SHARED_CHECKPOINT_INTERVAL + 10;
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(1, 1).with_idle_blocks(HEIGHT + 9));
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(10, 6).with_idle_blocks(HEIGHT + 9));
     let get_hash = |height| Some(model.get_block(height).result.compute_hash());
     let expected =
         [None, get_hash(SHARED_CHECKPOINT_INTERVAL), get_hash(2 * SHARED_CHECKPOINT_INTERVAL), None];
@@ -95,7 +95,7 @@ fn checkpoints_are_restored_from_the_history_and_outlast_it() {
 #[test]
 fn a_finalized_block_becomes_a_checkpoint() {
     let (path, model) =
-        (tempfile::tempdir().unwrap(), ChainModel::new(1, 1).with_idle_blocks(CHECKPOINT_INTERVAL + 20));
+        (tempfile::tempdir().unwrap(), ChainModel::new(10, 6).with_idle_blocks(CHECKPOINT_INTERVAL + 20));
     let mut node = Node::start_with(
         path.path(),
         &model,
