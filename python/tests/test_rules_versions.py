@@ -11,6 +11,7 @@ from test_cluster import ALICE_USD, BOB_USD, require_applied
 
 from mesa_client import Client, SigningKey, Wallet, instructions, models
 from mesa_client.instructions import Quote
+from mesa_client.transactions import TransactionBody
 
 MARKET = 0
 
@@ -96,6 +97,10 @@ async def test_a_trade_key_is_revoked_before_and_after_version_5(
         await open_trader(client, wallet)
     grant = instructions.grant_trade_key(SigningKey.generate().public_key)
     assert get_refusal_name(await alice.execute_instruction(grant)) == "malformed"
+    # Every block would reject it with `wrong_nonce`, which costs no fee.
+    body = TransactionBody(alice.id, models.FIRST_TRADE_NONCE, 2**40, 1, ALICE_USD, instructions.noop())
+    transaction = body.attach_authorizations(cluster.chain_id, [cluster.read_key("alice")])
+    assert get_refusal_name((await client.submit_transactions([transaction]))[0]) == "malformed"
     assert require_applied(await alice.revoke_trade_key()).nonce == 1
     await activate_version(5, cluster, alice)
     assert require_applied(await bob.revoke_trade_key()).nonce == models.FIRST_TRADE_NONCE

@@ -302,7 +302,7 @@ impl WalletTable {
     ) -> Validity {
         let Transaction { body, authorizations, .. } = transaction;
         if body.envelope.expiry_slot < slot
-            || body.get_min_rules_version() > rules_version
+            || body.get_min_execution_version() > rules_version
             || body.envelope.fee < body.compute_required_fee(rules_version, self.min_fee)
         {
             return Validity::Rejected;

@@ -127,6 +127,14 @@ impl TransactionBody {
         is_trade_nonce(self.envelope.nonce) && rules_version >= TRADE_NONCE_RULES_VERSION
     }
 
+    /// Returns the lowest rules version that can execute the transaction. Before version 5, a trade nonce is
+    /// well-formed, but no wallet has reached it.
+    #[inline]
+    pub fn get_min_execution_version(&self) -> u8 {
+        let nonce_version = if is_trade_nonce(self.envelope.nonce) { TRADE_NONCE_RULES_VERSION } else { 0 };
+        self.get_min_rules_version().max(nonce_version)
+    }
+
     /// Whether the sender may sign with its `key`.
     #[inline]
     pub fn permits_main_key(&self, rules_version: u8, is_granted: impl FnOnce() -> bool) -> bool {

@@ -230,7 +230,7 @@ fn check_against_state(
     if envelope.expiry_slot < current_slot {
         return Err(Refusal::Expired { expiry_slot: envelope.expiry_slot, current_slot });
     }
-    let min_version = transaction.body.get_min_rules_version();
+    let min_version = transaction.body.get_min_execution_version();
     if rules_version < min_version {
         let reason = format!(
             "the transaction needs rules version {min_version}, but the network runs {rules_version}"

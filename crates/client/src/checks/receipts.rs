@@ -130,8 +130,8 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         Instruction::Noop
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
-| Instruction::GrantTradeKey { .. }
-| Instruction::RevokeTradeKey { .. }
+        | Instruction::GrantTradeKey { .. }
+        | Instruction::RevokeTradeKey { .. }
         | Instruction::SetGuardians { .. }
         | Instruction::ScheduleCancel { .. } => events.is_empty(),
         Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),

@@ -22,9 +22,7 @@ pub fn add_salt(body: &mut TransactionBody) {
 /// Adds a salt and `reserved_nonce_count`. `prefers_fields` is [`crate::ClientOptions::uses_transaction_version_3`].
 pub(super) fn add_client_fields(body: &mut TransactionBody, reserved_nonce_count: u16, prefers_fields: bool) {
     let salt = rand::random_range(FIRST_SALT..=u32::MAX);
-    let needs_version_5 =
-        body.envelope.get_sequence().is_trade || body.get_min_rules_version() >= TRADE_NONCE_RULES_VERSION;
-    if prefers_fields || needs_version_5 {
+    if prefers_fields || body.get_min_execution_version() >= TRADE_NONCE_RULES_VERSION {
         body.client_fields = Some(ClientFields { salt, reserved_nonce_count });
         return;
     }

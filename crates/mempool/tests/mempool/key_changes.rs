@@ -121,3 +121,12 @@ fn trade_key_cannot_reserve_the_capacity_or_the_funds_that_a_revocation_needs() 
         }
     }
 }
+
+#[test]
+fn leaders_pack_no_trade_nonce_before_version_5() {
+    let mut network = Network::new(4, TRADE_NONCE_RULES_VERSION - 1);
+    network.submit_transaction(0, sign_as_owner(FIRST_TRADE_NONCE, Instruction::Noop)).unwrap();
+    network.run_slots(12);
+    assert_eq!(network.ledger.codes, []);
+    assert_eq!(network.get_occupancy(0), 0);
+}
