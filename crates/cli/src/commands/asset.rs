@@ -151,7 +151,7 @@ impl FreezeArguments {
                 if sender.is_supported(&instruction).await? {
                     return sender.execute_instruction(instruction, output).await;
                 }
-                // Before rules version 5, each deposit takes a transaction of its own.
+                eprintln!("Before rules version 5, the account and each deposit take separate transactions");
                 (
                     list_markets(ReadOptions::CONFIRMED).await?,
                     Instruction::FreezeAccount { asset, account, is_frozen },

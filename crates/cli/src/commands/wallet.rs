@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use mesa_api::methods::GetWallet;
 use mesa_api::{EventInfo, ReadOptions, WalletAddress, WalletInfo, WalletName};
@@ -284,10 +284,37 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let mut sender = signer.open_sender(&network).await?;
                 let Revocation { instruction, trade_signer } = sender.wallet.prepare_revocation().await?;
                 sender.wallet = trade_signer.unwrap_or(sender.wallet);
-                sender.execute_instruction(instruction, output).await
+                if sender.draft.is_some() {
+                    return sender.execute_instruction(instruction, output).await;
+                }
+                print_key_change(&sender, sender.submit_instruction(instruction).await?, output).await
             }
         }
     })
+}
+
+/// Prints `report`. If a trade key may have prevented the change before rules version 5, the error names the remedies.
+async fn print_key_change(
+    sender: &Sender,
+    report: ExecutionReport,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
+    let (client, is_applied) = (sender.get_client(), report.get_applied().is_some());
+    let result = report.print_outcome(client, &sender.catalog, &sender.state, output).await;
+    if !is_applied
+        && let Err(error) = &result
+        && let Ok(info) =
+            client.read(&GetWallet { wallet: sender.wallet.get_id() }, ReadOptions::CONFIRMED).await
+        && let Some(key) = info.value.trade_key
+        && let Ok(false) = sender.is_supported(&Instruction::RevokeTradeKey { key }).await
+    {
+        bail!(
+            "{error:#}; trade key {key} is still valid, and before rules version 5 it can consume this command's nonce \
+             or fee funds. Stop its program and repeat the command. If you cannot stop it, have the guardians run \
+             `mesa wallet recover`, or repeat the command once the validators have run `mesa admin approve-rules 5`"
+        );
+    }
+    result
 }
 
 /// Executes `key_change`. If that is superseded while a trade key shares the wallet nonces, this revokes the key and
@@ -296,15 +323,12 @@ async fn change_key(mut sender: Sender, key_change: Instruction, output: OutputF
     if sender.draft.is_some() {
         return sender.execute_instruction(key_change, output).await;
     }
-    let print_report = async |sender: &Sender, report: ExecutionReport| {
-        report.print_outcome(sender.get_client(), &sender.catalog, &sender.state, output).await
-    };
     let report = sender.submit_instruction(key_change.clone()).await?;
     // If the read fails, the report is still true and must end its journal.
     let revocation =
         if report.is_superseded() { sender.wallet.prepare_revocation().await.ok() } else { None };
     let Some(Revocation { instruction, trade_signer: Some(trade_signer) }) = revocation else {
-        return print_report(&sender, report).await;
+        return print_key_change(&sender, report, output).await;
     };
     eprintln!("The key change was superseded; revoking the trade key first");
     report.discard_outcome(&sender.state);
@@ -312,7 +336,7 @@ async fn change_key(mut sender: Sender, key_change: Instruction, output: OutputF
     let incomplete = "the new key is not set, and the trade key may be revoked";
     let report = sender.submit_instruction(instruction).await.context(incomplete)?;
     let Some((id, slot)) = report.get_applied().map(|record| (record.receipt.id, record.slot)) else {
-        return print_report(&sender, report).await.context(incomplete);
+        return print_key_change(&sender, report, output).await.context(incomplete);
     };
     report.discard_outcome(&sender.state);
     sender.wallet = owner;
@@ -320,7 +344,7 @@ async fn change_key(mut sender: Sender, key_change: Instruction, output: OutputF
         sender.wallet.refresh_nonce(ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
         let mut report = sender.submit_instruction(key_change).await?;
         report.set_revocation(id);
-        print_report(&sender, report).await
+        print_key_change(&sender, report, output).await
     };
     repeat_change
         .await

@@ -7,8 +7,8 @@ use crate::shell::Shell;
 
 const FREEZE: &str = "asset freeze bob --asset CHF --key operator";
 
-/// A freeze takes several transactions there.
-fn start_version_4() -> Shell {
+/// Starts a network that has neither `freeze_wallet` nor trade nonces.
+pub fn start_version_4() -> Shell {
     let mut network = mesa_testnet::TestNetwork::new_local(1);
     (network.parameters.rules_version, network.parameters.slot_duration_ms) = (Some(4), Some(4));
     Shell::start_network(network)

@@ -15,6 +15,7 @@ use mesa_types::*;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
+use crate::freezes::start_version_4;
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
@@ -177,6 +178,24 @@ fn set_trade_key(shell: &Shell) -> Command {
     shell.run_text("keygen new.json");
     shell.run_text("wallet set-trade-key --key alice --new-key trading.json --shared-nonces");
     shell.build_command("wallet skip-nonce --key trading.json --state-dir other --commitment confirmed")
+}
+
+#[test]
+fn superseded_key_change_names_the_remedies_before_version_5() {
+    static TRADE_COMMAND: Mutex<Option<Command>> = Mutex::new(None);
+    let shell = start_version_4();
+    *TRADE_COMMAND.lock().unwrap() = Some(set_trade_key(&shell));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy
+        .alter_values("getWallet", |_| _ = TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap());
+    for command in ["revoke-trade-key", "rotate-key --new-key new.json"] {
+        shell.assert_failure(
+            &format!("wallet {command} --key alice --rpc {}", proxy.address),
+            "approve-rules 5",
+        );
+    }
+    shell.run_text("wallet revoke-trade-key --key alice");
+    assert!(shell.run_json("wallet show alice")["tradeKey"].is_null());
 }
 
 #[test]
