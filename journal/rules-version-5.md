@@ -65,3 +65,9 @@ The last row is 15 runs of the mempool tests' `Network` with 1,000 transactions 
 
 - **A stolen key of a wallet that requires approval consumes nonces**, of either sequence, if a faulty leader packs it. Only a rejection would keep the nonce. Leaders would have to track every policy, and `set_guardians` would become a barrier in the makers' order, which is part of the lanes' wire format. No other record changes, and the guardians recover the wallet with their own nonces.
 - **Replays raise a lane's limit**, and **many wallets fill half of the hold table**: see [bug-unpaid-work.md](bug-unpaid-work.md). Each now has a passing test of its bound.
+
+## Found by the second reader
+
+- **A trade nonce before version 5 took free block space.** Admission and the packer gave it the trade sequence under every version, while execution rejected it with `wrong_nonce`. One `noop` was in 245 of the next 300 blocks. Both now refuse it.
+- **An ended chain cannot prove that a wallet's first revocation did not run**, because nothing can consume its nonce any more. An absence proof needs a table that is ordered by wallet, or a mark in the wallet record. Test: `test_known_issue_an_unsent_first_revocation_resolves_after_a_recovery`.
+- **A payout reads its wallet's trades**, because their fees are in the fee account's history. Beside a key that had sent 6,500 requotes per second for 25 s, two rows took 5 s in EUR and 21 s in USD (development build, four shared cores). A transfer took 0.4 s, and every requote applied.

@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, reserve_ports
 from msgspec.structs import replace
 from test_cluster import ALICE_USD, BOB_USD, require_applied
+from test_successors import run_node, write_successor
 
 from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, models
 from mesa_client.drafts import Draft
@@ -85,6 +86,21 @@ async def test_superseded_key_change_follows_a_revocation(
     assert attempts == [(1, True), (FIRST_TRADE_NONCE, False), (11, True)]
     info = (await client.get_wallet(alice.id)).value
     assert key in (info.key, info.trade_key)
+
+
+@pytest.mark.parametrize("has_granted_key", [False, True])
+async def test_key_change_stays_superseded_without_a_shared_trade_key(
+    cluster: Cluster, client: Client, alice: Wallet, has_granted_key: bool
+) -> None:
+    other_process, key = (
+        await Wallet.open(client, cluster.read_key("alice")),
+        SigningKey.generate().public_key,
+    )
+    instruction = instructions.grant_trade_key(key) if has_granted_key else instructions.noop()
+    require_applied(await other_process.execute_instruction(instruction))
+    rotation = instructions.rotate_key(SigningKey.generate().public_key)
+    assert await alice.execute_instruction(rotation) == models.Superseded()
+    assert (await client.get_wallet(alice.id)).value.is_trade_key_granted == has_granted_key
 
 
 @pytest.mark.parametrize("error", [None, OutcomeUnknownError([], "id", "pending")])
@@ -168,3 +184,24 @@ async def test_payments_have_client_fields_only_on_request(cluster: Cluster, ali
         assert require_applied(await wallet.execute_instruction(payment)).transaction[0] == 4
         draft = Draft.decode_json(cluster.chain_id, (await wallet.prepare_draft(payment)).encode_json())
         assert draft.has_instruction(payment) and draft.body.has_client_fields and draft.body.sponsor == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidProofError, reason="no proof shows that a trade sequence is absent"
+)
+async def test_known_issue_an_unsent_first_revocation_resolves_after_a_recovery(
+    cluster: Cluster, alice: Wallet
+) -> None:
+    await open_trader(alice, instructions.set_trade_key)
+    signer, instruction = await alice.prepare_revocation()
+    [revocation] = await signer.sign_instructions([instruction])
+    with reserve_ports() as archive_port:
+        write_successor(cluster, archive_port)
+        address, archive = cluster.addresses[0], f"http://127.0.0.1:{archive_port}"
+        async with (
+            run_node("validator", cluster.directory / "next/validator-0/config.toml", address),
+            run_node("archive", cluster.directory / "next/predecessor/archive.toml", archive),
+            await Client.connect(address, ClientOptions(retry_timeout=60, old_archives=[archive])) as client,
+        ):
+            wallet = await Wallet.open(client, cluster.read_key("alice"))
+            assert not (await wallet.resolve_transaction(revocation)).is_applied

@@ -31,7 +31,7 @@ pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report
 /// Whether `error` says that `body` has a defect, which no state of the workload explains.
 pub fn is_defect_error(observations: &Observations, body: &TransactionBody, error: &RpcError) -> bool {
     match error.get_name() {
-        // The validator may lag behind a grant or a revocation.
+        // The validator may lag behind a grant or a revocation. The writer resubmits, so a lasting refusal fails `recovery`.
         ErrorCode::UnauthorizedKey if body.envelope.get_sequence().is_trade => false,
         ErrorCode::UnauthorizedKey | ErrorCode::ApprovalRequired => {
             body.iter_signers().all(|signer| signer != observations.header.wallets[GUARDED_WALLET_INDEX].id)

@@ -1,12 +1,20 @@
 //! Frozen accounts and seats.
 
-use mesa_differential::{get_account, make_assets_freezable};
-use mesa_types::Code::{Applied, Frozen, NotAuthorized, SeatSuspended};
-use mesa_types::{
-    AssetId, Event, Funding, Instruction, MarketId, SelfTrade, Side, Slot, TimeInForce, WalletId,
-};
+use std::collections::HashSet;
 
+use mesa_differential::{get_account, get_key, make_assets_freezable};
+use mesa_types::Code::{Applied, Frozen, InvalidKey, NotAuthorized, SeatSuspended, UnauthorizedKey};
+use mesa_types::{
+    AssetId, Event, FIRST_TRADE_NONCE, Funding, Instruction, MarketId, SelfTrade, Side, Slot, TimeInForce,
+    WalletId,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use crate::guardians::build_guardians;
 use crate::support::*;
+use crate::trade_keys::{TRADER, build_grant, build_revocation, execute_bodies};
 
 #[test]
 fn a_frozen_account_neither_sends_nor_receives_and_its_holds_can_only_be_voided() {
@@ -179,4 +187,59 @@ fn a_frozen_seat_keeps_its_stale_orders_until_a_block_receipt_has_room() {
     let executed = assert_codes(pair, [(2, build_purchase(6), Applied)]);
     assert!(describe_order_events(&executed, 0).iter().all(|event| event.starts_with("expired")));
     assert_eq!(pair.chain.tables.markets[6].seats[1].order_count, 0);
+}
+
+/// The auditor executes each block serially, and the pair compares the results.
+#[test]
+fn parallel_execution_agrees_on_any_order_of_freezes_key_changes_and_trades() {
+    let pair = &mut start_with_three_markets([4_096, 2, 3]);
+    assert_eq!(execute_signed(pair, &[2], None, build_guardians(&[3], 1, false)), Applied);
+    assert_codes(pair, [(1, build_grant(TRADER), Applied), (2, build_grant(TRADER), Applied)]);
+    let (market, client_order_id) = (MarketId(3), 1);
+    let deposit = Instruction::Deposit { market: MarketId(1), account: get_account(1, 2), amount: 1 };
+    let new_market = Instruction::CreateMarket {
+        base_asset: AssetId(1),
+        quote_asset: AssetId(0),
+        tick_size: 1,
+        lot_size: 1,
+    };
+    // Each has the sender, the index of its key, and whether it takes a trade nonce.
+    let mut cases = vec![
+        (0, 0, false, build_wallet_freeze(true)),
+        (0, 0, false, build_wallet_freeze(true)),
+        (0, 0, false, build_wallet_freeze(false)),
+        (0, 0, false, new_market),
+        (1, 1, false, deposit),
+        (1, 1, false, Instruction::Deposit { market: MarketId(4), account: get_account(1, 0), amount: 1 }),
+        (1, 1, false, build_revocation(TRADER)),
+        (1, TRADER, true, build_purchase(3)),
+        (1, TRADER, true, Instruction::CancelOrder { market, client_order_id }),
+        (1, TRADER, true, Instruction::ScheduleCancel { market, cancel_at_slot: Slot(0) }),
+        (2, TRADER, true, build_purchase(0)),
+        (2, TRADER, true, build_purchase(2)),
+        (3, 3, false, Instruction::RecoverWallet { wallet: WalletId(2), key: get_key(2) }),
+        (4, 4, false, build_grant(TRADER)),
+        (4, TRADER, true, Instruction::Noop),
+        (5, 5, true, build_revocation(TRADER)),
+        (6, 6, false, Instruction::SetTradeKey { key: get_key(TRADER) }),
+        (6, 6, true, build_revocation(TRADER)),
+        (7, 7, false, build_transfer(7, 9, 1)),
+    ];
+    let (parent, mut random, mut codes) = (pair.chain.clone(), StdRng::seed_from_u64(0), HashSet::new());
+    for _ in 0..200 {
+        cases.shuffle(&mut random);
+        let mut nonces =
+            Vec::from_iter(parent.tables.wallets.iter().map(|wallet| [wallet.nonce, FIRST_TRADE_NONCE]));
+        let bodies =
+            Vec::from_iter(cases.iter().cloned().map(|(sender, key_index, is_trade, instruction)| {
+                let nonce = &mut nonces[sender as usize][usize::from(is_trade)];
+                *nonce += 1;
+                (key_index, parent.build_body(sender, *nonce - 1, instruction))
+            }));
+        codes.extend(execute_bodies(pair, &bodies));
+        assert!(pair.report.is_parallel);
+        pair.roll_back_to(parent.clone());
+    }
+    let expected = HashSet::from([Applied, Frozen, InvalidKey, SeatSuspended, UnauthorizedKey]);
+    assert!(codes.is_superset(&expected), "{codes:?}");
 }

@@ -13,18 +13,18 @@ use crate::support::*;
 
 /// The indexes of the key and the trade key of wallet 1.
 const OWNER: usize = 1;
-const TRADER: usize = 8;
+pub const TRADER: usize = 8;
 const NOOP: Instruction = Instruction::Noop;
 
-fn build_grant(key_index: usize) -> Instruction {
+pub fn build_grant(key_index: usize) -> Instruction {
     Instruction::GrantTradeKey { key: get_key(key_index) }
 }
 
-fn build_revocation(key_index: usize) -> Instruction {
+pub fn build_revocation(key_index: usize) -> Instruction {
     Instruction::RevokeTradeKey { key: get_key(key_index) }
 }
 
-fn execute_bodies(pair: &mut ExecutorPair, bodies: &[(usize, TransactionBody)]) -> Vec<Code> {
+pub fn execute_bodies(pair: &mut ExecutorPair, bodies: &[(usize, TransactionBody)]) -> Vec<Code> {
     let entries = bodies
         .iter()
         .map(|(key_index, body)| Signing::Simulated.sign_transaction(body, |_| get_key(*key_index)));
