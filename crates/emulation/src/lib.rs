@@ -7,4 +7,4 @@ mod tcp;
 
 pub use pauses::PauseModel;
 pub use sites::{SiteMap, spread_indexes};
-pub use tcp::{PacketLoss, TcpLink, parse_loss_percent};
+pub use tcp::{CongestionControl, PacketLoss, TcpLink, parse_loss_percent};

@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
+use crate::{CongestionControl, PacketLoss};
+
 const SITES_VERSION: u32 = 1;
 const MAX_FILE_BYTES: usize = 1 << 20;
 const DEFAULT_MTU: usize = 1_500;
@@ -23,6 +25,7 @@ pub struct SiteMap {
     names: Vec<String>,
     round_trips: Vec<Vec<Duration>>,
     mtu: usize,
+    congestion_control: CongestionControl,
 }
 
 #[derive(Deserialize)]
@@ -32,6 +35,8 @@ struct SitesFile {
     sites: Vec<String>,
     round_trip_ms: Vec<Vec<f64>>,
     mtu: Option<usize>,
+    #[serde(default)]
+    congestion_control: CongestionControl,
 }
 
 impl SiteMap {
@@ -51,7 +56,7 @@ impl SiteMap {
 
     /// Like [`Self::read_file`], for the file's content.
     pub fn parse_text(text: &str, validator_count: usize) -> anyhow::Result<Self> {
-        let SitesFile { sites_version, sites: names, round_trip_ms: rows, mtu } =
+        let SitesFile { sites_version, sites: names, round_trip_ms: rows, mtu, congestion_control } =
             serde_json::from_str(text.trim_start_matches('\u{FEFF}'))?;
         let version = sites_version.unwrap_or(SITES_VERSION);
         ensure!(version == SITES_VERSION, "sites_version is {version}, expected {SITES_VERSION}");
@@ -84,7 +89,7 @@ impl SiteMap {
         let convert_row = |row: Vec<f64>| {
             row.into_iter().map(|value| Duration::from_micros((value * 1e3) as u64)).collect()
         };
-        Ok(Self { names, round_trips: rows.into_iter().map(convert_row).collect(), mtu })
+        Ok(Self { names, round_trips: rows.into_iter().map(convert_row).collect(), mtu, congestion_control })
     }
 
     /// Builds `site_count` sites with `local_round_trip` inside each, and `remote_round_trip` between any two.
@@ -96,6 +101,7 @@ impl SiteMap {
             names: (0..site_count).map(|index| format!("site-{index}")).collect(),
             round_trips: (0..site_count).map(build_row).collect(),
             mtu: DEFAULT_MTU,
+            congestion_control: CongestionControl::default(),
         }
     }
 
@@ -109,9 +115,13 @@ impl SiteMap {
         self.round_trips[from][to]
     }
 
-    /// Returns the longest payload of a TCP segment.
-    pub fn get_segment_bytes(&self) -> usize {
-        self.mtu - HEADER_BYTES
+    /// Describes the loss of each packet on these links with `probability`.
+    pub fn build_packet_loss(&self, probability: f64) -> PacketLoss {
+        PacketLoss {
+            probability,
+            segment_bytes: self.mtu - HEADER_BYTES,
+            congestion_control: self.congestion_control,
+        }
     }
 
     /// Returns the index of the site of `validator`.

@@ -1,7 +1,6 @@
 //! When the writes to one direction of a TCP connection reach the receiving program.
 //!
-//! The model follows Linux with CUBIC: RACK and tail loss probes (RFC 8985) detect a loss, and the congestion window
-//! behaves as in CUBIC's Reno-friendly region (RFC 9438). No acknowledgement is lost, and bandwidth is unlimited.
+//! As in Linux, RACK and tail loss probes (RFC 8985) detect a loss. No acknowledgement is lost, and bandwidth is unlimited.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,6 +25,19 @@ pub fn parse_loss_percent(text: &str) -> Result<f64, String> {
         })
 }
 
+/// How a sender responds to a loss, apart from retransmitting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CongestionControl {
+    /// It keeps its rate. The measured machines use BBR.
+    #[default]
+    #[serde(alias = "BBR")]
+    Bbr,
+    /// Its congestion window behaves as in CUBIC's Reno-friendly region (RFC 9438).
+    #[serde(alias = "CUBIC")]
+    Cubic,
+}
+
 /// Each segment is lost independently.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PacketLoss {
@@ -33,6 +45,8 @@ pub struct PacketLoss {
     pub probability: f64,
     /// The longest payload of a segment.
     pub segment_bytes: usize,
+    /// Whether a loss limits the sender's rate.
+    pub congestion_control: CongestionControl,
 }
 
 struct Write<T> {
@@ -104,6 +118,9 @@ impl<T> TcpLink<T> {
         let mut capacity_bytes = if is_waiting { self.unused_segment_bytes } else { 0 };
         while capacity_bytes < byte_count {
             capacity_bytes += loss.segment_bytes;
+            if loss.congestion_control == CongestionControl::Bbr {
+                self.window_segments = f64::INFINITY;
+            }
             self.send_segment(now, || random.random_bool(loss.probability));
         }
         self.unused_segment_bytes = capacity_bytes - byte_count;
@@ -232,16 +249,17 @@ mod tests {
     }
 
     #[test]
-    fn only_loss_limits_the_throughput() {
-        let measure_transfer = |probability| {
+    fn only_loss_under_cubic_limits_the_throughput() {
+        let measure_transfer = |probability, congestion_control| {
             let (mut link, mut random) = (TcpLink::new(ROUND_TRIP), rand::rngs::SmallRng::seed_from_u64(1));
-            let loss = PacketLoss { probability, segment_bytes: 1_000 };
+            let loss = PacketLoss { probability, segment_bytes: 1_000, congestion_control };
             link.push_write(Duration::ZERO, (), 100_000_000, loss, &mut random);
             link.get_next_arrival().unwrap()
         };
-        assert_eq!(measure_transfer(0.0), ROUND_TRIP / 2);
+        assert_eq!(measure_transfer(0.0, CongestionControl::Cubic), ROUND_TRIP / 2);
+        assert!(measure_transfer(0.01, CongestionControl::Bbr) < Duration::from_secs(1));
         // Reno sends 1.22 / sqrt(probability) segments per round trip, which gives 164 s.
-        let actual = measure_transfer(0.01).as_secs();
+        let actual = measure_transfer(0.01, CongestionControl::Cubic).as_secs();
         assert!((130..200).contains(&actual), "{actual}");
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use mesa_consensus::TimeoutRule;
-use mesa_emulation::{PacketLoss, SiteMap, parse_loss_percent};
+use mesa_emulation::{SiteMap, parse_loss_percent};
 use mesa_replica::{LatencyCause, LatencyStage, LatencyTable};
 use mesa_simulator::{
     Deployment, Fault, LatencySummary, Machine, Prediction, Processor, Scenario, Simulation, from_millis,
@@ -64,8 +64,7 @@ fn build_scenario(arguments: &Arguments) -> anyhow::Result<Scenario> {
     ensure!(sum <= count, "--slow plus --starved is {sum}, expected at most the {count} validators");
     ensure!((0.1..=10.0).contains(&contention), "--contention is {contention}, expected 0.1 to 10");
     let machines = Machine::list_machines(count, slow_count, starved_count, contention);
-    let packet_loss =
-        PacketLoss { probability: arguments.packet_loss, segment_bytes: sites.get_segment_bytes() };
+    let packet_loss = sites.build_packet_loss(arguments.packet_loss);
     let mut scenario = Scenario::new_deployment(
         arguments.seed,
         sites,

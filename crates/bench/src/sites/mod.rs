@@ -73,7 +73,7 @@ impl SiteNetwork {
         let mut network = Self { sites, addresses, control: Arc::default(), threads: Vec::new() };
         for (index, routes) in routes.into_iter().enumerate() {
             let (relay, control, lag) = (
-                Relay::new(routes, network.sites.get_segment_bytes())?,
+                Relay::new(routes, network.sites.build_packet_loss(0.0))?,
                 network.control.clone(),
                 Arc::default(),
             );

@@ -158,16 +158,17 @@ pub(super) struct Relay {
     poll: Poll,
     routes: Vec<Route>,
     connections: Slab<Connection>,
-    segment_bytes: usize,
+    /// [`RelayControl`] replaces its probability.
+    loss: PacketLoss,
 }
 
 impl Relay {
-    pub fn new(mut routes: Vec<Route>, segment_bytes: usize) -> io::Result<Self> {
+    pub fn new(mut routes: Vec<Route>, loss: PacketLoss) -> io::Result<Self> {
         let poll = Poll::new()?;
         for (token, route) in (FIRST_LISTENER_TOKEN..).map(Token).zip(&mut routes) {
             poll.registry().register(&mut route.listener, token, Interest::READABLE)?;
         }
-        Ok(Self { poll, routes, connections: Slab::new(), segment_bytes })
+        Ok(Self { poll, routes, connections: Slab::new(), loss })
     }
 
     /// Forwards until `control` stops it, and records in `lag` the largest possible error of each delay.
@@ -187,7 +188,7 @@ impl Relay {
             let mut pass = Pass {
                 now,
                 half_interval: (now - std::mem::replace(&mut previous_time, now)) / 2,
-                loss: PacketLoss { probability, segment_bytes: self.segment_bytes },
+                loss: PacketLoss { probability, ..self.loss },
                 clock,
                 buffer: &mut buffer,
                 random: &mut random,

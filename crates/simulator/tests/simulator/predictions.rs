@@ -3,14 +3,15 @@
 use mesa_consensus::TimeoutRule;
 use mesa_replica::{LatencyCause, LatencyTable};
 use mesa_simulator::{
-    Deployment, Fault, Machine, PacketLoss, Prediction, Processor, Scenario, Simulation, SiteMap, from_millis,
+    Deployment, Fault, Machine, Prediction, Processor, Scenario, Simulation, SiteMap, from_millis,
 };
+use rayon::prelude::*;
 
 const VALIDATOR_COUNT: usize = 10;
 
 fn build_scenario(machines: Vec<Machine>, loss_probability: f64) -> Scenario {
     let sites = SiteMap::parse_text(include_str!("../../../../docs/sites.json"), machines.len()).unwrap();
-    let packet_loss = PacketLoss { probability: loss_probability, segment_bytes: sites.get_segment_bytes() };
+    let packet_loss = sites.build_packet_loss(loss_probability);
     Scenario::new_deployment(
         1,
         sites,
@@ -59,4 +60,20 @@ fn timeouts_for_silent_leaders_are_counted_by_their_rule() {
     let counts = predict_latency(Scenario { uses_early_timeouts: false, ..scenario }).timeout_counts;
     let expired_count = counts[TimeoutRule::Expired as usize];
     assert!(expired_count > 0 && expired_count == counts.iter().sum::<u64>(), "{counts:?}");
+}
+
+/// Real machines had a higher latency without collectors, although that saves two hops.
+#[test]
+fn collectors_gain_on_busy_hosts_and_lose_where_packets_are_cheap() {
+    let predict_p50 = |(contention, uses_collectors)| {
+        let Scenario { sites, deployment, .. } =
+            build_scenario(Machine::list_machines(40, 0, 0, contention), 0.0);
+        let scenario =
+            Scenario::new_deployment(1, sites, Deployment { rate: 100_000, ..deployment.unwrap() });
+        let mut simulation = Simulation::new(Scenario { uses_collectors: Some(uses_collectors), ..scenario });
+        simulation.predict_latency(from_millis(1_000)).unwrap().summarize_clients(0..40).unwrap().p50
+    };
+    let cases = [(1.8, true), (1.8, false), (0.3, true), (0.3, false)];
+    let medians: Vec<_> = cases.into_par_iter().map(predict_p50).collect();
+    assert!(medians[0] < medians[1] && medians[2] > medians[3], "{medians:?}");
 }
