@@ -30,16 +30,16 @@ The report therefore states the error. Accurate delays for 40 validators with sl
 
 Three connections wrote in both directions through a TUN device that delayed and dropped packets, at a load average of 80. The cells are the p99 / p99.9 of a write's one-way time.
 
-| Round trip, loss, writes | Kernel, CUBIC | Kernel, BBR | Model |
-| --- | --- | --- | --- |
-| 20, 0.1%, 3,750 bytes every 10 ms | 19 / 42 | 40 / 81 | 14 / 36 |
-| 20, 0.5% | 46 / 95 | 50 / 87 | 35 / 44 |
-| 38, 0.5% | 419 / 484 | 121 / 172 | 76 / 145 |
-| 2, 0.5% | 9 / 16 | 10 / 17 | 4 / 7 |
-| 20, 2%, 200 bytes every 40 ms | 80 / 271 | 74 / 128 | 76 / 250 |
+| Round trip, loss, writes | Kernel, CUBIC | Kernel, BBR | Model, CUBIC | Model, BBR |
+| --- | --- | --- | --- | --- |
+| 20, 0.1%, 3,750 bytes every 10 ms | 19 / 42 | 40 / 81 | 14 / 36 | 10 / 37 |
+| 20, 0.5% | 46 / 95 | 50 / 87 | 35 / 44 | 35 / 44 |
+| 38, 0.5% | 419 / 484 | 121 / 172 | 76 / 145 | 67 / 71 |
+| 2, 0.5% | 9 / 16 | 10 / 17 | 4 / 7 | 4 / 7 |
+| 20, 2%, 200 bytes every 40 ms | 80 / 271 | 74 / 128 | 76 / 250 | 75 / 217 |
 
 The model is optimistic, most of all near CUBIC's rate limit. The first version grew the window once per burst instead of once per segment, which halved that limit; this comparison found it.
-With 10 local validators at 10,000 tx/s, 0.5% loss raised 56 / 76 to 77 / 181 (load average 79).
+With 10 local validators at 10,000 tx/s, 0.5% loss under CUBIC raised 56 / 76 to 77 / 181 (load average 79). The default is BBR, which the measured machines use. Its model has no window and no pacing.
 
 ## Tracing
 
@@ -71,7 +71,7 @@ The clients' full reports were too large to fetch, so the per-validator figures 
 
 - **Steal time comes and goes.** The median machine had 3 to 7%. In eight of nine runs, one to three had 26 to 56%, and six different machines did so. A real-time thread on them was paused for up to 27% of the time, and for up to 55 ms at once.
   The p99 from a block's arrival to its execution was then 53 ms to over 2 s, against 17 to 22 on the median machine.
-- **Two machines had slow cores in every run.** They hashed the same blocks 1.5 to 2.5 times as slowly, mostly without more steal time. Busy sibling hyperthreads would explain that; a guest cannot see them.
+- **Two machines had slow cores in every run.** They hashed the same blocks 1.4 to 2.5 times as slowly, mostly without more steal time. Busy sibling hyperthreads would explain that; a guest cannot see them.
 
 | Suspect | Evidence |
 | --- | --- |
@@ -114,7 +114,7 @@ The other rows are **not strictly held out**: we saw them twice before the final
 | A starved machine's slowdown and a byte's cost no longer count pauses and contention twice | 99 / 207-262 | 165 / 695 |
 
 Every version predicted that removing collectors loses. The final one overstates it: 14% at p50, against a real 4%. For the 20 machines it gives 33 / 101 in one site and 86 / 200 in five.
-It misses p99 under faults. For packet loss, the TCP model is optimistic, and the real kernels used BBR. For a lost site, we did not find the cause.
+It misses p99 under faults. For packet loss, the TCP model is optimistic: p99 is 213 with CUBIC and 235 with BBR, against a real 385 to 449. For a lost site, we did not find the cause.
 
 ## What this suggests
 
@@ -130,7 +130,7 @@ These are predictions for 40 validators in five sites at 100,000 tx/s.
 
 - A window that is abandoned after it began is the largest measured cause. Declining it beforehand is cheap. The validator's own late wake-ups and steal time are a usable signal.
 - Slow cores show in neither, so execution lag must count too. The affected machines change within a minute, so the decision must expire as quickly.
-- Hedging helps only an origin's own clients. That is most of the tail in one site, and under half of it in five. The benchmark's failover needs 200 ms of silence, which a merely slow validator never has.
+- Hedging helps only an origin's own clients. On the 20 machines, the `origin_*` causes had at most about 40% of the traced tail in one site, and 15% in five. The simulator, which also sees the wait before admission, gives 75 to 98% and 20 to 55%. The benchmark's failover needs 200 ms of silence, which a merely slow validator never has.
 
 **Distance.** Healthy machines still miss 100 ms.
 
@@ -140,5 +140,5 @@ These are predictions for 40 validators in five sites at 100,000 tx/s.
 
 **Packet loss.** At 100,000 tx/s a mean lane sends 375 kB/s to each peer, which is close to CUBIC's limit at 38 ms and 0.5% loss, as the table above shows.
 
-- With an MTU of 1,500, the simulator collapses at 0.5% loss and 50,000 tx/s. Requests for missing batches probably exceed the leader's congestion windows. No real run has checked this, so test at that MTU.
+- With 0.1% loss and an MTU of 1,500, the simulator gives 105 / 293 under BBR, and **collapses under CUBIC**. Requests for missing batches probably exceed the leader's congestion windows. No real run has checked this. The transport does not select a congestion control, so test both.
 - Separate connections would protect votes from lanes. But a sparse connection detects a loss late: the last row of that table has a p99.9 of 128 to 271 ms. Redundant routes avoid both delays.
