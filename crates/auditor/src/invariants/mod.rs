@@ -88,9 +88,10 @@ impl Execution<'_> {
         conservation::check_holds(accounts, self.changes)
     }
 
-    /// Checks books and deadlines. It updates `summaries` whatever the verdict.
+    /// Checks books, deadlines and the owners of trade sequences. It updates `summaries` whatever the verdict.
     pub fn check_markets(self, summaries: &mut Summaries) -> Verdict {
         summaries.update_tables(self.state, self.changes);
+        summaries.sequence_owners.check_distinct()?;
         for book_changes in &self.changes.books {
             conservation::check_book(self.state, book_changes)?;
             summaries.check_spread(book_changes.market)?;

@@ -444,3 +444,12 @@ fn trade_sequence_changes_only_as_signed() {
         transaction.instruction = Instruction::GrantTradeKey { key }
     });
 }
+
+#[test]
+fn second_trade_sequence_of_a_wallet_is_detected() {
+    let (mut chain, grant) =
+        (Chain { version: 5, ..Chain::with_version_3() }, encode_grant_trade_key(derive_key(9)));
+    chain.apply_instruction(3, grant.clone());
+    let case = Case { entries: vec![chain.sign_draft(&chain.draft_transaction(3, grant))], chain };
+    case.assert_bug_violates(6, |state, _| state.trade_sequences.get_lookup_mut().by_wallet.clear());
+}

@@ -4,6 +4,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::priority::Rank;
+use super::trade_sequences::SequenceOwners;
 use super::{Verdict, ensure_invariant};
 use crate::block::BlockHeader;
 use crate::column::Column;
@@ -157,16 +158,20 @@ impl BookSummaries {
 pub struct Summaries {
     holds: SummaryTree<Hold>,
     books: Vec<BookSummaries>,
+    pub(super) sequence_owners: SequenceOwners,
 }
 
 impl Summaries {
     pub fn from_state(state: &State) -> Self {
         let books = state.books.iter().map(BookSummaries::from_book).collect();
-        Self { holds: SummaryTree::from_records(&state.holds), books }
+        let mut sequence_owners = SequenceOwners::default();
+        sequence_owners.update_length(&state.trade_sequences);
+        Self { holds: SummaryTree::from_records(&state.holds), books, sequence_owners }
     }
 
     /// Follows `state` after `changes` were either applied or reverted.
     pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
+        self.sequence_owners.update_length(&state.trade_sequences);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.books.truncate(state.books.len());
         self.books.extend(state.books[self.books.len()..].iter().map(BookSummaries::from_book));

@@ -3,9 +3,9 @@
 use bytemuck::Zeroable;
 use foldhash::HashMap;
 
-use super::Verdict;
 use super::excerpt::TableExcerpt;
 use super::expected_records::ExpectedRecords;
+use super::{Verdict, ensure_invariant};
 use crate::records::{TRADE_NONCES, TradeSequence};
 use crate::table::Changes;
 
@@ -49,5 +49,41 @@ impl<'a> ExpectedSequences<'a> {
     /// Ends the block: no sequence changed in another way.
     pub fn compare_records(&self) -> Verdict {
         self.records.compare_records(|_, _| 6)
+    }
+}
+
+/// The wallets that have a trade sequence, computed from the records alone and not from the programs' index.
+#[derive(Default)]
+pub struct SequenceOwners {
+    /// By table index.
+    wallets: Vec<u32>,
+    /// The lowest table index of each of `wallets`.
+    first_indexes: HashMap<u32, u32>,
+}
+
+impl SequenceOwners {
+    /// Follows `sequences` after records were appended or removed.
+    pub fn update_length(&mut self, sequences: &[TradeSequence]) {
+        let kept_count = self.wallets.len().min(sequences.len());
+        for wallet in self.wallets.drain(kept_count..) {
+            if self.first_indexes.get(&wallet).is_some_and(|index| *index as usize >= kept_count) {
+                self.first_indexes.remove(&wallet);
+            }
+        }
+        for sequence in &sequences[kept_count..] {
+            self.first_indexes.entry(sequence.wallet).or_insert(self.wallets.len() as u32);
+            self.wallets.push(sequence.wallet);
+        }
+    }
+
+    /// A second sequence of one wallet would let its trades run again.
+    pub fn check_distinct(&self) -> Verdict {
+        let (sequence_count, owner_count) = (self.wallets.len(), self.first_indexes.len());
+        ensure_invariant!(
+            6,
+            sequence_count == owner_count,
+            "{sequence_count} trade sequences belong to {owner_count} wallets"
+        );
+        Ok(())
     }
 }
