@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::ReadOptions;
-use mesa_api::methods::GetStatus;
+use mesa_api::methods::{GetSignedHeight, GetStatus};
+use mesa_api::{Commitment, ReadOptions, compute_height_digest};
+use mesa_types::{Hash, SigningDomain, ValidatorId};
 
 use crate::{Client, ClientError, Connection};
 
@@ -24,15 +25,42 @@ fn count_required_validators(mut stakes: Vec<u64>) -> usize {
 impl Client {
     /// Returns the lowest number of current validators that hold over 1/3 of the stake, whichever they are.
     pub async fn count_required_validators(&self) -> Result<usize, ClientError> {
-        // The proof settles the set of its slot.
-        let slot = self.get_verified_catalog(ReadOptions::CONFIRMED).await?.context.slot;
-        let committee = self.get_set_history().get_committee(slot);
-        let stakes = committee.get_set().members.iter().map(|member| member.info.stake);
-        Ok(count_required_validators(stakes.collect()))
+        // The proof fetches the sets up to its slot. It may be old, so that slot does not select the set.
+        self.get_verified_catalog(ReadOptions::CONFIRMED).await?;
+        Ok(count_required_validators(self.get_set_history().get_latest().get_stakes().to_vec()))
+    }
+
+    /// Returns the id that the node reports, if that validator has stake and its key signs a new nonce. A node can
+    /// relay the nonce to any validator whose RPC it reaches, so this does not show who sent the other answers.
+    async fn identify_validator(&self, connection: &Connection) -> Result<Option<ValidatorId>, ClientError> {
+        let node = connection.call(&GetStatus {}).await?.value.node;
+        if node.is_archive {
+            return Ok(None);
+        }
+        let (nonce, committee) = (Hash(rand::random()), self.get_set_history().get_latest());
+        let response = connection.call(&GetSignedHeight { nonce, commitment: Commitment::Confirmed }).await?;
+        let digest = compute_height_digest(
+            &committee.get_chain_id(),
+            nonce,
+            response.context,
+            response.value.block_id,
+        );
+        let is_signed = committee.verify_signature(
+            node.validator,
+            SigningDomain::Height,
+            &digest,
+            &response.value.signature,
+        );
+        Ok((is_signed && committee.get_stake(node.validator) > 0).then_some(node.validator))
+    }
+
+    /// Returns the validator of this client's latest set whose stake the only node of `node_client` represents, if any.
+    pub async fn identify_node(&self, node_client: &Self) -> Result<Option<ValidatorId>, ClientError> {
+        node_client.retry_call(|connection| async move { self.identify_validator(&connection).await }).await
     }
 
     /// Runs `confirm` on every listed node, and returns once the validators for which it is true hold over 1/3 of the
-    /// stake. RPC does not authenticate a validator, so they count with the lowest stakes of the set. With
+    /// stake. A node can relay another's signature, so they count with the lowest stakes of the set. With
     /// `trusts_node`, one node suffices unless another contradicts it. `subject` names the statement in the error.
     pub async fn confirm_by_stake(
         &self,
@@ -42,7 +70,7 @@ impl Client {
         let (required_count, mut validators) = (self.count_required_validators().await?, BTreeSet::new());
         let confirm = &confirm;
         let ask_node = |connection: Connection| async move {
-            Ok((connection.call(&GetStatus {}).await?.value.node, confirm(connection).await?))
+            Ok((self.identify_validator(&connection).await.unwrap_or(None), confirm(connection).await?))
         };
         // A node that is listed twice could report two ids.
         let indexes = BTreeMap::from_iter(self.list_addresses().into_iter().zip(0..)).into_values();
@@ -50,9 +78,9 @@ impl Client {
             FuturesUnordered::from_iter(indexes.map(|index| self.call_endpoint(index, &ask_node)));
         let mut verdicts = BTreeSet::new();
         while let Some(answer) = answers.next().await {
-            let Ok((node, is_confirmed)) = answer else { continue };
+            let Ok((validator, is_confirmed)) = answer else { continue };
             verdicts.insert(is_confirmed);
-            validators.extend((is_confirmed && !node.is_archive).then_some(node.validator));
+            validators.extend(validator.filter(|_| is_confirmed));
             if validators.len() >= required_count {
                 return Ok(());
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
-use mesa_api::methods::{FindHeight, GetRawBlocks, GetSlot, GetStatus};
+use mesa_api::methods::{FindHeight, GetRawBlocks, GetSlot};
 use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{TransactionId, ValidatorId};
@@ -73,7 +73,7 @@ impl NodeSearches {
         let required_count = search.client.count_required_validators().await?;
         // The only node has served `search`. An archive has no stake.
         if (addresses.len(), required_count) == (1, 1)
-            && !search.client.call(&GetStatus {}).await?.value.node.is_archive
+            && search.client.identify_node(search.client).await?.is_some()
         {
             return Ok(searches);
         }
@@ -108,7 +108,7 @@ impl NodeSearches {
     }
 }
 
-/// Returns the id that the node at `address` reports, unless it is an archive, and its proven payments, which are empty
+/// Returns the id of the node at `address`, if it is a validator with stake, and its proven payments, which are empty
 /// if `known_keys` has them all. Returns `None` if the node cannot serve `search`.
 async fn search_node(
     search: &Search<'_>,
@@ -158,10 +158,10 @@ async fn connect_node(
     let options =
         ClientOptions { chain_id, retry_timeout: NODE_RETRY_TIMEOUT, ..*search.client.get_options() };
     let client = Client::connect(&[address], options).await?;
-    let status = client.call(&GetStatus {}).await?.value.node;
-    let validator = (!status.is_archive).then_some(status.validator);
     // The quorum round excludes the state of a halted or lagging node.
     let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
     let options = search.options.with_min_slot(search.options.min_context_slot.unwrap_or_default().max(slot));
+    // A node that is not identified can still reveal a payment.
+    let validator = search.client.identify_node(&client).await.unwrap_or(None);
     Ok((client, validator, options))
 }

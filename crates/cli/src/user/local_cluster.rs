@@ -1,4 +1,4 @@
-//! Recognizes the validators that the user runs on this machine, whose answers need no `--trust-node`.
+//! Recognizes a network that runs entirely on this machine, whose answers need no `--trust-node`.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -14,15 +14,15 @@ fn parse_loopback_port(address: &str) -> Option<u16> {
     address.ip().is_loopback().then_some(address.port())
 }
 
-/// Returns the chain of the network directory at `path` if each of `addresses` is that of a validator in it. A loopback
-/// address alone does not suffice, because it may be a tunnel to another party's node.
+/// Returns the chain of the network directory at `path` if each of `addresses` is that of a validator in it that has
+/// no remote peers. On any other network, even a configured port may be a tunnel to another party's node.
 pub fn find_local_chain(path: &Path, addresses: &[String]) -> Option<ChainId> {
     let mut ports: Vec<_> =
         addresses.iter().map(|address| parse_loopback_port(address)).collect::<Option<_>>()?;
     let directory = NetworkDirectory::new(path);
     for index in directory.list_validators().ok()? {
         let Ok(config) = Config::load(&directory.get_config_path(index)) else { continue };
-        ports.retain(|port| *port != config.rpc_listen.port());
+        ports.retain(|port| *port != config.rpc_listen.port() || !config.peer_listen.ip().is_loopback());
         if ports.is_empty() {
             return Some(directory.read_genesis().ok()?.compute_chain_id());
         }

@@ -501,3 +501,33 @@ fn one_node_suffices_if_the_user_trusts_or_runs_it() {
     shell.run_text(&format!("payout second.csv --key other/wallets/alice.json --rpc {own_address}"));
     assert_eq!(shell.read_balance("3", "EUR"), "1000025.00");
 }
+
+#[test]
+fn validator_that_reports_a_second_id_counts_once() {
+    let shell = Shell::start(4);
+    let ((proxy, command), alias) =
+        (prepare_payout(&shell), Proxy::start(&shell.cluster.get_rpc_address(0), None));
+    shell.run_text("transfer --key bob --to carol --amount 1 --sponsor 0 --draft draft.json");
+    let sponsor_command = format!("draft sponsor draft.json --key operator --rpc {}", proxy.address);
+    alias.alter_values("getStatus", |status| status["node"]["validator"] = json!(1));
+    for command in [command, sponsor_command] {
+        shell.assert_failure(
+            &format!("{command},{}", alias.address),
+            "1 of the listed validators confirm it, expected 2",
+        );
+        shell.run_text(&format!("{command},{}", shell.cluster.get_rpc_address(1)));
+    }
+}
+
+/// The directory of a network on several hosts configures the port that a tunnel to any of them is likely to use.
+#[test]
+fn tunnel_on_a_configured_port_is_not_trusted() {
+    let shell = Shell::start(4);
+    let ((tunnel, command), path) =
+        (prepare_payout(&shell), shell.cluster.get_directory().get_config_path(3));
+    let mut config = mesa_validator::Config::load(&path).unwrap();
+    config.rpc_listen = tunnel.address.parse().unwrap();
+    config.peer_listen.set_ip(std::net::Ipv4Addr::UNSPECIFIED.into());
+    config.save(&path).unwrap();
+    shell.assert_failure(&command, "pass --trust-node");
+}
