@@ -18,7 +18,9 @@ a `Payout Currency` of KES, a second currency column, `Amount (â‚¦)`, `Amount (Â
 | Skip the rows that are not payable | Not built. An unknown spelling of `approved` would drop a payment silently |
 | **Give each column a role with its good values, and refuse the rest** | Chosen. The ten files are refused, and their ten payable twins are paid without an option |
 
-`--ignore-column` and `--ignore-line` name a part by its text. With a line number, a script would ignore next month's `All amounts in cents`. A line with a wallet or an amount in its column cannot be ignored, so the printed options do not drop an incomplete payment.
+`--ignore-column` and `--ignore-line` name a part by its text. With a line number, a script would ignore next month's `All amounts in cents`. A line with a wallet or an amount in its column cannot be ignored.
+A review showed that this was too little: the printed option dropped a payment, with exit status 0, if its row was quoted as one cell, had another delimiter, was shifted by two columns or had `#N/A` in both. A second header with `amount (EUR)` was paid in USD. None of these lines can be ignored now.
+The review also found that `Bonus Q4 2027` and `2027 March payroll` passed in January 2027. A month or a quarter is now in the current year unless its line names only earlier ones.
 
 A title is understood if each word is neutral, the rows' asset or a past date. Nothing distinguishes a company's name from an unknown currency, so `Acme payroll` needs the option. `Note` and `Remarks` columns need one too, because their text can say anything.
 `all` is neutral only as the first word, since ALL is the Albanian lek. The old reader accepted `$` for every symbol that ends in D, including GOLD.
@@ -53,9 +55,11 @@ The quick start lists one of four validators, so it needed an exception:
 
 - Trusting every loopback address fails for a tunnel or a proxy to another party's node.
 - Adding the cluster's other addresses to `--rpc` changes which node every command asks.
-- **Chosen:** a node is the user's own if its loopback port is in a validator's configuration in `mesa-data`, or beside the key's `wallets` directory, and it serves that directory's chain.
+- Trusting each port that the network directory configures, the first version, fails too: all hosts use the same ports, so a tunnel to any of them matches.
+- **Chosen:** a node is the user's own if its loopback port is in a validator's configuration in `mesa-data`, or beside the key's `wallets` directory, that validator listens for peers only on loopback, and the node serves that directory's chain.
 
-A validator and an archive used to suffice for a payout. An archive has no stake, so that pair now needs the option. RPC does not authenticate a node, so one party that controls two listed addresses can report two ids; an address that is listed twice counts once.
+A validator and an archive used to suffice for a payout. An archive has no stake, so that pair now needs the option.
+At first a node's id was its own word, so two addresses of one party, even of one without stake, sufficed. Now the id's key must sign a nonce through `getSignedHeight`, which ff3b092f serves. A party that reaches two validators' RPC can still relay both nonces. Only signed answers or a channel bound to the validator's key would stop that; neither is built.
 
 The two expected failures for hidden payments ran on one validator, whose lie is outside the fault model because it has all of the stake. Their replacements run the same trigger on four.
 
@@ -71,4 +75,6 @@ Release builds against a fresh cluster of four ff3b092f validators, all on four 
 | 100,000 rows, dry run | 1.07, 1.37, 1.18 | 1.56, 1.57, 1.55 |
 | 100,000 rows, paid | 9.34, 10.14, 9.22 | 9.94, 10.53, 9.86 |
 
-The checks cost about 4 microseconds per row, probably for the 13 date formats; that was not profiled. A key file as a payee costs one more account proof, which was not timed.
+The checks cost about 4 microseconds per row. The guess that the date formats caused it was mostly wrong: a profile had 42% of the parser's time in splitting the lists of words.
+A substring search before the split and a direct parse of ISO dates, measured only together, cut the user CPU time for parsing 100,000 rows from 1.35, 1.37 and 1.27 s to 0.49, 0.57 and 0.55 s (dev profile, alternately, `--expect-rows 1`). The table was not measured again.
+A key file as a payee costs one more account proof, which was not timed.

@@ -37,7 +37,7 @@ fn strip_unit<'a>(text: &'a str, symbol: &str) -> &'a str {
     units.find_map(|unit| text.strip_prefix(unit).or(text.strip_suffix(unit))).unwrap_or(text).trim()
 }
 
-fn infer_decimal_separator(number: &str) -> anyhow::Result<char> {
+pub fn infer_decimal_separator(number: &str) -> anyhow::Result<char> {
     let Some(index) = number.rfind(['.', ',']) else { return Ok('.') };
     let (whole, last, fraction) =
         (&number[..index], char::from(number.as_bytes()[index]), &number[index + 1..]);

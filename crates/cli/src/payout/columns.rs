@@ -1,6 +1,6 @@
 //! Finds the header of a payout file, and the role of each column.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 
 use super::ignored::contains_text;
@@ -74,7 +74,8 @@ pub struct Columns {
 
 /// Whether the space-separated `list` has `word`.
 pub fn is_listed(list: &str, word: &str) -> bool {
-    list.split_whitespace().any(|listed| listed == word)
+    // Every word of a file gets here, and the substring search is much faster than the split.
+    list.contains(word) && list.split_ascii_whitespace().any(|listed| listed == word)
 }
 
 fn normalize_title(title: &str) -> String {
@@ -141,7 +142,10 @@ impl Columns {
             role => role,
         };
         let roles = Vec::from_iter(titles.iter().enumerate().map(select_role));
-        let find_role = |role| find_column(&titles, &roles, role);
+        let find_role = |role| {
+            find_column(&titles, &roles, role)
+                .map_err(|error| anyhow!("{error}, or name it in --ignore-column"))
+        };
         let (Some(wallet), Some(amount)) = (find_role(Role::Wallet)?, find_role(Role::Amount)?) else {
             return Ok(None);
         };

@@ -9,7 +9,7 @@ use mesa_api::AssetInfo;
 
 use super::cell::is_unit_of;
 use super::columns::{Columns, Role, is_listed};
-use super::dates::{check_reached_date, is_time};
+use super::dates::{check_reached_date, is_time, parse_first_month};
 use super::ignored::format_option;
 use super::sheet::{SheetOptions, parse_wallet_cell};
 
@@ -19,13 +19,10 @@ const PAYABLE_STATUSES: &str = "approved authorized authorised ready payable due
 /// The words of a title, a comment or a footer that state no unit, payer, direction or status in any combination.
 const NEUTRAL_WORDS: &str = "payroll payout payouts payment payments salary salaries wage wages bonus bonuses \
     supplier suppliers vendor vendors invoice invoices expenses list report batch run export exported generated created \
-    details values date year month monthly weekly period amount amounts currency are in for of on and the \
-    q1 q2 q3 q4";
-const MONTH_NAMES: &str = "january february march april may june july august september october november december \
-    jan feb mar apr jun jul aug sep oct nov dec";
+    details values date year month monthly weekly period amount amounts currency are in for of on and the";
 const WORD_PUNCTUATION: [char; 11] = ['#', ',', ';', ':', '.', '(', ')', '-', '–', '—', '"'];
 /// The characters besides letters and digits with which a name or a reference may begin a row.
-const TEXT_PREFIXES: &str = "'(@+=";
+const TEXT_PREFIXES: &str = "'\"«„“‘(@+=$€£";
 
 fn check_listed(list: &str, cell: &str) -> anyhow::Result<()> {
     ensure!(is_listed(list, &cell.to_lowercase()), "expected one of: {}", list.replace(' ', ", "));
@@ -95,25 +92,30 @@ pub fn check_row_start(record: &StringRecord, columns: &Columns) -> anyhow::Resu
 /// Returns the first word of a title, a comment or a footer that may restrict the payments. `is_common_unit`
 /// tells whether a word names the asset of every row.
 pub fn find_unknown_word(text: &str, is_common_unit: impl Fn(&str) -> bool, today: Date) -> Option<&str> {
+    let words = text.split_whitespace().map(|word| word.trim_matches(WORD_PUNCTUATION));
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    let parse_year = |word: &str| word.parse().ok().filter(|year| (2001..=today.year()).contains(year));
+    // A month or a quarter without a year may be in the current one.
+    let is_past_year =
+        words.iter().filter_map(|word| parse_year(word)).max().is_some_and(|year| year < today.year());
     let is_known = |word: &str| {
         is_listed(NEUTRAL_WORDS, &word.to_lowercase())
             || is_common_unit(word)
-            || word.parse().is_ok_and(|year| (2001..=today.year()).contains(&year))
+            || parse_year(word).is_some()
+            || parse_first_month(word).is_some_and(|month| is_past_year || month <= today.month())
             || is_time(word)
             || check_reached_date(word, today).is_ok()
     };
-    let words = text.split_whitespace().map(|word| word.trim_matches(WORD_PUNCTUATION));
-    let mut words = words.filter(|word| !word.is_empty()).peekable();
-    // Anywhere else, `ALL` may be the currency code.
-    words.next_if(|word| word.eq_ignore_ascii_case("all") && text.contains(' '));
-    while let Some(word) = words.next() {
-        // Only a month of the current year can be in the future, because a later year is unknown.
-        let year = words.peek().filter(|next| next.parse() == Ok(today.year()));
-        let is_reached_month = is_listed(MONTH_NAMES, &word.to_lowercase())
-            && year.is_none_or(|year| check_reached_date(&format!("1 {word} {year}"), today).is_ok());
-        if !is_known(word) && !is_reached_month {
-            return Some(word);
-        }
+    let mut rest = match &words[..] {
+        // Anywhere else, `ALL` may be the currency code.
+        [first, _, ..] if first.eq_ignore_ascii_case("all") => &words[1..],
+        words => words,
+    };
+    loop {
+        rest = match rest {
+            [_, _, _, tail @ ..] if check_reached_date(&rest[..3].join(" "), today).is_ok() => tail,
+            [word, tail @ ..] if is_known(word) => tail,
+            _ => return rest.first().copied(),
+        };
     }
-    None
 }

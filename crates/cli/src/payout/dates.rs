@@ -1,10 +1,12 @@
 //! Reads a date as spreadsheets write it, to decide whether it has been reached.
 
 use anyhow::ensure;
+use jiff::Timestamp;
 use jiff::civil::Date;
+use jiff::tz::TimeZone;
 
 /// A two-digit year is in this century.
-const DATE_FORMATS: [&str; 13] = [
+const DATE_FORMATS: [&str; 15] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
     "%Y%m%d",
@@ -18,6 +20,8 @@ const DATE_FORMATS: [&str; 13] = [
     "%d %B %Y",
     "%b %d, %Y",
     "%B %d, %Y",
+    "%b %d %Y",
+    "%B %d %Y",
 ];
 
 fn parse_date(format: &str, text: &str) -> Option<Date> {
@@ -29,15 +33,31 @@ fn parse_date(format: &str, text: &str) -> Option<Date> {
     }
 }
 
+/// Returns the first month of the period that `word` names, such as `March`, `Mar` or `Q2`.
+pub fn parse_first_month(word: &str) -> Option<i8> {
+    match word.as_bytes() {
+        [b'Q' | b'q', quarter @ b'1'..=b'4'] => Some((quarter - b'1') as i8 * 3 + 1),
+        _ => ["%B", "%b"].iter().find_map(|format| jiff::fmt::strtime::parse(format, word).ok()?.month()),
+    }
+}
+
 /// Whether `text` is a time of day such as `18:30` or `18:30:00.000`.
 pub fn is_time(text: &str) -> bool {
     text.contains(':') && text.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte))
 }
 
-/// Fails unless every reading of `text` is `today` or earlier. A time of day has no zone, so it needs an earlier day,
-/// unless it is midnight.
+/// Fails unless every reading of `text` is `today` or earlier. A time of day other than midnight needs an earlier day.
 pub fn check_reached_date(text: &str, today: Date) -> anyhow::Result<()> {
-    let parts = text.trim_end_matches('Z').rsplit_once([' ', 'T']).filter(|(_, time)| is_time(time));
+    // An ISO date has one reading, and each format that fails allocates an error.
+    if text.len() == 10 && text.parse().is_ok_and(|date: Date| date.year() >= 2000 && date <= today) {
+        return Ok(());
+    }
+    if let Ok(timestamp) = text.replace(" UTC", "Z").parse::<Timestamp>() {
+        return check_reached_date(&TimeZone::system().to_datetime(timestamp).to_string(), today);
+    }
+    let text = &text.replace(" 12:00:00 AM", "").replace(" 12:00 AM", "");
+    let parts = text.trim_end_matches(" AM").trim_end_matches(" PM").rsplit_once([' ', 'T']);
+    let parts = parts.filter(|(_, time)| is_time(time));
     let (date_text, time) = parts.unwrap_or((text, ""));
     // A spreadsheet's serial number, such as 46400, has a false reading without separators.
     let is_serial_number = date_text.len() != 8 && date_text.bytes().all(|byte| byte.is_ascii_digit());
@@ -61,12 +81,14 @@ mod tests {
     fn date_is_reached_only_if_every_reading_is() {
         let today = jiff::civil::date(2027, 3, 15);
         let reached = "2027-03-15;2027/3/1;20270315;15.03.2027;04.03.27;15/03/2027;3/15/27;02/03/2027;15-Mar-27;\
-                       15 March 2027;Mar 15, 2027;2027-03-15 00:00:00;2027-03-14T18:30:00Z";
+                       15 March 2027;Mar 15, 2027;2027-03-15 00:00:00;2027-03-14T18:30:00;2027-03-13T18:30:00Z;\
+                       3/15/2027 12:00:00 AM;3/14/2027 6:30 PM;2027-03-12 10:00:00+01;2027-03-12 10:00:00 UTC";
         for text in reached.split(';') {
             assert!(check_reached_date(text, today).is_ok(), "{text}");
         }
         for (texts, expected) in [
             ("2027-03-16;16.03.2027;31/01/99;20990131;1 Apr 2027;2027-03-15 18:00", "or earlier"),
+            ("3/15/2027 12:00 PM;2027-03-17T00:00:00+01:00", "or earlier"),
             ("04/03/2027;27-04-01", "ambiguous"),
             (";tomorrow;46400;200199;01022099;2027-02-30;2027-03-01 or later", "expected a date"),
         ] {

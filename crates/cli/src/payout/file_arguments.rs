@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, bail, ensure};
 use mesa_types::{AssetId, WalletId};
 
-use super::cell::{DecimalSeparator, parse_cell_amount};
+use super::cell::{DecimalSeparator, infer_decimal_separator, parse_cell_amount};
 use super::sheet::{Row, SheetOptions, parse_sheet};
 use crate::user::catalog::Catalog;
 
@@ -20,7 +20,7 @@ pub struct FileArguments {
     /// The asset of every row, if the file has no asset column.
     #[arg(long)]
     asset: Option<String>,
-    /// Settles how amounts such as 1,500 are read.
+    /// Settles how the file's amounts such as 1,500 are read.
     #[arg(long, value_enum)]
     decimal_separator: Option<DecimalSeparator>,
     /// Do not read the column with this title. Repeat it for several.
@@ -77,7 +77,12 @@ impl FileArguments {
                     None if actual.len() == 1 => (text.as_str(), catalog.get_asset(rows[0].payment.asset)?),
                     None => bail!("the file has {} assets; give AMOUNT:ASSET for each", actual.len()),
                 };
-                let amount = parse_cell_amount(amount, asset, self.decimal_separator)?;
+                // A wrong --decimal-separator would misread the file and its control total alike.
+                ensure!(
+                    infer_decimal_separator(amount).is_ok(),
+                    "amount {amount} is ambiguous; write it like 1250 or 1.2500"
+                );
+                let amount = parse_cell_amount(amount, asset, None)?;
                 ensure!(
                     expected.insert(asset.id, i128::from(amount)).is_none(),
                     "{} has another total already",

@@ -5,7 +5,7 @@ use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
-use super::columns::{Columns, Role};
+use super::columns::{Columns, DELIMITERS, Role};
 use super::sheet::{SheetOptions, parse_wallet_cell};
 
 fn is_symbol(cell: &str, options: &SheetOptions<'_>) -> bool {
@@ -34,6 +34,31 @@ pub fn check_hidden_rows(
             "a quoted cell is not closed, so it would hide the row {line:?}"
         );
     }
+    Ok(())
+}
+
+/// Refuses a title, a comment or a footer that may be a payment whose cells are shifted or joined, because
+/// `--ignore-line` would drop it.
+pub fn check_text_line(
+    record: &StringRecord,
+    columns: &Columns,
+    options: &SheetOptions<'_>,
+) -> anyhow::Result<()> {
+    let is_payee_address = |word: &str| match word.parse() {
+        Ok(name @ WalletName::Address(_)) => options.catalog.resolve_wallet(name).ok() != Some(options.payer),
+        _ => false,
+    };
+    let has_payment = |cell: &str| {
+        let split_cell = |delimiter| Vec::from_iter(cell.split(char::from(delimiter)));
+        cell.split(|character: char| !character.is_alphanumeric()).any(is_payee_address)
+            || DELIMITERS.iter().any(|delimiter| resembles_payment(&split_cell(*delimiter), columns, options))
+    };
+    ensure!(
+        !record.iter().any(has_payment),
+        "the line may be a payment whose cells are not under the titles {:?} and {:?}; correct or remove it",
+        &columns.titles[columns.wallet],
+        &columns.titles[columns.amount]
+    );
     Ok(())
 }
 

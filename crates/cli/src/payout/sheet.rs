@@ -13,7 +13,8 @@ use super::columns::{Columns, Role};
 use super::conditions::{check_conditions, check_row_start, find_unknown_word};
 use super::ignored::{contains_text, format_option};
 use super::misreads::{
-    check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, resembles_payment,
+    check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, check_text_line,
+    resembles_payment,
 };
 use super::totals::{RowShape, find_total_rows};
 use crate::user::catalog::Catalog;
@@ -162,10 +163,12 @@ fn parse_row(
     Ok(Row { line, payment, has_address })
 }
 
-/// Whether `record` has a wallet or an amount, even an invalid one.
+/// Whether `record` has a wallet or an amount, even an invalid one, or fills both cells, as a failed lookup does.
 fn has_payment_cell(record: &StringRecord, columns: &Columns) -> bool {
     let get_cell = |index| record.get(index).unwrap_or_default();
-    get_cell(columns.amount).contains(char::is_numeric)
+    let fills_both_cells = [columns.wallet, columns.amount].iter().all(|index| !get_cell(*index).is_empty());
+    fills_both_cells && !record[0].starts_with("# ")
+        || get_cell(columns.amount).contains(char::is_numeric)
         || !matches!(parse_wallet_cell(get_cell(columns.wallet)), Err(AddressError::Prefix(_)))
 }
 
@@ -199,20 +202,27 @@ impl Sheet {
         options: &SheetOptions<'_>,
     ) -> anyhow::Result<()> {
         check_hidden_rows(record, columns, options)?;
+        // A report repeats the header on each page.
+        if *record == columns.titles {
+            return Ok(());
+        }
         if line > columns.line && has_payment_cell(record, columns) {
             let row = parse_row(line, record, columns, options)?;
             let symbol = &options.catalog.get_asset(row.payment.asset)?.symbol;
             self.shapes.push(RowShape::new(line, record, &row.payment, symbol, row.has_address));
             self.rows.push(row);
-        } else if line != columns.line {
+        } else {
             ensure!(
                 !resembles_payment(&Vec::from_iter(record), columns, options),
                 "a payment is above the header on line {}; move the header above every row",
                 columns.line
             );
+            check_text_line(record, columns, options)?;
             let text = Vec::from_iter(record.iter().filter(|cell| !cell.is_empty())).join(" ");
-            // `sep=;` tells Excel the delimiter.
-            if !["", "sep="].contains(&text.as_str()) && !contains_text(options.ignored_lines, &text) {
+            // `sep=;` tells Excel the delimiter, and DOS programs end a file with SUB.
+            if !["", "sep=", "\u{1a}"].contains(&text.trim_end_matches(char::from(columns.delimiter)))
+                && !contains_text(options.ignored_lines, &text)
+            {
                 self.text_lines.push((line, text));
             }
         }

@@ -245,9 +245,11 @@ fn dollar_sign_names_only_a_dollar() {
 
 #[test]
 fn title_comment_or_footer_is_understood_or_named() {
-    let accepted = "All amounts in USD;Payroll - March 2027;# Exported: 2027-03-01 09:30;Currency: $;------";
+    let accepted = "All amounts in USD;Payroll - March 2027;# Exported: 2027-03-01 09:30;Currency: $;------;\
+                    Payroll 15 March 2027;Payroll December 31 2026;2026 December payroll;Bonus Q4 2026;Q1;\u{1a}";
     let refused = "All amounts in cents;Amounts in ALL;Amounts in 1000;In ¢;Beträge in Tausend;DRAFT;# do not pay;\
-                   Payments for 2027-04-01;Payroll 2028;April 2027;Payments from Acme;Total: 7.00;Direct debits";
+                   Payments for 2027-04-01;Payroll 2028;April 2027;Payments from Acme;Total: 7.00;Direct debits;\
+                   Payroll for April;2027 April payroll;April of 2027;Bonus Q2 2027;Payroll 16 March 2027";
     for template in
         ["TEXT\nwallet,amount\n2,5\n3,6", "wallet,amount\n2,5\nTEXT\n3,6", "wallet,amount\n2,5\n3,6\nTEXT,"]
     {
@@ -284,4 +286,26 @@ fn incomplete_payment_is_never_an_ignorable_line() {
 fn unknown_title_is_reported_although_no_row_is_valid() {
     let error = parse_text("Acme\nAmounts in USD\nwallet,amount,asset,status\n2,5,USD,pending").unwrap_err();
     assert!(error.ends_with("add:\n  --ignore-line='Acme'"), "{error}");
+}
+
+#[test]
+fn shifted_or_joined_payment_is_never_an_ignorable_line() {
+    let [payer, payee] =
+        [1, 3].map(|id| mesa_api::WalletAddress::new(&mesa_types::ChainId::ZERO, WalletId(id)));
+    let build_text = |line: &str| format!("name,wallet,amount,ref,email\nBob,2,5.00,,\n{line}");
+    for line in [
+        "\"Carol,3,25.00\"",
+        "Carol;3;25.00",
+        &format!("Carol {payee} 25.00"),
+        &format!("Carol,,,{payee},25.00"),
+        "Carol,#N/A,#N/A,,",
+        "name,wallet,amount (EUR),ref,email",
+    ] {
+        let error = parse_with_asset(&build_text(line), Some(0)).expect_err(line);
+        assert!(error.contains("line 3") && !error.contains("--ignore-line"), "{error}");
+    }
+    for line in ["name,wallet,amount,ref,email", "# Checked,signed,sent", &format!("Debit account {payer}")] {
+        let rows = parse_with_ignored(&build_text(line), Some(0), &[line.replace(',', " ")]);
+        assert_eq!(rows, Ok(vec![(2, 2, 500, String::new())]), "{line}");
+    }
 }

@@ -105,3 +105,13 @@ fn control_totals_cover_the_whole_file() {
         1
     );
 }
+
+#[test]
+fn control_total_detects_a_wrong_decimal_separator() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,\"1,250\",EUR,a"]);
+    let command = "payout pay.csv --key alice --dry-run --decimal-separator comma --expect-total";
+    shell.assert_failure(&format!("{command} 1,250"), "amount 1,250 is ambiguous");
+    shell.assert_failure(&format!("{command} 1250"), "is 1.25 EUR, expected 1250.00 EUR");
+    shell.run_text(&format!("{command} 1.25"));
+}
