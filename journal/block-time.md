@@ -49,13 +49,21 @@ Four validator processes under libfaketime went from the previous build through 
 
 | Condition | Largest error |
 | --- | --- |
-| Version 4 with upgraded leaders, after a restart of all or a pause of 5 s | 5.3 s early. The previous build kept those blocks empty |
+| Version 4 with upgraded leaders, after a restart of all or a pause of 5 s | 5.3 s early, before rule P7 |
 | One clock an hour ahead, through the activation, or an hour behind | 0.02 s, at 100 blocks per second as without a fault |
 | One clock 1.9 s ahead | 1.6 s late |
 | Three pauses of 2.6 s; all clocks stepped by a day, either way | 0 |
 | Two clocks an hour ahead from their start | No payment and 5 blocks per second, until the clocks were corrected |
 
 A wrong guess: that fallback blocks would come at the early timeout's pace. A validator that has completed no window since its start has no margin, so each window takes the whole timeout, and finalization takes 7 s.
+
+A second reader found three faults, each of which now has a simulator test:
+
+| Fault | Rejected | Chosen |
+| --- | --- | --- |
+| After a pause of two of four virtual machines, both ignored NTP's correction. Only fallback blocks were confirmed, so payments stopped for good although every system clock was correct | Taking any step without a quorum: after a common step of a year, the restart of two validators would make it permanent. Following the proposals of 1/3 of the stake: fails with two paused and one down | Take a step of up to 1,000 s after eight outdated blocks |
+| With clocks at +1.9, 0, -0.2 and -0.2 s, only the second validator acked the first one's blocks. It started early on them, and lost 8 windows in 5 s of short epochs | | No early start on a block in the outer half of the tolerance (P3) |
+| Under version 4, two outages of 5 s dated a payment 10 s early | Empty blocks whenever the median lags: slow blocks or recurring pauses would keep them empty forever | Empty blocks while the sorted timestamps have a gap in the newest half window and none in the oldest (P7). It needs no state, so restarts do not prolong it |
 
 `time_descents.rs`, `pruned_time.rs` and the statement's search for outliers remain, because stored medians can fall. The scan for descents ends at the first block of version 5.
 On a chain that starts with version 5, a statement reads two blocks per bound instead of the whole history, and the next section does not apply.

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 /// After this many consecutive confirmed blocks with an outdated time, no quorum agrees on the time.
 const MAX_OUTDATED_BLOCK_COUNT: u32 = 8;
+/// An ignored step of at most this size is taken then. It is the panic threshold of NTP (RFC 5905).
+const MAX_UNCONFIRMED_STEP_MS: u64 = 1_000_000;
 
 /// One reading of a host's clocks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,6 +114,12 @@ impl LocalClock {
         let is_outdated = repeats_time && offset_ms > 0 && !self.is_tolerated(offset_ms);
         self.outdated_blocks =
             if is_outdated { (self.outdated_blocks.0.saturating_add(1), offset_ms) } else { (0, 0) };
+        // The step may correct a pause of this virtual machine, which no block can show if the quorum needs our ACK.
+        if self.outdated_blocks.0 >= MAX_OUTDATED_BLOCK_COUNT
+            && self.ignored_step_ms.is_some_and(|step_ms| step_ms.unsigned_abs() <= MAX_UNCONFIRMED_STEP_MS)
+        {
+            self.is_verified = false;
+        }
         // A repeated time is only a lower bound of the quorum's clocks.
         if repeats_time && !is_behind {
             if !is_outdated {

@@ -54,6 +54,8 @@ pub struct Protocol {
     /// The time of the genesis block, which is that of the predecessor chain's last block, or 0.
     pub(crate) genesis_time_ms: u64,
     pub(crate) median_rule: BlockTimeRule,
+    /// Below rules version 5, a longer gap between timestamps is an outage (P7).
+    pub(crate) max_timestamp_gap_ms: u64,
 }
 
 impl Protocol {
@@ -63,6 +65,9 @@ impl Protocol {
         let is_overlay = genesis.validators.len() > MAX_FULL_MESH_VALIDATORS;
         let relay_time_ms =
             if is_overlay { OVERLAY_TOLERANCE_TIMEOUTS * genesis.window_timeout_ms } else { 0 };
+        let median_rule = BlockTimeRule::new(genesis);
+        // Each dead leader costs an overlay a whole timeout, so a gap must outlast the empty blocks that it causes.
+        let gap_slot_count = if is_overlay { median_rule.window / 2 } else { 2 };
         Self {
             chain_id: genesis.compute_chain_id(),
             genesis_result_hash: genesis.compute_result().compute_hash(),
@@ -76,7 +81,8 @@ impl Protocol {
             min_delay_windows: MIN_DELAY_WINDOWS.into(),
             clock_tolerance_ms: CLOCK_TOLERANCE_MS + relay_time_ms,
             genesis_time_ms: genesis.predecessor.as_ref().map_or(0, |predecessor| predecessor.block_time_ms),
-            median_rule: BlockTimeRule::new(genesis),
+            median_rule,
+            max_timestamp_gap_ms: CLOCK_TOLERANCE_MS + gap_slot_count * genesis.slot_duration_ms,
         }
     }
 

@@ -19,6 +19,8 @@ pub(crate) fn get_true_time_ms(now: Duration) -> u64 {
 pub(crate) struct SystemClock {
     uptime_ms: AtomicU64,
     error_ms: AtomicI64,
+    /// The time that the monotonic clock has not counted.
+    uncounted_ms: AtomicU64,
 }
 
 impl SystemClock {
@@ -32,7 +34,7 @@ impl ClockSource for SystemClock {
         let (uptime_ms, error_ms) =
             (self.uptime_ms.load(Ordering::Relaxed), self.error_ms.load(Ordering::Relaxed));
         ClockReading {
-            uptime_ms,
+            uptime_ms: uptime_ms.saturating_sub(self.uncounted_ms.load(Ordering::Relaxed)),
             system_time_ms: (START_TIME_MS + uptime_ms).saturating_add_signed(error_ms),
         }
     }
@@ -42,6 +44,12 @@ impl Simulation {
     /// Steps the system clock of `process` to the true time plus `error_ms`. The error outlasts a restart.
     pub fn set_clock_error(&mut self, process: usize, error_ms: i64) {
         self.processes[process].system_clock.error_ms.store(error_ms, Ordering::Relaxed);
+    }
+
+    /// Omits a stall of `duration_ms` from the uptime of `process`, as a hypervisor that pauses a virtual machine does.
+    /// The system clock stays correct, so the process observes a step.
+    pub fn pause_monotonic_clock(&mut self, process: usize, duration_ms: u64) {
+        self.processes[process].system_clock.uncounted_ms.fetch_add(duration_ms, Ordering::Relaxed);
     }
 
     /// Makes `process` add `offset_ms` to its timestamps and ack every timestamp, until `offset_ms` is 0 again.

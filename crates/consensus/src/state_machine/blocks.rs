@@ -136,11 +136,6 @@ impl Core {
                 }
                 Err(error @ LinkError::MissingParent) => {
                     tracing::info!(%block_id, %slot, "a stored block is not replayed: {error}");
-                    if self.unlinked_stored_blocks.len() == MAX_UNLINKED_STORED_BLOCKS {
-                        let base_slot = self.tree.get_base().slot;
-                        self.unlinked_stored_blocks
-                            .retain(|stored| stored.block.get_header().slot > base_slot);
-                    }
                     if self.unlinked_stored_blocks.len() < MAX_UNLINKED_STORED_BLOCKS {
                         self.unlinked_stored_blocks.push(proposal);
                     }
@@ -187,9 +182,11 @@ impl Core {
     pub(super) fn link_orphans(&mut self) {
         let base_slot = self.tree.get_base().slot;
         let tree = &self.tree;
-        self.orphans.entries.retain(|Orphan { proposal: Proposal { block, .. }, .. }| {
+        let is_unlinked = |Proposal { block, .. }: &Proposal| {
             block.get_header().slot > base_slot && tree.get(block.get_id()).is_none()
-        });
+        };
+        self.orphans.entries.retain(|orphan| is_unlinked(&orphan.proposal));
+        self.unlinked_stored_blocks.retain(is_unlinked);
         while let Some(index) =
             self.orphans.entries.iter().position(|orphan| self.is_admissible(&orphan.proposal))
         {

@@ -49,7 +49,7 @@ impl Core {
 
     /// Applies W7 to the leader of `block_id`.
     pub(super) fn record_omission(&mut self, block_id: BlockId) {
-        if let Some(node) = self.tree.get(block_id) {
+        if let Some(node) = self.tree.get(block_id).filter(|node| !self.is_omission_excused(node)) {
             let window = get_window(node.slot);
             self.pacing.record_omission(self.protocol.get_stakes(window), node.leader, window);
         }

@@ -236,8 +236,14 @@ impl Core {
             let is_unused =
                 !self.leader.has_forfeited(window) && last_draft.is_none_or(|draft| draft.slot < slot);
             let is_ours = || self.tree.get_leader(window, parent) == self.config.validator;
-            (is_unused && parent.slot < slot && parent.is_viable && is_ours() && self.is_set_known(window))
-                .then_some((slot, parent))
+            let risks_refusal = || window > self.state.get_window() && self.has_marginal_timestamp(parent); // P3
+            (is_unused
+                && parent.slot < slot
+                && parent.is_viable
+                && is_ours()
+                && self.is_set_known(window)
+                && !risks_refusal())
+            .then_some((slot, parent))
         })
     }
 
@@ -288,7 +294,7 @@ impl Core {
         pending_ancestors.reverse();
         let height = parent.height + 1;
         let timing = self.plan_timing(slot, parent, uptime_ms);
-        let max_payload_bytes = if timing.is_fallback || self.faults.is_active(|faults| faults.censor) {
+        let max_payload_bytes = if timing.must_be_empty || self.faults.is_active(|faults| faults.censor) {
             0
         } else {
             self.tree.get_payload_limit(height, confirmed_height)

@@ -1,5 +1,6 @@
-//! Dates our blocks (P6), and gathers the facts by which the others' timestamps are judged (A4, U5).
+//! Dates our blocks (P6, P7), and gathers the facts by which the others' timestamps are judged (A4, U5).
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,8 +44,7 @@ impl Timestamps {
 pub(super) struct BlockTiming {
     pub rules_version: u8,
     pub timestamp_ms: u64,
-    /// Whether the block must be empty.
-    pub is_fallback: bool,
+    pub must_be_empty: bool,
 }
 
 /// Whether a child of `parent` with `rules_version` is the first block whose time is not a median.
@@ -60,11 +60,11 @@ impl Core {
         self.timestamps.clock = LocalClock::new(source, self.protocol.clock_tolerance_ms);
     }
 
-    /// P6, for our block at `slot`.
+    /// P6 and P7, for our block at `slot`.
     pub(super) fn plan_timing(&self, slot: Slot, parent: &Node, uptime_ms: u64) -> BlockTiming {
         if self.needs_fallback_block(slot, parent) {
             let rules_version = self.get_inherited_version(parent);
-            return BlockTiming { rules_version, timestamp_ms: parent.timestamp_ms, is_fallback: true };
+            return BlockTiming { rules_version, timestamp_ms: parent.timestamp_ms, must_be_empty: true };
         }
         let clock_ms = self.timestamps.clock.get_proposal_time_ms(uptime_ms);
         let is_reached = |time_ms: &u64| *time_ms <= clock_ms + self.protocol.clock_tolerance_ms;
@@ -87,7 +87,54 @@ impl Core {
             }
             offset_ms => clock_ms.saturating_add_signed(offset_ms).max(parent.timestamp_ms),
         };
-        BlockTiming { rules_version, timestamp_ms, is_fallback: false }
+        let must_be_empty =
+            rules_version < HEADER_TIME_RULES_VERSION && self.is_packing_suspended(parent, timestamp_ms);
+        BlockTiming { rules_version, timestamp_ms, must_be_empty }
+    }
+
+    /// P7, for a child of `parent` with `timestamp_ms`. The median passes an outage after half of its window. An outage
+    /// among the oldest inputs ends the suspension, so recurring ones cannot keep blocks empty.
+    fn is_packing_suspended(&self, parent: &Node, timestamp_ms: u64) -> bool {
+        let (ages, half_window) =
+            (self.list_outage_ages(parent, timestamp_ms), self.protocol.median_rule.window / 2);
+        ages.iter().any(|age| *age < half_window) && ages.iter().all(|age| *age < 3 * half_window)
+    }
+
+    /// Whether P7 may have kept the window of `node` empty, so that W7 does not apply.
+    pub(super) fn is_omission_excused(&self, node: &Node) -> bool {
+        node.rules_version < HEADER_TIME_RULES_VERSION
+            && (self
+                .list_outage_ages(node, self.timestamps.clock.get_time_ms(node.arrival_uptime_ms))
+                .first())
+            .is_some_and(|age| *age <= self.protocol.median_rule.window)
+    }
+
+    /// Lists the outages before `time_ms` among the median's inputs of `node`, newest first, each as the number of
+    /// timestamps after it. They are sorted, so a forged one within the tolerance adds no outage.
+    fn list_outage_ages(&self, node: &Node, time_ms: u64) -> Vec<u64> {
+        let inputs = self.iter_median_inputs(node).map(|timestamp_ms| timestamp_ms.min(time_ms));
+        let mut timestamps = Vec::from_iter([time_ms].into_iter().chain(inputs));
+        timestamps.sort_unstable_by_key(|timestamp_ms| Reverse(*timestamp_ms));
+        let gaps_ms = timestamps.windows(2).map(|pair| pair[0] - pair[1]);
+        let outages = (0..).zip(gaps_ms).filter(|(_, gap_ms)| *gap_ms > self.protocol.max_timestamp_gap_ms);
+        outages.map(|(age, _)| age).collect()
+    }
+
+    /// P3: whether a block of the window of `node` is so close to the tolerance that other correct clocks may refuse it.
+    pub(super) fn has_marginal_timestamp(&self, node: &Node) -> bool {
+        let ancestors = self.tree.iter_ancestors(node).take(Slot::PER_WINDOW as usize);
+        ancestors.take_while(|node| !self.certificates.is_certified(node)).any(|node| {
+            !check_timestamp(&self.build_time_facts(node), self.protocol.clock_tolerance_ms / 2).is_empty()
+        })
+    }
+
+    fn build_time_facts(&self, node: &Node) -> TimeFacts {
+        TimeFacts {
+            timestamp_ms: node.timestamp_ms,
+            arrival_time_ms: self.timestamps.clock.get_time_ms(node.arrival_uptime_ms),
+            repeats_parent_time: node.repeats_timestamp,
+            is_empty: node.get_payload_length() == 0,
+        }
     }
 
     /// Once a window has ended with its fallback block, the next one starts with another.
@@ -102,12 +149,8 @@ impl Core {
     /// A4 and U5.
     pub(super) fn is_timestamp_permitted(&self, node: &Node, parent: &Node) -> bool {
         let ends_medians = ends_median_times(parent, node.rules_version);
-        let facts = TimeFacts {
-            timestamp_ms: node.timestamp_ms,
-            arrival_time_ms: self.timestamps.clock.get_time_ms(node.arrival_uptime_ms),
-            repeats_parent_time: node.repeats_timestamp && !ends_medians,
-            is_empty: node.get_payload_length() == 0,
-        };
+        let mut facts = self.build_time_facts(node);
+        facts.repeats_parent_time &= !ends_medians;
         let follows_median = !ends_medians
             || self.compute_median_time(parent).is_some_and(|time_ms| time_ms <= node.timestamp_ms);
         let violations = check_timestamp(&facts, self.protocol.clock_tolerance_ms)
@@ -119,15 +162,21 @@ impl Core {
 
     /// Computes the time of `node`, whose rules version is below 5. Returns `None` if the core has too few headers.
     fn compute_median_time(&self, node: &Node) -> Option<u64> {
-        let (rule, reported_height) = (self.protocol.median_rule, self.execution.reported_height);
-        let input_count = rule.list_input_heights(node.height).count();
-        let unreported = self.tree.iter_ancestors(node).take_while(|node| node.height > reported_height);
-        let reported = self.timestamps.median_inputs.iter().copied();
-        let mut timestamps =
-            Vec::from_iter(unreported.map(|node| node.timestamp_ms).chain(reported).take(input_count));
+        let (rule, mut timestamps) =
+            (self.protocol.median_rule, Vec::from_iter(self.iter_median_inputs(node)));
         timestamps.reverse();
-        let extends_reported = node.is_viable && node.height >= reported_height;
-        (extends_reported && timestamps.len() == input_count).then(|| rule.compute_time(&timestamps))
+        let extends_reported = node.is_viable && node.height >= self.execution.reported_height;
+        (extends_reported && timestamps.len() == rule.list_input_heights(node.height).count())
+            .then(|| rule.compute_time(&timestamps))
+    }
+
+    /// Yields the known timestamps on which the median time of `node` depends, newest first.
+    fn iter_median_inputs<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = u64> {
+        let unreported =
+            self.tree.iter_ancestors(node).take_while(|node| node.height > self.execution.reported_height);
+        let reported = self.timestamps.median_inputs.iter().copied();
+        let input_count = self.protocol.median_rule.list_input_heights(node.height).count();
+        unreported.map(|node| node.timestamp_ms).chain(reported).take(input_count)
     }
 
     /// Counts and logs the new block `block_id` if it is current and its timestamp is refused.

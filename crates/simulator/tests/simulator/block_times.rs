@@ -1,10 +1,11 @@
 //! Block times with wrong clocks, steps, lying leaders and outages (A4, B5, K1, K2, P6, U5). The checker of the bound
 //! watches every simulation.
 
-use mesa_consensus::{ClockFault, SafetyRule};
+use mesa_consensus::{ClockFault, SafetyRule, TimeoutRule};
 use mesa_simulator::{
     Fault, Scenario, Simulation, Size, StallScope, Violation, from_millis, generate_scenario, get_percentile,
 };
+use mesa_types::block_time::BlockTimeRule;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -35,6 +36,15 @@ fn restart_processes(simulation: &mut Simulation, processes: impl IntoIterator<I
     let processes = Vec::from_iter(processes);
     simulation.inject_fault(Fault::Kill(processes.clone())).unwrap();
     simulation.inject_fault(Fault::Start(processes)).unwrap();
+}
+
+fn stall_processes(
+    simulation: &mut Simulation,
+    processes: impl IntoIterator<Item = usize>,
+    duration_ms: u64,
+) {
+    let fault = Fault::Stall(Vec::from_iter(processes), StallScope::Process, from_millis(duration_ms));
+    simulation.inject_fault(fault).unwrap();
 }
 
 /// Draws validators with less than 1/3 of the stake, together with the Byzantine ones.
@@ -192,6 +202,64 @@ fn a_step_that_the_chain_agrees_with_is_followed() {
     assert!(count_payments(&mut simulation, 3_000) > 100);
 }
 
+/// Pauses the virtual machines of `paused_count` of four validators, while `stopped_count` others are down.
+fn pause_virtual_machines(paused_count: usize, stopped_count: usize, pause_ms: u64) -> Simulation {
+    let mut simulation = Simulation::new(Scenario::new(9, 4));
+    run_for(&mut simulation, 1_000);
+    simulation.inject_fault(Fault::Kill(Vec::from_iter(4 - stopped_count..4))).unwrap();
+    stall_processes(&mut simulation, 0..paused_count, pause_ms);
+    (0..paused_count).for_each(|process| simulation.pause_monotonic_clock(process, pause_ms));
+    run_for(&mut simulation, pause_ms);
+    simulation
+}
+
+/// Every system clock is correct, but no confirmed block can show that to the paused validators.
+#[test]
+fn payments_resume_after_a_pause_of_virtual_machines_that_the_quorum_needs() {
+    for (paused_count, stopped_count) in [(2, 0), (1, 1), (2, 1)] {
+        let mut simulation = pause_virtual_machines(paused_count, stopped_count, 10_000);
+        run_for(&mut simulation, 10_000);
+        let payment_count = count_payments(&mut simulation, 2_000);
+        assert!(
+            payment_count > 100,
+            "{payment_count} payments, {paused_count} paused, {stopped_count} stopped"
+        );
+        assert_eq!(get_clock_fault(&simulation, 0), None);
+    }
+}
+
+#[test]
+fn a_long_common_step_stays_ignored_without_a_quorum() {
+    let mut simulation = Simulation::new(Scenario::new(9, 4));
+    run_for(&mut simulation, 1_000);
+    (0..4).for_each(|process| simulation.set_clock_error(process, HOUR_MS));
+    restart_processes(&mut simulation, 0..2);
+    run_for(&mut simulation, 15_000);
+    assert_eq!(get_clock_fault(&simulation, 3), Some(ClockFault::IgnoredStep { step_ms: HOUR_MS }));
+    assert!(simulation.get_time_error_ms() < 0);
+}
+
+/// Only validator 1 acks the blocks of validator 0, so an early start on them (P3) would cost it its window.
+#[test]
+fn a_leader_at_the_tolerance_costs_no_other_leader_a_window() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::new(Scenario {
+            slot_duration: from_millis(10),
+            epoch_length_windows: 8,
+            ..Scenario::new(seed, 4)
+        });
+        for (process, error_ms) in [1_900, 0, -200, -200].into_iter().enumerate() {
+            simulation.set_clock_error(process, error_ms);
+        }
+        run_for(&mut simulation, 5_000);
+        let counters = simulation.get_status(2).unwrap().counters;
+        let refused_window_count = counters.refused_timestamp_count.div_ceil(mesa_types::Slot::PER_WINDOW);
+        assert!((1..=refused_window_count).contains(&counters.timeout_count), "seed {seed}: {counters:?}");
+        let timeout_counts = simulation.get_status(1).unwrap().counters.timeout_counts_by_rule;
+        assert_eq!(timeout_counts[TimeoutRule::OwnWindow as usize], 0, "seed {seed}");
+    }
+}
+
 /// Such a start cannot be told from the end of an outage.
 #[test]
 fn payments_continue_after_a_quorum_has_started_with_clocks_that_are_ahead() {
@@ -215,13 +283,15 @@ fn a_leader_just_within_the_tolerance_makes_no_other_clock_seem_wrong() {
         assert_eq!(get_clock_fault(&simulation, 1), None);
     }
     assert!(simulation.get_status(1).unwrap().counters.refused_timestamp_count > 0);
+    let headers = simulation.list_confirmed_headers();
+    assert!(headers.windows(2).all(|pair| pair[1].slot.0 == pair[0].slot.0 + 1), "a slot is skipped");
 }
 
 #[test]
 fn a_backlog_is_no_clock_fault() {
     let mut simulation = Simulation::new(Scenario::new(7, 4));
     run_for(&mut simulation, 500);
-    simulation.inject_fault(Fault::Stall(vec![0], StallScope::Process, from_millis(6_000))).unwrap();
+    stall_processes(&mut simulation, [0], 6_000);
     for _ in 0..1_000 {
         run_for(&mut simulation, 10);
         assert_eq!(get_clock_fault(&simulation, 0), None);
@@ -285,9 +355,7 @@ fn assert_dates_with_pauses(scenario: Scenario, pause_ms: u64, pause_count: usiz
     let mut simulation = Simulation::new(scenario);
     run_blocks(&mut simulation, 24);
     for index in 0..pause_count {
-        simulation
-            .inject_fault(Fault::Stall(processes.clone(), StallScope::Process, from_millis(pause_ms)))
-            .unwrap();
+        stall_processes(&mut simulation, processes.clone(), pause_ms);
         run_for(&mut simulation, pause_ms);
         assert!(run_blocks(&mut simulation, 24) > 0, "the blocks after pause {index} are empty");
     }
@@ -340,4 +408,80 @@ fn recurring_restarts_of_all_validators_keep_no_block_empty() {
             "{loaded_count} blocks have transactions after restart {index}, expected 92"
         );
     }
+}
+
+/// The median's window with [`build_unequal_scenario`].
+const MEDIAN_WINDOW: usize = 129;
+
+fn start_with_median_times() -> Simulation {
+    let (rules_versions, transaction_interval) = ([(0, 4)].into(), from_millis(5));
+    let scenario = Scenario {
+        rules_versions,
+        transaction_interval,
+        padded_block_bytes: 300,
+        ..build_unequal_scenario()
+    };
+    let mut simulation = Simulation::new(scenario);
+    run_for(&mut simulation, 5_000);
+    simulation
+}
+
+/// Lists by how much each confirmed block's median lags its timestamp, or `None` for an empty block.
+fn list_median_lags(simulation: &Simulation) -> Vec<Option<u64>> {
+    let slot_duration_ms = build_unequal_scenario().slot_duration.as_millis() as u64;
+    let rule = BlockTimeRule { window: MEDIAN_WINDOW as u64, slot_duration_ms };
+    let headers = simulation.list_confirmed_headers();
+    let timestamps = Vec::from_iter(headers.iter().map(|header| header.timestamp_ms));
+    Vec::from_iter(headers.iter().map(|header| {
+        let heights = rule.list_input_heights(header.height);
+        let time_ms = rule.compute_time(&timestamps[heights.start as usize - 1..header.height as usize]);
+        (header.payload_hash != mesa_types::Hash::digest(&[&[]]))
+            .then(|| header.timestamp_ms.saturating_sub(time_ms))
+    }))
+}
+
+#[test]
+fn an_outage_misdates_no_payment_under_rules_version_4() {
+    for is_restart in [false, true] {
+        let mut simulation = start_with_median_times();
+        // The second outage precedes the end of the first one's empty blocks.
+        for run_ms in [1_000, 5_000] {
+            stall_processes(&mut simulation, 0..4, 5_000);
+            run_for(&mut simulation, 5_000);
+            if is_restart {
+                restart_processes(&mut simulation, 0..4);
+            }
+            run_for(&mut simulation, run_ms);
+        }
+        assert!(count_payments(&mut simulation, 1_000) > 100);
+        let lag_ms = list_median_lags(&simulation).into_iter().flatten().max().unwrap();
+        assert!(lag_ms <= 2_000, "a payment is dated {lag_ms} ms early, is_restart = {is_restart}");
+        for process in 0..4 {
+            let timeout_counts = simulation.get_status(process).unwrap().counters.timeout_counts_by_rule;
+            assert_eq!(timeout_counts[TimeoutRule::Omission as usize], 0, "process {process}");
+        }
+    }
+}
+
+fn list_lags_with_recurring_pauses() -> Vec<Option<u64>> {
+    let mut simulation = start_with_median_times();
+    for _ in 0..20 {
+        stall_processes(&mut simulation, 0..4, 2_600);
+        run_for(&mut simulation, 3_100);
+    }
+    list_median_lags(&simulation)
+}
+
+#[test]
+fn recurring_pauses_keep_a_bounded_number_of_blocks_empty_under_rules_version_4() {
+    let empty_count = list_lags_with_recurring_pauses().split(Option::is_some).map(<[_]>::len).max().unwrap();
+    assert!((MEDIAN_WINDOW..=3 * MEDIAN_WINDOW / 2).contains(&empty_count), "{empty_count} blocks are empty");
+}
+
+/// A median never passes such pauses. Rules version 5 is the fix.
+#[test]
+#[should_panic(expected = "recurring pauses misdate a payment")]
+fn known_issue_recurring_pauses_misdate_a_payment_under_rules_version_4() {
+    let lag_ms = list_lags_with_recurring_pauses().into_iter().flatten().max().unwrap();
+    assert!(lag_ms <= 2_000, "recurring pauses misdate a payment by {lag_ms} ms");
 }
