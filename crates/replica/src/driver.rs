@@ -156,9 +156,9 @@ impl Replica {
             Output::ServeStored { to, heights } => Effect::ServeStored { to, heights },
             Output::BuildPayload(template) => Effect::BuildPayload(template),
             Output::StoreProposal(proposal) => {
-                let (leader, block) = (proposal.leader, proposal.block.clone());
+                let block = proposal.block.clone();
                 self.log_batch.entries.push(LogEntry::Proposal(proposal));
-                Effect::BlockStored(leader, block)
+                Effect::BlockStored(block)
             }
             Output::Persist { sequence, state } => {
                 self.log_batch.entries.push(LogEntry::SafetyState(state));

@@ -32,8 +32,8 @@ pub enum Effect {
     ServeStored { to: ValidatorId, heights: Range<u64> },
     /// Ask the mempool for a payload, and answer with [`Input::PayloadReady`].
     BuildPayload(BlockTemplate),
-    /// Tell the mempool that a block of this leader has joined the tree.
-    BlockStored(ValidatorId, Block),
+    /// Tell the mempool that a block has joined the tree.
+    BlockStored(Block),
     /// Tell the router and the mempool that the window or the newest block changed.
     ViewChanged(LeaderView),
     /// Append the batch to the log and fsync it. Answer with [`Input::Durable`] if it has a sequence.

@@ -47,7 +47,7 @@ impl Simulation {
                 }
             }
             Effect::BuildPayload(template) => self.build_block(index, &template),
-            Effect::BlockStored(_, block) => {
+            Effect::BlockStored(block) => {
                 running.mempool.insert_block(block.clone());
                 self.trace_event(index, TraceEvent::Stored(block));
             }

@@ -221,7 +221,7 @@ impl Driver {
             }
             Effect::ServeStored { to, heights } => drop(self.block_requests.try_send((to, heights))),
             Effect::BuildPayload(template) => self.mempool.request_payload(template),
-            Effect::BlockStored(_, block) => {
+            Effect::BlockStored(block) => {
                 self.timer.record_arrival(block.get_header());
                 self.metrics.latency.post_event(TraceEvent::Stored(block.clone()));
                 self.mempool.notify_block_stored(block);

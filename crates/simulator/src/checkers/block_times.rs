@@ -37,7 +37,7 @@ impl BlockTimes {
     pub fn check_effect(&mut self, now: Duration, effect: &Effect) -> Result<(), Violation> {
         let is_unconfirmed = |block: &Block| block.get_header().height > self.timestamps.len() as u64;
         match effect {
-            Effect::BlockStored(_, block) if is_unconfirmed(block) => {
+            Effect::BlockStored(block) if is_unconfirmed(block) => {
                 self.arrival_times.entry(block.get_id()).or_insert(get_true_time_ms(now));
                 Ok(())
             }

@@ -25,7 +25,6 @@ pub(crate) mod run;
 pub(crate) mod salvage;
 pub(crate) mod scrub;
 mod sort;
-pub(crate) mod stored_rows;
 #[cfg(test)]
 mod tests;
 mod trimmed_backfill;
