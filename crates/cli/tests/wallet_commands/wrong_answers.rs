@@ -273,7 +273,7 @@ fn wrong_reads_are_errors() {
                 "statement bob --asset EUR --from 2999-01-01",
                 "findHeight",
                 |height| *height = json!(1),
-                "outside the period",
+                "begins at height 1, but block 1 is dated",
             ),
             ("payout pay.csv --key alice", "getHistory", |page| remove_items(page, "first"), inconsistent),
             ("history bob --asset EUR", "getHistory", |page| remove_items(page, "middle"), inconsistent),
@@ -352,6 +352,7 @@ fn statement_is_complete_or_fails_when_block_times_are_wrong() {
     let statement = format!("statement bob --asset EUR --rpc {}", proxy.address);
     proxy.alter_values("findHeight", |height| *height = json!(1));
     assert_eq!(shell.run_json(&format!("{statement} --to 2999-01-01"))["credits"], "5.00");
+    shell.assert_failure(&format!("{statement} --from 2999-01-01"), "outside the period");
     proxy.alter_values("findHeight", |height| *height = Value::Null);
     assert_eq!(shell.run_json(&format!("{statement} --from 2001-01-01"))["credits"], "5.00");
     // The payment is dated at the start of an outage that includes the bound.
