@@ -15,11 +15,15 @@ A client without a chain id took the first answer, and asked the second address 
 | The first listed node, however slow | One frozen node delays every connection, and one stopped node changes the chain |
 | All nodes must answer and agree | One dead or lying node blocks every client |
 | All that answer within a short time agree | Still a race, with a longer delay |
-| **A majority of the listed nodes; else all that answer within 3 s agree** | Chosen |
+| **A majority of the listed nodes that is not stale; else all that answer within 3 s agree** | Chosen |
 
 A majority of the list does not depend on the order of the answers, and with three addresses a frozen node adds no wait to the vote. With two, a frozen node costs 3 s. Giving a tie to the first address would avoid that, but would hide a mixed list until the first node is down. A node that stays silent is indistinguishable from an unlisted one, so only a chain id covers that case.
 
 A sealed archive has no vote, and an ordinary client refuses it. Our first idea was to serve it like any archive. But users list archives beside validators, and a failover would then have read the last balances as current forever.
+
+That protected only our own clients: the previous release's `mesa balance` printed a sealed archive's balances as finalized. A `stale` field alone would not help, because those clients ignore it. So the archive follows the rule for stale nodes, and answers state only with `minContextSlot`.
+
+Two more cases depended on which nodes were up. Dropped validators could be the listed majority, so stale nodes now form none. And `statement` or `balances` fell back to a listed sealed archive while the successor was down, with only a warning, so an ended chain is now used only if every listed node answers.
 
 ## Proofs of an ended chain
 
@@ -40,7 +44,9 @@ The successor's genesis is unsigned, so a client pinned to the ended chain never
 
 A transaction applied exactly if the sender's last nonce is above its own and that nonce's receipt is its own. This needs no key and no `noop`, and works at any depth, because each genesis names the previous chain's last block. It replaces the proof by a `noop` on the successor, which could show only the unpaid case.
 
-A journal's recorded endings do not count on an ended chain, since a recovery can lose confirmed blocks. A payout copies its proven rows and its `--pay-again` confirmations into a journal of the successor. Its search for earlier payments then covers the ended chains too, because another machine may have paid a row there.
+A journal's recorded endings do not count on an ended chain, since a recovery can lose confirmed blocks. A payout copies its proven rows and its `--pay-again` confirmations into a journal of the successor. Its search for earlier payments then covers the ended chains too, because another machine may have paid a row there. No validator confirms that search, so it needs `--trust-old-archive`. `--trust-node` alone would also give up the check on the current chain.
+
+We first copied only the journal's latest confirmations. But a completion clears them, and a later run omits the rows that were paid by then. In 2 of 8 random runs, a completed `--pay-again` payout therefore refused to pay its lost rows. A lost row now gets back the confirmation under which it was sent, with the same cutoff.
 
 The libraries tell a transaction's chain by its signatures. A stored encoding that is decoded with the successor's id has another transaction id, and would otherwise look superseded by itself.
 

@@ -85,6 +85,12 @@ async def test_order_of_answers_does_not_select_the_chain(cluster: Cluster, tmp_
             for addresses in [slow.address, other, own], [other, slow.address, own], [frozen.address, own]:
                 async with await Client.connect(addresses) as client:
                     assert (await client.get_status()).chain_id == cluster.chain_id
+            # Validators that a recovery has dropped are stale.
+            async with run_proxy(other) as dropped:
+                staleness = {"cause": "stalled", "ageMs": 9000}
+                dropped.alter_message = lambda _, message: message["result"].update(stale=staleness)
+                with pytest.raises(AmbiguousChainError, match="stale"):
+                    await Client.connect([dropped.address, dropped.address, slow.address])
 
 
 async def test_payments_and_cursors_across_a_recovery(cluster: Cluster, alice: Wallet) -> None:
@@ -116,6 +122,9 @@ async def test_payments_and_cursors_across_a_recovery(cluster: Cluster, alice: W
                 await alice.client.get_slot()
             with pytest.raises(ChainEndedError, match=successor):
                 await Client.connect(archive)
+            with reserve_ports() as stopped_port, pytest.raises(ChainEndedError, match=successor):
+                addresses = [f"127.0.0.1:{stopped_port}", archive]
+                await Client.connect(addresses, ClientOptions(allows_ended_chain=True))
             with pytest.raises(OutcomeUnknownError, match=successor):
                 await alice.submit_transactions([unsent])
             with pytest.raises(ArchiveRequiredError, match=cluster.chain_id):

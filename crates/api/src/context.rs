@@ -61,6 +61,8 @@ define_objects! {
         Behind,
         /// It confirmed no block for a while or fell behind, and no quorum has shown since that it is up to date.
         Stalled,
+        /// It is the archive of a chain that a disaster recovery has ended.
+        Ended,
         /// A value of a later release. No validator sends this name.
         #[serde(other)]
         #[schemars(skip)]

@@ -2,7 +2,8 @@
 //!
 //! Without a chain id, that is the chain of over half of the listed nodes, which no order of their answers can change.
 //! If there is none, every node that answers must serve one chain. Neither the archive of an ended chain nor a node
-//! without the trusted set has a vote.
+//! without the trusted set has a vote. Stale nodes form no majority, because they may be validators that a recovery has
+//! dropped, with blocks that it has lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,8 +20,16 @@ use crate::socket::CONNECT_TIMEOUT;
 use crate::validator_sets::KnownSets;
 use crate::{ClientError, ClientOptions, Connection};
 
+/// A node's answer to `getGenesis`.
+#[derive(Clone)]
+pub(crate) struct GenesisAnswer {
+    pub connection: Connection,
+    pub info: GenesisInfo,
+    pub is_stale: bool,
+}
+
 /// The nodes that have answered, by index.
-pub(crate) type Answers = BTreeMap<usize, (Connection, GenesisInfo)>;
+pub(crate) type Answers = BTreeMap<usize, GenesisAnswer>;
 
 /// The chain that every node of a client must serve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,11 +77,30 @@ impl SelectedChain {
     }
 }
 
-/// Returns the chain of over half of the `node_count` listed nodes that are not archives of an ended chain.
-fn find_majority(chains: &[SelectedChain], node_count: usize) -> Option<SelectedChain> {
-    let voter_count = node_count - chains.iter().filter(|chain| chain.tip.is_some()).count();
+/// Lists the chain of each node that is neither stale nor the archive of an ended chain.
+fn list_current_chains(answers: &Answers) -> Vec<SelectedChain> {
+    let current = answers.values().filter(|answer| !answer.is_stale && answer.info.end.is_none());
+    current.map(|answer| SelectedChain::from_info(&answer.info)).collect()
+}
+
+/// Returns the chain that is current on over half of the `node_count` listed nodes that are not archives of an ended chain.
+fn find_majority(answers: &Answers, node_count: usize) -> Option<SelectedChain> {
+    let voter_count = node_count - answers.values().filter(|answer| answer.info.end.is_some()).count();
+    let chains = list_current_chains(answers);
     let count_votes = |chain: &SelectedChain| chains.iter().filter(|other| *other == chain).count();
-    chains.iter().copied().find(|chain| chain.tip.is_none() && 2 * count_votes(chain) > voter_count)
+    chains.iter().copied().find(|chain| 2 * count_votes(chain) > voter_count)
+}
+
+/// Lists the chains that must be equal if none has a majority. The archive of an ended chain counts only if no node is
+/// current, and then against stale nodes of its own chain, or if there are only such archives.
+fn list_candidates(answers: &Answers) -> Vec<SelectedChain> {
+    let chains = answers.values().map(|answer| SelectedChain::from_info(&answer.info));
+    let (mut ended, mut candidates): (Vec<_>, Vec<_>) = chains.partition(|chain| chain.tip.is_some());
+    if list_current_chains(answers).is_empty() {
+        ended.retain(|chain| candidates.iter().all(|candidate| candidate.chain_id == chain.chain_id));
+        candidates.extend(ended);
+    }
+    candidates
 }
 
 impl Endpoints {
@@ -82,39 +110,42 @@ impl Endpoints {
         options: &ClientOptions,
     ) -> Result<(SelectedChain, Answers), ClientError> {
         let ask_node = |index| async move {
-            let (connection, info) = self.fetch_genesis(index).await?;
-            SelectedChain::from_info(&info).check_node(self.get_address(index), &info)?;
+            let answer = self.fetch_genesis(index).await?;
+            SelectedChain::from_info(&answer.info).check_node(self.get_address(index), &answer.info)?;
             if options.trusted_set.is_some() {
-                KnownSets::start(&info, &connection, options.trusted_set, None).await?;
+                KnownSets::start(&answer.info, &answer.connection, options.trusted_set, None).await?;
             }
-            Ok((index, (connection, info)))
+            Ok((index, answer))
         };
         let mut requests = FuturesUnordered::from_iter((0..self.get_count()).map(ask_node));
-        let (mut answers, mut chains, mut errors) = (Answers::new(), Vec::new(), Vec::new());
+        let (mut answers, mut errors) = (Answers::new(), Vec::new());
         let mut deadline = compute_deadline(Duration::MAX);
         while let Ok(Some(result)) = timeout_at(deadline, requests.next()).await {
             match result {
                 Ok((index, answer)) => {
                     deadline = deadline.min(compute_deadline(CONNECT_TIMEOUT));
-                    chains.push(SelectedChain::from_info(&answer.1));
                     answers.insert(index, answer);
                 }
                 Err(error) => errors.push(error),
             }
-            if let Some(chain) = find_majority(&chains, self.get_count()) {
+            if let Some(chain) = find_majority(&answers, self.get_count()) {
                 return Ok((chain, answers));
             }
         }
-        if chains.iter().any(|chain| chain.tip.is_none()) {
-            chains.retain(|chain| chain.tip.is_none());
-        }
+        let chains = list_candidates(&answers);
         let Some(&chain) = chains.first() else { return Err(select_error(errors)) };
         if chains.iter().any(|other| *other != chain) {
-            let descriptions = answers
-                .iter()
-                .map(|(index, (_, info))| format!("{} serves {}", self.get_address(*index), info.chain_id));
+            let descriptions = answers.iter().map(|(index, GenesisAnswer { info, is_stale, .. })| {
+                let state = match &info.end {
+                    Some(end) => format!(" (ended, and continued by {})", end.successor.compute_chain_id()),
+                    None => if *is_stale { " (stale)" } else { "" }.to_owned(),
+                };
+                format!("{} serves {}{state}", self.get_address(*index), info.chain_id)
+            });
             return Err(ClientError::AmbiguousChain(Vec::from_iter(descriptions).join(", ")));
         }
-        Ok((SelectedChain { tip: chain.tip.filter(|_| options.allows_ended_chain), ..chain }, answers))
+        // A node that has not answered may serve the successor.
+        let allows_ended_chain = options.allows_ended_chain && answers.len() == self.get_count();
+        Ok((SelectedChain { tip: chain.tip.filter(|_| allows_ended_chain), ..chain }, answers))
     }
 }

@@ -121,7 +121,10 @@ impl Client {
                 None => candidates.fetch_genesis(index).await?,
             };
             let connection = candidates.adopt_connection(index, chain, &answer)?;
-            Ok((KnownSets::start(&answer.1, &connection, options.trusted_set, chain.tip).await?, answer.1))
+            Ok((
+                KnownSets::start(&answer.info, &connection, options.trusted_set, chain.tip).await?,
+                answer.info,
+            ))
         };
         let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
         // The others may lack the trusted set.

@@ -9,6 +9,7 @@ use futures_util::SinkExt;
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::GetSlot;
 use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServedResponse, ServerMessage};
+use mesa_types::Slot;
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,8 @@ pub struct Connection {
     timeout: Duration,
     liveness: Arc<Mutex<Liveness>>,
     probe_timeout: Duration,
+    /// The `minContextSlot` of a read that has none.
+    default_min_slot: Option<Slot>,
 }
 
 #[derive(Serialize)]
@@ -131,12 +134,17 @@ impl Connection {
             timeout: DEFAULT_TIMEOUT,
             liveness,
             probe_timeout,
+            default_min_slot: None,
         })
     }
 
     /// Sets the longest wait for a response. The default exceeds the server's longest wait.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {
+        Self { default_min_slot, ..self }
     }
 
     /// Whether the socket has not failed so far.
@@ -182,7 +190,7 @@ impl Connection {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        decode_response(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+        decode_response(&self.send_read(method, options).await?)
     }
 
     /// Like [`Self::read`], and also returns whether the validator is stale.
@@ -191,7 +199,24 @@ impl Connection {
         method: &M,
         options: ReadOptions,
     ) -> Result<ServedResponse<M::Output>, ClientError> {
-        decode_result(&self.send_request(M::NAME, ReadParams { method, options }).await?)
+        decode_result(&self.send_read(method, options).await?)
+    }
+
+    /// Like [`Self::call`], and also returns whether the validator is stale.
+    pub(crate) async fn call_with_staleness<M: Method>(
+        &self,
+        method: &M,
+    ) -> Result<ServedResponse<M::Output>, ClientError> {
+        decode_result(&self.send_request(M::NAME, method).await?)
+    }
+
+    async fn send_read<M: ReadMethod>(
+        &self,
+        method: &M,
+        mut options: ReadOptions,
+    ) -> Result<Utf8Bytes, ClientError> {
+        options.min_context_slot = options.min_context_slot.or(self.default_min_slot);
+        self.send_request(M::NAME, ReadParams { method, options }).await
     }
 
     async fn send_request(

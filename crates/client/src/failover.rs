@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::GetGenesis;
-use mesa_api::{ErrorCode, GenesisInfo};
+use mesa_api::{ErrorCode, ServedResponse};
+use mesa_types::Slot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::chain_selection::SelectedChain;
+use crate::chain_selection::{GenesisAnswer, SelectedChain};
 use crate::{ClientError, Connection};
 
 /// The pause after every validator has failed once.
@@ -124,11 +125,12 @@ impl Endpoints {
     }
 
     /// Opens a new connection to the node at `index`, and returns it with the node's unchecked genesis.
-    pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<(Connection, GenesisInfo), ClientError> {
+    pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<GenesisAnswer, ClientError> {
         let connection =
             Connection::connect(self.get_address(index)).await?.with_timeout(self.request_timeout);
-        let info = connection.call(&GetGenesis {}).await?.value;
-        Ok((connection, info))
+        let ServedResponse { value: info, stale, .. } =
+            connection.call_with_staleness(&GetGenesis {}).await?;
+        Ok(GenesisAnswer { connection, info, is_stale: stale.is_some() })
     }
 
     /// Replaces the connection to the node at `index`, after checking that `info` describes `chain`.
@@ -136,15 +138,17 @@ impl Endpoints {
         &self,
         index: usize,
         chain: SelectedChain,
-        (connection, info): &(Connection, GenesisInfo),
+        GenesisAnswer { connection, info, .. }: &GenesisAnswer,
     ) -> Result<Connection, ClientError> {
         chain.check_node(self.get_address(index), info).inspect_err(|error| {
             if error.is_chain_end() {
                 *self.reported_end.lock() = Some(error.clone());
             }
         })?;
+        // An ended chain refuses a read of the current state.
+        let connection = connection.clone().with_default_min_slot(chain.tip.map(|_| Slot::GENESIS));
         *self.endpoints[index].connection.lock() = Some((connection.clone(), Instant::now()));
-        Ok(connection.clone())
+        Ok(connection)
     }
 
     /// Returns the latest report of any node that the chain has ended.

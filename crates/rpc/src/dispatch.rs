@@ -83,6 +83,7 @@ pub(crate) fn prepare_finalized_read(
         (options == ReadOptions::FINALIZED && call.id.is_some()).then(|| {
             let responder = Responder::new(client, call.id);
             Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
+                let barrier = backend.check_chain_end(&method, options).and(barrier);
                 let read = || barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
                 responder.encode_read::<M>(backend, None, read)
             }) as ReadResponder
@@ -115,6 +116,7 @@ impl Route<'_> {
             let params = params.to_owned();
             self.backend.run_read(&self.responder.client, move |_| parse_read_params(&params)).await?
         };
+        self.backend.check_chain_end(&method, options)?;
         self.backend.wait_until_readable(M::is_immutable(&method), options).await?;
         if let Some((height, _)) = self.backend.parse_cursor(method.get_history_cursor())? {
             let height = height.min(method.get_max_height().unwrap_or(u64::MAX));

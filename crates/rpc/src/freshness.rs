@@ -67,6 +67,12 @@ impl StallDetector {
         (read_uptime() - self.origin).as_micros() as u64
     }
 
+    /// Returns the time since the latest block was confirmed.
+    fn measure_age_us(&self) -> u64 {
+        let progress_time = self.progress_time.load(Ordering::SeqCst);
+        self.read_clock().saturating_sub(progress_time)
+    }
+
     /// Only the thread that confirms blocks calls this.
     pub fn record_progress(&self) {
         let now = self.read_clock();
@@ -182,8 +188,7 @@ impl Backend {
     /// Returns `None` while the validator follows the network.
     pub fn get_staleness(&self) -> Option<Staleness> {
         let stall_detector = &self.stall_detector;
-        let progress_time = stall_detector.progress_time.load(Ordering::SeqCst);
-        let age_us = stall_detector.read_clock().saturating_sub(progress_time);
+        let age_us = stall_detector.measure_age_us();
         let cause = match self.node.check_readable() {
             Err(Unavailable::Halted { .. }) => StaleCause::Halted,
             Err(_) => StaleCause::Behind,
@@ -194,6 +199,12 @@ impl Backend {
             Ok(()) => return None,
         };
         Some(Staleness { cause, age_ms: age_us / 1000 })
+    }
+
+    /// Returns the `stale` field of a read on an ended chain, whose successor has the later state.
+    pub fn get_end_staleness(&self) -> Option<Staleness> {
+        self.node.get_chain_end()?;
+        Some(Staleness { cause: StaleCause::Ended, age_ms: self.stall_detector.measure_age_us() / 1000 })
     }
 
     /// Replaces a claim that something does not exist with a retryable error if `staleness` is set.
@@ -217,6 +228,7 @@ impl Backend {
             _ => return result,
         }
         let (name, state) = match cause {
+            StaleCause::Ended => return result,
             StaleCause::Halted => (ErrorCode::Halted, "halted"),
             StaleCause::Behind => (ErrorCode::CatchingUp, "catching up"),
             StaleCause::Stalled | StaleCause::Unknown => {

@@ -120,6 +120,7 @@ impl Responder {
         result: RpcResult<Response<M::Output>>,
     ) -> Bytes {
         let result = backend.check_absence::<M>(result, staleness, max_height);
+        let staleness = staleness.or_else(|| backend.get_end_staleness());
         self.encode_response(backend.check_available(M::NAME).and(result), staleness)
     }
 

@@ -2,6 +2,7 @@
 
 Without a chain id, that is the chain of over half of the listed nodes, which no order of their answers can
 change. If there is none, every node that answers must serve one chain. An ended chain's archive has no vote.
+Stale nodes form no majority, because they may be validators that a recovery has dropped.
 """
 
 from collections.abc import Sequence
@@ -42,8 +43,28 @@ class SelectedChain:
             )
 
 
-def find_majority(chains: Sequence[SelectedChain], node_count: int) -> SelectedChain | None:
-    """Returns the chain of over half of the `node_count` nodes that are not archives of an ended chain."""
-    votes = [chain for chain in chains if not chain.tip]
-    voter_count = node_count - (len(chains) - len(votes))
+NodeAnswer = tuple[SelectedChain, bool]
+"""A node's chain, and whether the node is stale."""
+
+
+def _list_current_chains(answers: Sequence[NodeAnswer]) -> list[SelectedChain]:
+    return [chain for chain, is_stale in answers if not chain.tip and not is_stale]
+
+
+def find_majority(answers: Sequence[NodeAnswer], node_count: int) -> SelectedChain | None:
+    """Returns the chain that is current on over half of the `node_count` nodes, without sealed archives."""
+    votes = _list_current_chains(answers)
+    voter_count = node_count - sum(1 for chain, _ in answers if chain.tip)
     return next((chain for chain in votes if 2 * votes.count(chain) > voter_count), None)
+
+
+def list_candidates(answers: Sequence[NodeAnswer]) -> set[SelectedChain]:
+    """Lists the chains that must be equal if none has a majority.
+
+    A sealed archive counts only if no node is current, and then against stale nodes of its own chain, or if
+    there are only sealed archives.
+    """
+    candidates = {chain for chain, _ in answers if not chain.tip}
+    if _list_current_chains(answers):
+        return candidates
+    return candidates | {chain for chain, _ in answers if candidates <= {SelectedChain(chain.chain_id)}}

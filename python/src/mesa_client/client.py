@@ -182,6 +182,10 @@ class Client:
     async def _call_and_check(
         self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[Committee, T], U]
     ) -> U:
+        # An ended chain refuses a read of the current state.
+        if self._committee.tip and params.get("minContextSlot", 0) is None:
+            params = {**params, "minContextSlot": 0}
+
         async def attempt(index: int) -> U:
             connection = await self.endpoints.get_connection(index)
             result = await connection.call_method(method, params, result_type, self._extra_timeout)

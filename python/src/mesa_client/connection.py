@@ -88,6 +88,8 @@ class Socket:
     """A WebSocket to a validator whose chain has been checked."""
 
     genesis: GenesisInfo
+    is_stale: bool
+    """Whether the node was stale when it sent `genesis`."""
 
     def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
         self.address = address
@@ -113,9 +115,8 @@ class Socket:
             )
         socket = cls(address, websocket, time.monotonic() - start_time)
         try:
-            socket.genesis = (
-                await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
-            ).value
+            response = await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
+            socket.genesis, socket.is_stale = response.value, response.stale is not None
             (chain or SelectedChain.from_info(socket.genesis)).check_node(address, socket.genesis)
         except BaseException:
             socket.abort()

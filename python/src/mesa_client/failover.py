@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from .chain_selection import SelectedChain, find_majority
+from .chain_selection import SelectedChain, find_majority, list_candidates
 from .connection import Connection, Socket, convert_transport_errors
 from .errors import (
     AmbiguousChainError,
@@ -56,6 +56,11 @@ class ClientOptions:
 
 def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
     return addresses.split(",") if isinstance(addresses, str) else addresses
+
+
+def _describe_node(socket: Socket) -> str:
+    state = " (ended)" if socket.genesis.end else " (stale)" if socket.is_stale else ""
+    return f"{socket.address} serves {socket.genesis.chain_id}{state}"
 
 
 def _rank_error(error: MesaError) -> tuple[bool, ...]:
@@ -116,8 +121,10 @@ class Endpoints:
                 timeout = None if deadline is None else deadline - time.monotonic()
                 done, tasks = await asyncio.wait(tasks, timeout=timeout, return_when="FIRST_COMPLETED")
                 await asyncio.gather(*done)
-                chains = [SelectedChain.from_info(socket.genesis) for socket in sockets.values()]
-                if chain := find_majority(chains, self.get_count()):
+                answers = [
+                    (SelectedChain.from_info(item.genesis), item.is_stale) for item in sockets.values()
+                ]
+                if chain := find_majority(answers, self.get_count()):
                     return chain
                 if sockets and deadline is None:
                     deadline = time.monotonic() + _CHAIN_SELECTION_SECONDS
@@ -125,15 +132,17 @@ class Endpoints:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-        if not chains:
+        if not answers:
             raise max(errors, key=_rank_error)
-        chain, *others = {chain for chain in chains if not chain.tip} or set(chains)
+        chain, *others = list_candidates(answers)
         if others:
-            nodes = ", ".join(f"{item.address} serves {item.genesis.chain_id}" for item in sockets.values())
+            nodes = ", ".join(map(_describe_node, sockets.values()))
             raise AmbiguousChainError(
                 f"the listed nodes serve different chains: {nodes}; set chain_id, or list one chain's nodes"
             )
-        return chain if self.options.allows_ended_chain else SelectedChain(chain.chain_id)
+        # A node that has not answered may serve the successor.
+        allows_ended_chain = self.options.allows_ended_chain and len(answers) == self.get_count()
+        return chain if allows_ended_chain else SelectedChain(chain.chain_id)
 
     def _find_connection(self, index: int) -> Connection | None:
         connection = self._connections.get(index)

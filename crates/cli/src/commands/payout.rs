@@ -59,6 +59,9 @@ pub struct Arguments {
     /// The wallet's first nonce that the search needs, if no proof shows that the earlier ones precede it.
     #[arg(long, value_name = "NONCE")]
     first_nonce: Option<u64>,
+    /// Accept the answer of --old-archive, which no validator can confirm, that a row was not paid before the recovery.
+    #[arg(long, env = "MESA_TRUST_OLD_ARCHIVE", value_parser = clap::builder::BoolishValueParser::new())]
+    trust_old_archive: bool,
     #[command(flatten)]
     file_arguments: FileArguments,
     #[command(flatten)]
@@ -426,6 +429,7 @@ impl<'a> Payout<'a> {
         // Proofs take most of a search's time, and a refusal needs none.
         build_plan(&earlier.list_with(search.list_unproven_payments().await.context(SEARCH_ERROR)?))?;
         check_node_count(search.client).await?;
+        earlier.check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
         let first_nonce = first_nonce.max(earlier.next_nonce);
         let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
         ensure!(

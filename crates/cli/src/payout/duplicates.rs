@@ -55,7 +55,8 @@ fn match_payments<'a>(
         pruned_hold
             .into_iter()
             .chain(index.map(|index| &payments[index]))
-            .max_by_key(|earlier| earlier.height)
+            // An inherited hold has height 0, but may be later than every payment of the earlier chains.
+            .max_by_key(|earlier| (earlier.height, earlier.earlier_position.is_none()))
     };
     transfers.iter().zip(matches).map(select_payment).collect()
 }
@@ -362,4 +363,45 @@ pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Resu
     payments.retain(|earlier| !earlier.is_before(Cutoff::Height(first_height)));
     let has_match = match_payments(&transfers, &payments).iter().any(Option::is_some);
     Ok(if has_match { Action::Cancel } else { Action::Resend })
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::{AccountId, AssetId, Leg, WalletId};
+
+    use super::*;
+    use crate::payout::sheet::Payment;
+
+    #[test]
+    fn confirmed_payment_of_an_earlier_chain_hides_no_inherited_hold() {
+        let payment =
+            Payment { wallet: WalletId(2), asset: AssetId::FEE, amount: 7, reference: "RENT".into() };
+        let row = RowKey { payment: payment.clone(), occurrence: 0 };
+        let transfers =
+            [Transfer { line: 2, row: &row, leg: Leg { from: AccountId(3), to: AccountId(6), amount: 7 } }];
+        let paid = EarlierPayment {
+            payment,
+            capture: None,
+            record: None,
+            has_unknown_reference: false,
+            is_recent: false,
+            is_live_hold: false,
+            height: 0,
+            earlier_position: Some((0, 5)),
+            nonce: Some(0),
+        };
+        let mut hold = EarlierPayment {
+            has_unknown_reference: true,
+            is_live_hold: true,
+            earlier_position: None,
+            nonce: Some(1),
+            ..paid.clone()
+        };
+        hold.payment.reference.clear();
+        let (cutoffs, payments) = ([Some(Cutoff::EarlierChain { generation: 0, height: 10 })], [paid, hold]);
+        assert_eq!(describe_conflicts(&transfers, &cutoffs, &payments[..1]), [None]);
+        assert!(
+            describe_conflicts(&transfers, &cutoffs, &payments)[0].as_ref().unwrap().contains("live hold 1")
+        );
+    }
 }

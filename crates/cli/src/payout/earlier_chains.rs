@@ -1,13 +1,13 @@
 //! Extends a payout's search for earlier payments to the chains that disaster recoveries have ended.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::FindHeight;
 use mesa_client::Client;
 use mesa_types::Slot;
 
 use super::earlier_payments::{
-    COPY_PERIOD_MS, EarlierPayment, NodeCache, PaymentRecord, Search, find_first_height,
+    COPY_PERIOD_MS, EarlierPayment, NodeCache, PaymentRecord, Search, find_first_height, verify_since_height,
 };
 use super::own_transactions::{NonceBounds, OwnTransactions};
 use crate::user::account_history::MAX_LAG_BLOCKS;
@@ -20,6 +20,8 @@ pub struct EarlierChains {
     payments: Vec<EarlierPayment>,
     /// The payer's lower nonces were consumed on those chains.
     pub next_nonce: u64,
+    /// Whether an archive was searched. No validator confirms that it omitted nothing.
+    pub has_used_archive: bool,
 }
 
 impl EarlierChains {
@@ -71,9 +73,19 @@ impl EarlierChains {
                     ..payment
                 }
             }));
-            result.next_nonce = wallet.nonce;
+            (result.next_nonce, result.has_used_archive) = (wallet.nonce, true);
         }
         Ok(result)
+    }
+
+    /// Fails if the search depends on an archive, unless that `is_trusted`.
+    pub fn check_trust(&self, is_trusted: bool) -> anyhow::Result<()> {
+        ensure!(
+            is_trusted || !self.has_used_archive,
+            "only --old-archive reports that no other payment before the recovery matches a row, and an ended chain has \
+             no validator to confirm that; pass --trust-old-archive if you trust that archive"
+        );
+        Ok(())
     }
 
     /// Returns the payments of the earlier chains, and then `later_payments`.
@@ -104,7 +116,10 @@ async fn list_chains(search: &Search<'_>, cutoffs: &[Option<Cutoff>]) -> anyhow:
     };
     while get_generation(&client) > first_generation {
         let end_height = client.get_chain_tip().map(|tip| tip.height + 1);
-        if find_since_height(&client, options).await?.or(end_height) != Some(1) {
+        if let Some((since_ms, height @ 2..)) =
+            search.since_ms.zip(find_since_height(&client, options).await?.or(end_height))
+        {
+            verify_since_height(&client, since_ms, height).await?;
             break;
         }
         (client, options) = (

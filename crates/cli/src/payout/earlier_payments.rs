@@ -139,6 +139,17 @@ async fn prove_block_time(client: &Client, height: u64) -> anyhow::Result<u64> {
     Ok(rule.compute_time(&Vec::from_iter(headers.iter().map(|header| header.timestamp_ms))))
 }
 
+/// Proves that the blocks below `height`, which exceeds 1, precede `since_ms`.
+pub async fn verify_since_height(client: &Client, since_ms: u64, height: u64) -> anyhow::Result<()> {
+    let time_ms = prove_block_time(client, height - 1).await?;
+    ensure!(
+        time_ms < since_ms,
+        "the validator reports that --since begins at height {height}, but the preceding block is dated {}",
+        format_time(time_ms)
+    );
+    Ok(())
+}
+
 /// Returns the first height that can hold a payment which was made from `since_ms` on.
 pub async fn find_first_height(
     client: &Client,
@@ -151,12 +162,7 @@ pub async fn find_first_height(
         None => 1,
     };
     if let Some(since_ms) = since_ms.filter(|_| height > MAX_LAG_BLOCKS + 1) {
-        let time_ms = prove_block_time(client, height - 1).await?;
-        ensure!(
-            time_ms < since_ms,
-            "the validator reports that --since begins at height {height}, but the preceding block is dated {}",
-            format_time(time_ms)
-        );
+        verify_since_height(client, since_ms, height).await?;
     }
     // The first blocks after an outage are dated at its start.
     Ok(height.saturating_sub(MAX_LAG_BLOCKS).max(1))
@@ -219,7 +225,7 @@ impl Search<'_> {
         let record = match client.read_stored(&method, self.options).await {
             Ok(response) => response.value,
             Err(error) if error.get_code() != Some(ErrorCode::HistoryUnavailable) => return Err(error.into()),
-            Err(_) if self.first_height > 1 || !self.sender.state.predecessors.is_empty() => {
+            Err(error) if self.first_height > 1 || client.is_before_genesis(&error) => {
                 return Ok(None);
             }
             Err(_) => client.read(&method, self.options).await?.value,

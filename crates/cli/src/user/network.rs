@@ -21,7 +21,7 @@ pub struct NetworkArguments {
     /// A validator's RPC address, or the https:// URL of its proxy. Repeat it, or separate addresses with commas, for failover.
     #[arg(long, global = true, env = "MESA_RPC", value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
     rpc: Vec<String>,
-    /// After a disaster recovery, the archive of each earlier chain. Receipts from it are proven, but you trust it to omit none.
+    /// After a disaster recovery, the archive of each earlier chain.
     #[arg(long, global = true, env = "MESA_OLD_ARCHIVE", value_name = "HOST:PORT", value_delimiter = ',')]
     old_archive: Vec<String>,
     /// Refuse validators of any other chain.

@@ -10,12 +10,12 @@ use std::process::{Child, Command};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use mesa_client::api::methods::{GetBalance, GetBlock, GetGenesis};
-use mesa_client::api::{Commitment, ErrorCode, ReadOptions, Topic};
+use mesa_client::api::methods::{GetBalance, GetBlock, GetGenesis, GetTransaction};
+use mesa_client::api::{Commitment, ErrorCode, ReadOptions, StaleCause, Topic};
 use mesa_client::{Client, ClientError, ClientOptions, Connection, Resolution, SignedTransaction, Wallet};
 use mesa_testnet::{LocalCluster, NetworkDirectory, PortReservation, TestNetwork, spawn_child};
 use mesa_types::predecessor::Predecessor;
-use mesa_types::{ChainId, Instruction, Leg};
+use mesa_types::{ChainId, Instruction, Leg, Slot};
 use serde_json::Value;
 
 use self::proxy::Proxy;
@@ -173,7 +173,7 @@ fn list_references(report: &Value) -> Vec<String> {
 
 #[test]
 fn commands_pay_each_payment_once_across_two_recoveries() {
-    const PAYOUT: &str = "payout pay.csv --pay-again=4";
+    const PAYOUT: &str = "payout pay.csv --pay-again=4 --trust-old-archive";
     const ROWS: [&str; 4] = ["ALPHA", "BRAVO", "MONTHLY", "DELTA"];
     let mut first = start_validator();
     let shell = Shell::new(&first);
@@ -204,6 +204,10 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     let first_archive = SealedArchive::start(&second_directory, &second_directory, &[]).unwrap();
     let second_id = second.cluster.fetch_status(0).unwrap().chain_id.to_string();
     shell.assert_failure(&format!("balance --rpc {}", first_archive.address), &second_id);
+    let stopped_node = PortReservation::reserve_ports(1).unwrap();
+    let addresses = format!("127.0.0.1:{},{}", stopped_node.base_port, first_archive.address);
+    shell.assert_failure(&format!("statement --rpc {addresses}"), &second_id);
+    shell.run_json(&format!("statement --rpc {}", first_archive.address));
     shell.assert_failure("balance --genesis genesis.json", &second_id);
 
     // This archive has valid confirmations of the lost blocks, and claims to end where the successor starts.
@@ -228,10 +232,17 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     shell.assert_failure(&lookup, "will never apply");
     shell.assert_failure(&kept_transfer, "a proof shows");
     shell.run_json(&lost_transfer);
+    shell.assert_failure("payout pay.csv --pay-again=4", "pass --trust-old-archive");
+    // This validator dates the successor's first block, and so the ended chain, before `--since`.
+    let proxy = Proxy::start(&shell.rpc_address, None);
+    proxy.alter_values("findHeight", |height| *height = 2.into());
+    shell.write_payout("early.csv", &ROWS[..1]);
+    let arguments = format!("payout early.csv --since 2020-01-01 --rpc {}", proxy.address);
+    shell.assert_failure(&arguments, "the preceding block is dated");
     assert_eq!(shell.run_json(PAYOUT)["paid"], 1);
     let third_directory = write_early_successor(&mut second, "third");
     shell.write_payout("pay.csv", &ROWS);
-    assert_eq!(shell.run_json("payout pay.csv")["paid"], 1);
+    assert_eq!(shell.run_json("payout pay.csv --trust-old-archive")["paid"], 1);
     second.cluster.kill_all().unwrap();
     let _third = second.start_successor("third");
 
@@ -245,10 +256,13 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
         [[&*kept_id, "applied"], [&last_id, "applied"], [&dropped_id, "expired"]]
     );
     assert_eq!(shell.run_json(&format!("resolve {kept_id}"))[0], reports[0]);
-    let summary = shell.run_json("payout pay.csv");
+    let summary = shell.run_json("payout pay.csv --trust-old-archive");
     assert_eq!([&summary["paid"], &summary["already_paid"]], [1, 3]);
     shell.write_payout("copy.csv", &ROWS);
     shell.assert_failure("payout copy.csv", "already shows 4 of the 4");
+    std::fs::write(shell.directory.join("hold.csv"), "wallet,amount,asset,reference\n2,7,USD,HOTEL\n")
+        .unwrap();
+    shell.assert_failure("payout hold.csv --state-dir empty", "already shows 1 of the 1");
 
     let capture = shell.run_json(&format!("hold capture --key wallets/bob.json --from 1 --id {hold_id}"));
     assert_eq!(capture["record"]["reference"], "HOTEL");
@@ -276,6 +290,27 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     assert!(references.iter().rev().eq(expected), "{references:?}");
     assert_eq!(shell.run_json(&format!("transaction {last_id}"))["reference"], "LAST");
     assert_eq!(shell.run_json("transaction --reference MONTHLY")["items"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn confirmation_of_a_lost_row_covers_only_earlier_payments() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    for name in ["january.csv", "february.csv", "march.csv"] {
+        shell.write_payout(name, &["SALARY", "RENT"]);
+    }
+    shell.run_json("payout january.csv");
+    let directory = write_early_successor(&mut first, "second");
+    shell.run_json("payout february.csv --pay-again");
+    shell.run_json("payout march.csv --pay-again");
+    first.cluster.kill_all().unwrap();
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&archive.address]);
+    assert_eq!(shell.run_json("payout february.csv --trust-old-archive")["paid"], 2);
+    // The repeated option confirms nothing new, because another run may have replaced the lost payments.
+    shell.assert_failure("payout march.csv --pay-again --trust-old-archive", "already shows 2 of the 2");
+    assert_eq!(list_references(&shell.run_json("statement --asset EUR")), ["SALARY", "RENT"].repeat(2));
 }
 
 #[test]
@@ -330,9 +365,18 @@ fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
             .unwrap();
         let last_height = client.get_genesis().genesis.get_predecessor_tip().unwrap().height;
         assert_eq!(
-            (balance.value.balance, balance.context.height, balance.stale),
-            (INITIAL_BALANCE + 1, last_height, None)
+            (balance.value.balance, balance.context.height, balance.stale.unwrap().cause),
+            (INITIAL_BALANCE + 1, last_height, StaleCause::Ended)
         );
+        // A client that ignores `end` must read neither an old balance nor the absence of a later payment.
+        let connection = Connection::connect(&archive.address).await.unwrap();
+        for options in [ReadOptions::CONFIRMED, ReadOptions::FINALIZED] {
+            let errors = [
+                connection.read(&GetBalance { account: BOB_USD }, options).await.unwrap_err(),
+                connection.read(&GetTransaction { id: transactions[3].id }, options).await.unwrap_err(),
+            ];
+            assert_eq!(errors.map(|error| error.get_code()), [Some(ErrorCode::ChainEnded); 2]);
+        }
         let error = predecessor.find_outcome(&transactions[1]).await.unwrap_err();
         assert_eq!(error.get_code(), Some(ErrorCode::ChainEnded));
         let mut subscription =
@@ -350,7 +394,10 @@ fn an_archive_ends_at_the_block_that_the_successor_names() {
     let mut network = start_validator();
     let address = network.cluster.get_rpc_address(0);
     let read_block = async |address: &str, height| {
-        Connection::connect(address).await?.read(&GetBlock { height }, ReadOptions::CONFIRMED).await
+        Connection::connect(address)
+            .await?
+            .read(&GetBlock { height }, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS))
+            .await
     };
     // The history keeps the confirmation of no empty block that closely follows a payment.
     let [earlier_block, last_block] = [(); 2].map(|()| {

@@ -102,15 +102,16 @@ impl PaymentCluster {
     pub fn assert_serves_payments(&self, address: &str) {
         self.runtime.block_on(async {
             let connection = Connection::connect(address).await.unwrap();
-            let account = connection
-                .read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED)
-                .await
-                .unwrap()
-                .value;
+            // A sealed archive refuses a read without a minimum slot.
+            let end = connection.call(&mesa_api::methods::GetGenesis {}).await.unwrap().value.end;
+            let options = ReadOptions {
+                min_context_slot: end.map(|_| mesa_types::Slot::GENESIS),
+                ..ReadOptions::CONFIRMED
+            };
+            let account = connection.read(&GetBalance { account: BOB_USD }, options).await.unwrap().value;
             assert_eq!(account.balance, INITIAL_BALANCE + self.payments.len() as u64);
             for (id, expected) in &self.payments {
-                let record =
-                    connection.read(&GetTransaction { id: *id }, ReadOptions::CONFIRMED).await.unwrap().value;
+                let record = connection.read(&GetTransaction { id: *id }, options).await.unwrap().value;
                 assert_eq!(
                     record,
                     Some(TransactionRecord { commitment: Commitment::Finalized, ..expected.clone() })

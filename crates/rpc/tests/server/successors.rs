@@ -56,6 +56,21 @@ async fn order_of_answers_does_not_select_the_chain() {
 }
 
 #[tokio::test]
+async fn dropped_validators_do_not_outvote_the_successor() {
+    let (old, new) = start_chains().await;
+    old.chain.controls.lock().unavailable = Some(mesa_rpc::Unavailable::CatchingUp);
+    let (old_address, slow_address) =
+        (&old.server.address, &start_relay(&new.server.address, Duration::from_millis(500)).await);
+    let error = Client::connect(&[old_address, old_address, slow_address], build_options()).await.err();
+    assert!(
+        matches!(&error, Some(ClientError::AmbiguousChain(nodes)) if nodes.contains("(stale)")),
+        "{error:?}"
+    );
+    // An outage of one chain does not prevent a connection.
+    Client::connect(&[old_address, old_address], build_options()).await.unwrap();
+}
+
+#[tokio::test]
 async fn client_of_a_predecessor_is_told_the_successor() {
     let (old, new) = start_chains().await;
     let (chain_id, address) = (old.chain.chain_id, new.server.address.clone());

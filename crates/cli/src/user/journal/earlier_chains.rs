@@ -1,14 +1,45 @@
 //! The journals of chains that a disaster recovery has ended. Their recorded endings do not count, because the recovery
 //! may have lost those blocks. Each is proven again against the last block that the successor has inherited.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Context, bail};
 use mesa_client::{Client, Resolution};
 use mesa_types::{ChainId, Instruction, Transaction, WalletId};
 
 use super::directory::lock_if_idle;
 use super::resolution::clear_generated_fields;
-use super::{Attempt, Cutoff, Decisions, Ending, Entry, Journal, Record, StateDirectory, UNPROVEN_EXTENSION};
+use super::{
+    Attempt, Contents, Cutoff, Decisions, Ending, Entry, Journal, Record, StateDirectory, UNPROVEN_EXTENSION,
+};
 use crate::user::predecessors::find_generation;
+
+impl Contents {
+    /// Returns the current decisions, with those under which the rows were sent that `paid_entries` lacks. Each
+    /// confirmation keeps its cutoff, so it covers no later payment.
+    fn restore_decisions(&self, paid_entries: &[Entry]) -> Decisions {
+        let mut lost_rows: HashSet<_> = self.attempts.iter().flat_map(|attempt| &attempt.row).collect();
+        for row in paid_entries.iter().flat_map(|entry| &entry.row) {
+            lost_rows.remove(row);
+        }
+        let (mut decisions, mut cutoffs) =
+            (Decisions { end_height: None, ..self.decisions.clone() }, HashMap::new());
+        for earlier in &self.replaced_decisions {
+            let mut confirmations =
+                earlier.confirmations.iter().filter(|(row, _)| lost_rows.contains(row)).peekable();
+            if confirmations.peek().is_some() {
+                decisions.used_lines.extend(&earlier.used_lines);
+                decisions.has_confirmed_all |= earlier.has_confirmed_all;
+            }
+            cutoffs.extend(confirmations.cloned());
+            decisions
+                .repeated_rows
+                .extend(earlier.repeated_rows.iter().filter(|row| lost_rows.contains(row)).cloned());
+        }
+        cutoffs.extend(decisions.confirmations);
+        Decisions { confirmations: cutoffs.into_iter().collect(), ..decisions }
+    }
+}
 
 impl Journal {
     pub fn get_chain_id(&self) -> ChainId {
@@ -51,12 +82,12 @@ impl Journal {
             let endings = (inherited.map(|attempt| (attempt, attempt.ending.clone())))
                 .chain(results.iter().map(|(attempt, resolution)| (*attempt, Some(Some(resolution).into()))));
             let paid = endings.filter(|(_, ending)| matches!(ending, Some(Ending::Applied { .. })));
-            let entries = paid.map(|(attempt, ending)| Entry {
+            let entries = Vec::from_iter(paid.map(|(attempt, ending)| Entry {
                 ending,
                 earlier_chain_id: attempt.earlier_chain_id.or(Some(directory.chain_id)),
                 ..Entry::new(&attempt.transaction, attempt.row.as_ref())
-            });
-            let mut decisions = Decisions { end_height: None, ..earlier.contents.decisions.clone() };
+            }));
+            let mut decisions = earlier.contents.restore_decisions(&entries);
             let generation =
                 find_generation(&client.get_genesis().genesis, directory.chain_id).unwrap_or_default();
             for (_, cutoff) in &mut decisions.confirmations {
@@ -68,7 +99,7 @@ impl Journal {
             if earlier.path.extension() == Some(super::PENDING_EXTENSION.as_ref()) {
                 self.mark_pending(state)?;
             }
-            self.append_record(Record::Inherited { entries: entries.collect(), decisions })?;
+            self.append_record(Record::Inherited { entries, decisions })?;
             earlier.mark_reported(state);
             break;
         }

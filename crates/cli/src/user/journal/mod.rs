@@ -54,6 +54,8 @@ impl Attempt {
 pub struct Contents {
     pub payout_id: Option<String>,
     pub decisions: Decisions,
+    /// Those that a later run or a completion has replaced, oldest first. A recovery can lose the rows that they confirm.
+    replaced_decisions: Vec<Decisions>,
     /// Whether a run has passed its checks. Version 1 did not record that.
     has_passed_checks: bool,
     /// The rows of the last [`Record::Options`], until the next signed transaction gives their cutoff.
@@ -95,7 +97,8 @@ impl Contents {
                 (self.version_2_rows, self.has_passed_checks) = (confirmed_rows, true)
             }
             Record::Decisions(decisions) => {
-                (self.decisions, self.version_2_rows, self.has_passed_checks) = (decisions, Vec::new(), true)
+                self.replaced_decisions.push(std::mem::replace(&mut self.decisions, decisions));
+                (self.version_2_rows, self.has_passed_checks) = (Vec::new(), true)
             }
             Record::Inherited { entries, decisions } => {
                 self.apply_record(Record::Decisions(decisions), chain_id)?;
@@ -121,7 +124,7 @@ impl Contents {
                     self.attempts[*index].ending = Some(ending);
                 }
             }
-            Record::Completed => self.decisions = Decisions::default(),
+            Record::Completed => self.replaced_decisions.push(std::mem::take(&mut self.decisions)),
         }
         Ok(())
     }

@@ -25,20 +25,16 @@ fn assert_archive_has_payments(network: &PaymentCluster, output_directory: &str)
     let mut command = std::process::Command::new(PROGRAM);
     command.args(["archive", "--config"]).arg(path).env("RUST_LOG", "warn");
     let mut child = mesa_testnet::spawn_child(command).unwrap();
-    let read_balance = async || {
-        Connection::connect(&address)
-            .await?
-            .read(&GetBalance { account: BOB_USD }, ReadOptions::FINALIZED)
-            .await
-    };
+    let options = ReadOptions::FINALIZED.with_min_slot(Slot::GENESIS);
+    let read_balance =
+        async || Connection::connect(&address).await?.read(&GetBalance { account: BOB_USD }, options).await;
     let deadline = Instant::now() + Duration::from_secs(90);
     while let Err(error) = network.runtime.block_on(read_balance()) {
         assert!(child.try_wait().unwrap().is_none() && Instant::now() < deadline, "{error}");
         std::thread::sleep(Duration::from_millis(25));
     }
-    let read_record = async |id| {
-        Connection::connect(&address).await?.read(&GetTransaction { id }, ReadOptions::FINALIZED).await
-    };
+    let read_record =
+        async |id| Connection::connect(&address).await?.read(&GetTransaction { id }, options).await;
     for (id, expected) in &network.payments {
         let actual = network.runtime.block_on(read_record(*id)).unwrap().value;
         assert_eq!(actual, Some(TransactionRecord { commitment: Commitment::Finalized, ..expected.clone() }));
