@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_crypto::{Committee, ValidatorKeys};
-use mesa_types::{Block, BlockHeader, Genesis, Signature, Slot, ValidatorId, ValidatorSet};
+use mesa_types::{Block, BlockHeader, BlockId, Genesis, Signature, Slot, ValidatorId, ValidatorSet};
 
 use crate::authenticator::{CommitteeAuthenticator, SetAuthenticators};
 use crate::budget::Work;
@@ -100,6 +100,11 @@ impl EvidenceVerifier {
 }
 
 impl SafetyState {
+    /// Returns the slot of the last ACK. A fence (R3) is none.
+    pub fn get_acked_slot(&self) -> Option<Slot> {
+        (self.last_acked.block_id != BlockId::ZERO).then_some(self.last_acked.slot)
+    }
+
     /// Returns the highest block certificate and the highest timeout certificate.
     pub fn get_certificates(&self) -> (&BlockCertificate, Option<&TimeoutCertificate>) {
         (&self.highest_certificate, self.highest_timeout_certificate.as_deref())

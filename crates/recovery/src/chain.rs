@@ -15,7 +15,7 @@ use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
 use mesa_types::{BlockId, Genesis, ScheduledSet, Slot};
 
-use crate::index::Index;
+use crate::index::{Index, has_entries};
 use crate::losses::Comparison;
 use crate::replay::Replayer;
 use crate::scan::{SnapshotFile, Source, scan_source};
@@ -53,6 +53,8 @@ pub(crate) struct RecoveredChain {
     pub snapshots: Vec<SnapshotFile>,
     /// Describes the evidence of other blocks.
     pub losses: Vec<String>,
+    /// The height of the tip that the sources would give without `tip_id`, if the chain lacks transactions of it.
+    pub omitted_height: Option<u64>,
 }
 
 impl RecoveredChain {
@@ -101,7 +103,7 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
     loop {
         // With skipped blocks, the tip is the same only if its replay and its leaders need none of them.
         let needs_no_skipped_block = |(tip, snapshots, _): &(Tip, Vec<SnapshotFile>, _)| {
-            tip.unchecked_slot.is_none()
+            tip.unchecked_block.is_none()
                 && snapshots.last().is_some_and(|base| base.header.height >= search.min_height)
         };
         let (Tip { block_id: tip_id, .. }, mut snapshots, losses) = match search.link_chain() {
@@ -158,6 +160,7 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             scheduled_sets,
             snapshots,
             losses,
+            omitted_height: search.find_omitted_height()?,
         });
     }
 }
@@ -253,8 +256,28 @@ impl<'a> Search<'a> {
 
     fn select_tip(&self, snapshots: &[SnapshotFile]) -> Result<Tip> {
         if let Some(block_id) = self.request.tip_id {
-            return Ok(Tip { block_id, certified_id: block_id, unchecked_slot: None });
+            return Ok(Tip { block_id, certified_id: block_id, unchecked_block: None });
         }
+        self.select_highest_tip(snapshots)
+    }
+
+    fn find_omitted_height(&self) -> Result<Option<u64>> {
+        if self.request.tip_id.is_none() {
+            return Ok(None);
+        }
+        let (index, tip_id) =
+            (self.replayer.index, self.select_highest_tip(&self.list_snapshots()?)?.block_id);
+        let mut block_id = tip_id;
+        while !index.is_on_chain(block_id)? {
+            match index.headers.get(block_id)?.filter(|header| !has_entries(header)) {
+                Some(header) => block_id = header.parent_id,
+                None => return Ok(index.headers.get(tip_id)?.map(|header| header.height)),
+            }
+        }
+        Ok(None)
+    }
+
+    fn select_highest_tip(&self, snapshots: &[SnapshotFile]) -> Result<Tip> {
         let selector = TipSelector {
             index: self.replayer.index,
             verifier: &self.verifier,
@@ -294,9 +317,11 @@ impl<'a> Search<'a> {
             losses.extend(comparison.list_doubts(self.replayer.genesis));
         }
         losses.extend(self.failures.values().cloned());
-        losses.extend(tip.unchecked_slot.map(|slot| {
-            format!("the uncertified block at slot {slot} is dated after this machine's clock, or its leader is unknown")
-        }));
+        losses.extend(
+            tip.unchecked_block.as_ref().map(|block| {
+                format!("{block} is dated after this machine's clock, or its leader is unknown")
+            }),
+        );
         // A confirmation by the tip's own set is as good as the tip's, unless `mesa recover apply` can have abandoned it.
         let set_start_slot =
             (self.replayer.genesis.version > 1).then(|| self.verifier.get_set(tip_slot).start_slot);

@@ -119,6 +119,10 @@ pub(crate) struct ChainEntry {
     pub result_hash: Option<Hash>,
 }
 
+pub(crate) fn has_entries(header: &BlockHeader) -> bool {
+    header.payload_hash != Hash::digest(&[])
+}
+
 pub(crate) struct Index {
     pub chain_id: ChainId,
     /// By block id.
@@ -198,7 +202,7 @@ impl Index {
     }
 
     pub fn has_payload(&self, header: &BlockHeader) -> Result<bool> {
-        Ok(header.payload_hash == Hash::digest(&[]) || self.payloads.contains(header.payload_hash)?)
+        Ok(!has_entries(header) || self.payloads.contains(header.payload_hash)?)
     }
 
     /// Keeps `content` if it is the first that has the payload hash of `header`.
@@ -270,8 +274,10 @@ impl Index {
         entry.result_hash.map_or(Ok(None), |hash| self.results.get(hash))
     }
 
+    /// Omits a confirmation of another result than the linked one, which retired keys can sign.
     pub fn get_confirmation(&self, entry: &ChainEntry) -> Result<Option<Confirmation>> {
-        Ok(self.certificates.get((entry.header.slot, entry.block_id))?.flatten())
+        let confirmation = self.certificates.get((entry.header.slot, entry.block_id))?.flatten();
+        Ok(confirmation.filter(|proof| Some(proof.vote.result_hash) == entry.result_hash))
     }
 
     /// Iterates over `block_id` and its ancestors, for as long as their headers are known.

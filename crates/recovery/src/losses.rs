@@ -56,8 +56,11 @@ impl Comparison<'_> {
             self.index.headers.get(block_id)?.map_or("no source has that block".into(), |header| {
                 format!("height {}, Unix time {} s", header.height, header.timestamp_ms / 1000)
             });
+        let slot = self.index.headers.get(block_id)?.map_or(Slot(0), |header| header.slot);
+        let is_proven = is_selected || self.index.certificates.contains((slot, block_id))?;
+        let warning = if is_proven { "" } else { "; no valid certificate, so it may be forged" };
         Ok(format!(
-            "--keep-block {block_id} ({position}; sources that end on this fork: [{}])",
+            "--keep-block {block_id} ({position}{warning}; sources that end on this fork: [{}])",
             paths.join(", ")
         ))
     }
@@ -74,6 +77,11 @@ impl Comparison<'_> {
         // One complete source suffices.
         let mut losses =
             self.sources.iter().map(describe_source).collect::<Option<Vec<_>>>().unwrap_or_default();
+        for source in self.sources {
+            losses.extend(source.acked_slot.filter(|slot| slot > self.slots.end()).map(|slot| {
+                format!("{} shows that slot {slot} was acked, and it may be confirmed", source.path.display())
+            }));
+        }
         // Only earlier releases could abandon confirmed blocks without a new chain id.
         if genesis.version == 1 && !self.sources.iter().any(|source| source.is_validator) {
             losses.push(
@@ -83,13 +91,27 @@ impl Comparison<'_> {
         losses
     }
 
+    fn find_last_certified_slot(&self) -> Result<Slot> {
+        for entry in self.index.certificates.iter_blocks_from(*self.slots.end()) {
+            let (slot, block_id, _) = entry?;
+            if self.index.is_on_chain(block_id)? {
+                return Ok(slot);
+            }
+        }
+        Ok(*self.slots.start())
+    }
+
     /// Describes each claim that the chain gives up, or may give up.
     pub fn list_losses(&self, genesis: &Genesis) -> Result<Vec<String>> {
-        let mut losses = Vec::new();
-        for Source { path, confirmed, certified_slot, conflict, .. } in self.sources {
+        let (mut losses, last_certified_slot) = (Vec::new(), self.find_last_certified_slot()?);
+        for Source { path, confirmed, certified, conflict, .. } in self.sources {
             let path = path.display();
-            if certified_slot > self.slots.end() {
-                losses.push(format!("{path} shows that slot {certified_slot} was certified"));
+            // An uncertified block of the chain does not supersede a certified one of the same or a lower slot.
+            if let Some((slot, block_id)) = certified
+                && *slot > last_certified_slot
+                && !self.index.is_on_chain(*block_id)?
+            {
+                losses.push(format!("{path} shows that slot {slot} was certified"));
             }
             let Some((slot, block_id)) = confirmed else { continue };
             if let Some(reason) = conflict

@@ -25,9 +25,7 @@ use crate::archive::write_archive;
 use crate::chain::{ChainRequest, lock_source, recover_chain};
 use crate::index::Index;
 use crate::replay::Replayer;
-use crate::successor::{
-    GenesisInputs, Membership, Successor, build_successor, list_staked_keys, take_tables,
-};
+use crate::successor::{GenesisInputs, Membership, Successor, build_successor, take_tables};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const SNAPSHOT_FILE: &str = "genesis.snapshot";
@@ -99,6 +97,16 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         .with_context(|| format!("cannot read {}", peers_file.display()))?;
     let superseded = list_superseded_chains(&options.superseded_genesis_files, previous.compute_chain_id())?;
     let _locks = options.source_paths.iter().map(|path| lock_source(path)).collect::<Result<Vec<_>>>()?;
+    let output_path = std::path::absolute(output_directory)?;
+    let output_parent = output_path.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
+    for path in &options.source_paths {
+        ensure!(
+            !output_parent.starts_with(path.canonicalize()?),
+            "--output-dir {} is inside the source {}",
+            output_directory.display(),
+            path.display()
+        );
+    }
     let work_directory = create_work_directory(output_directory)?;
     let staging_directory = work_directory.path().join("output");
     let archive_directory = staging_directory.join(PREDECESSOR_DIRECTORY);
@@ -176,7 +184,10 @@ fn list_superseded_chains(
     let mut chains = BTreeMap::new();
     for path in genesis_files {
         let genesis = read_genesis(path)?;
-        chains.insert(genesis.compute_chain_id(), list_staked_keys(&ValidatorSet::from_genesis(&genesis)));
+        chains.insert(
+            genesis.compute_chain_id(),
+            StakedKey::list_members(&ValidatorSet::from_genesis(&genesis)),
+        );
         let predecessor = (genesis.predecessor.filter(|predecessor| predecessor.chain_id == chain_id))
             .with_context(|| {
                 format!("--supersede {} is not a successor of chain {chain_id}", path.display())

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::KeyFile;
 use mesa_storage::DataDirectory;
-use mesa_types::predecessor::{RetirementQuorum, StakedKey};
+use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
 use mesa_validator::Config;
 use mesa_validator::node_parts::read_genesis;
@@ -21,7 +21,7 @@ use crate::replay::Replayer;
 use crate::scan::scan_source;
 use crate::sets::Sets;
 use crate::successor::{
-    GenesisInputs, Membership, Successor, build_successor, list_signing_sets, list_staked_keys, take_tables,
+    GenesisInputs, Membership, Successor, build_successor, list_signing_sets, take_tables,
 };
 
 /// The arguments of [`retire_predecessor`].
@@ -29,8 +29,10 @@ use crate::successor::{
 pub struct RetirementOptions {
     /// The output of [`write_successor`](crate::write_successor).
     pub successor_directory: PathBuf,
-    /// The predecessor's last height, if the operator gives up the other blocks on this validator's disk.
+    /// The predecessor's last height, if the operator gives up the blocks of which this disk has only evidence.
     pub accepted_height: Option<u64>,
+    /// The height of this disk's last block, if the operator discards the transactions that the successor lacks.
+    pub discarded_height: Option<u64>,
     /// The validators of whose keys the operator knows that no copy exists.
     pub destroyed: Vec<ValidatorId>,
 }
@@ -44,6 +46,8 @@ pub struct RetirementReport {
     pub statement_file: Option<PathBuf>,
     /// The validator's configuration for the successor, if it is a member.
     pub config_file: Option<PathBuf>,
+    /// What `--accept-height` or `--discard-height` has given up.
+    pub losses: Vec<String>,
 }
 
 /// Verifies a successor, records that the key of the stopped validator with `config` has left every chain that it
@@ -56,13 +60,17 @@ pub fn retire_predecessor(
     let genesis_file = options.successor_directory.join(GENESIS_FILE);
     let (own_genesis, successor) = (read_genesis(&config.genesis_file)?, read_genesis(&genesis_file)?);
     let (own_chain_id, chain_id) = (own_genesis.compute_chain_id(), successor.compute_chain_id());
-    let predecessor =
-        (successor.predecessor.as_ref().filter(|predecessor| predecessor.retires_chain(own_chain_id)))
-            .with_context(|| {
-                format!("{} does not replace chain {own_chain_id} of --config", genesis_file.display())
-            })?;
+    // Only a successor of the same predecessor can be superseded.
+    let own_predecessor_id = own_genesis.predecessor.as_ref().map(|predecessor| predecessor.chain_id);
+    let replaces_own_chain = |predecessor: &&Predecessor| {
+        predecessor.retires_chain(own_chain_id)
+            && [Some(own_chain_id), own_predecessor_id].contains(&Some(predecessor.chain_id))
+    };
+    let predecessor = successor.predecessor.as_ref().filter(replaces_own_chain).with_context(|| {
+        format!("{} does not replace chain {own_chain_id} of --config", genesis_file.display())
+    })?;
     let key = KeyFile::read(&config.key_file)?.key;
-    // The lock shows that the validator is stopped, and a later start reads the record.
+    // An earlier release locks only its data directory, and not its key file.
     let _directory =
         DataDirectory::open(&config.data_directory, own_chain_id).context("stop the validator first")?;
     let mut record = RetirementRecord::open(&config.key_file)?;
@@ -74,7 +82,7 @@ pub fn retire_predecessor(
             "--config is of chain {own_chain_id}, expected {expected}, on which this key last ran"
         );
     }
-    verify_successor(config, &own_genesis, &successor, options, report_progress)?;
+    let losses = verify_successor(config, &own_genesis, &successor, options, report_progress)?;
     let statement_file = match record.adopt_successor(&successor) {
         Ok(()) => Some(write_statement(&genesis_file, chain_id, &key)?),
         // The other successor can no longer start, so the key may follow this one without counting toward it.
@@ -84,33 +92,38 @@ pub fn retire_predecessor(
         Err(error) => return Err(error),
     };
     let config_file = write_config(config, &options.successor_directory, &successor, key.get_public_key())?;
-    Ok(RetirementReport { chain_id, statement_file, config_file })
+    Ok(RetirementReport { chain_id, statement_file, config_file, losses })
 }
 
-/// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again.
+/// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again. Returns
+/// the accepted losses.
 fn verify_successor(
     config: &Config,
     own_genesis: &Genesis,
     successor: &Genesis,
     options: &RetirementOptions,
     report_progress: &dyn Fn(&str),
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let predecessor = successor.predecessor.as_ref().expect("the caller has checked it");
     let archive_directory = options.successor_directory.join(PREDECESSOR_DIRECTORY);
     let previous = read_genesis(&archive_directory.join(GENESIS_FILE))?;
     let (actual, expected) = (previous.compute_chain_id(), predecessor.chain_id);
     ensure!(actual == expected, "{} is of chain {actual}, expected {expected}", archive_directory.display());
     let (mut source_paths, mut losses) = (vec![archive_directory.join(DATA_DIRECTORY)], Vec::new());
+    let mut superseded_height = None;
     if *own_genesis == previous {
         source_paths.push(config.data_directory.clone());
     } else {
         let verifier = Sets::read(own_genesis, &[])?.build_verifier(own_genesis)?;
         let index =
             &Index::create(create_work_directory(&archive_directory)?, own_genesis.compute_chain_id())?;
-        let slot = scan_source(index, &verifier, &config.data_directory, 0)?.certified_slot;
+        let source = scan_source(index, &verifier, &config.data_directory, 0)?;
+        superseded_height = source.last_payload_height;
         losses.extend(
-            (slot > Slot::GENESIS)
-                .then(|| format!("the superseded chain of --config has certified slot {slot}")),
+            source
+                .certified
+                .filter(|(slot, _)| *slot > Slot::GENESIS)
+                .map(|(slot, _)| format!("the superseded chain of --config has certified slot {slot}")),
         );
     }
     let request = ChainRequest {
@@ -120,18 +133,37 @@ fn verify_successor(
         trusts_earlier_blocks: false,
         tip_id: Some(predecessor.block_id),
         kept_id: None,
-        approved_rules_version: None,
+        approved_rules_version: Some(u8::MAX),
         report_progress,
     };
     let index = &Index::create(create_work_directory(&archive_directory)?, predecessor.chain_id)?;
     let incident_directory = &options.successor_directory.join("incidents");
     let mut chain = recover_chain(&Replayer { index, genesis: &previous, incident_directory }, &request)?;
     chain.losses.extend(losses);
-    chain.check_losses(
-        options.accepted_height,
-        "write another successor with this validator's data directory as a source",
-    )?;
-    check_genesis(&previous, &mut chain, successor, &options.destroyed)
+    let remedy = match superseded_height {
+        Some(_) => "recover from the chain of --config instead of superseding it",
+        None => "write another successor with this validator's data directory as a source",
+    };
+    // `--accept-height` is equal for all operators, so it cannot show that this one knows what only its disk holds.
+    if let Some(height) = superseded_height.or(chain.omitted_height) {
+        let loss = format!(
+            "{} holds blocks up to height {height} that the successor lacks, whose payments may be confirmed",
+            config.data_directory.display()
+        );
+        ensure!(
+            options.discarded_height == Some(height),
+            "{loss}; {remedy}, or revert them with --discard-height {height}"
+        );
+        chain.losses.push(loss);
+    } else {
+        chain.check_losses(options.accepted_height, remedy)?;
+    }
+    // Before rules version 5, the time depends on earlier headers, which the archive may lack.
+    if index.headers.get(predecessor.block_id)?.is_some_and(|header| header.get_time_ms().is_none()) {
+        chain.block_time_ms = predecessor.block_time_ms;
+    }
+    check_genesis(&previous, &mut chain, successor, &options.destroyed)?;
+    Ok(chain.losses)
 }
 
 /// Fails unless `mesa recover successor` can have derived `successor` from `chain`.
@@ -150,8 +182,6 @@ fn check_genesis(
         "the successor counts destroyed keys as retired; if you know that no copy of them exists, pass --destroyed {}",
         Vec::from_iter(declared.iter().map(ValidatorId::to_string)).join(",")
     );
-    // The archive may lack headers that the sources had.
-    chain.block_time_ms = predecessor.block_time_ms;
     let is_superseded = |quorum: &&RetirementQuorum| quorum.chain_id != predecessor.chain_id;
     let superseded = predecessor.retirement_quorums.iter().filter(is_superseded);
     let superseded = Vec::from_iter(superseded.map(|quorum| (quorum.chain_id, quorum.members.clone())));
@@ -169,7 +199,7 @@ fn check_genesis(
             continue;
         };
         let quorums = expected.predecessor.iter_mut().flat_map(|expected| &mut expected.retirement_quorums);
-        let keys = Vec::from_iter(list_staked_keys(set).iter().map(|member| member.key));
+        let keys = Vec::from_iter(StakedKey::list_members(set).iter().map(|member| member.key));
         for (expected, actual) in quorums.zip(&predecessor.retirement_quorums) {
             // The genesis does not show which validators outside `set` were dropped.
             if expected.members.iter().any(|member| !keys.contains(&member.key))

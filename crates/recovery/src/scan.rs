@@ -9,10 +9,10 @@ use mesa_consensus::{
 };
 use mesa_storage::SnapshotHeader;
 use mesa_storage::salvage::{Content, SalvagedItem, salvage_blocks, salvage_snapshots};
-use mesa_types::{Block, BlockId, Confirmation, Slot};
+use mesa_types::{Block, BlockHeader, BlockId, Confirmation, Slot};
 
 use crate::damaged_records::{DamagedProposal, find_proposals};
-use crate::index::Index;
+use crate::index::{Index, has_entries};
 
 /// The files with which an archive records a conflict, and their meanings. Only earlier releases write the second.
 const CONFLICT_FILES: [(&str, &str); 2] = [
@@ -36,8 +36,12 @@ pub(crate) struct Source {
     pub snapshots: Vec<SnapshotFile>,
     /// Its highest confirmed block.
     pub confirmed: Option<(Slot, BlockId)>,
-    /// The slot of its highest certified block.
-    pub certified_slot: Slot,
+    /// Its highest certified block.
+    pub certified: Option<(Slot, BlockId)>,
+    /// The slot of its validator's last ACK.
+    pub acked_slot: Option<Slot>,
+    /// The height of its highest block that is not empty.
+    pub last_payload_height: Option<u64>,
     /// Why its node believed that the validators follow another chain.
     pub conflict: Option<String>,
     /// Why its log may lack the latest blocks that its node had.
@@ -99,7 +103,7 @@ impl Scanner<'_> {
                 .try_for_each(|proposal| self.add_damaged_proposal(proposal))?,
             SalvagedItem::Row(position) => self.record_claim(position.slot, position.block_id, true),
             SalvagedItem::Block { header, result, payload, receipts } => {
-                index.add_header(&header)?;
+                self.add_header(&header)?;
                 payload.map_or(Ok(()), |payload| index.add_payload(&header, payload))?;
                 result.map_or(Ok(()), |result| index.add_result(&result))?;
                 result
@@ -114,7 +118,7 @@ impl Scanner<'_> {
             }
             SalvagedItem::Sidecar(sidecar) => {
                 for ancestor in &sidecar.ancestors {
-                    index.add_header(&ancestor.header)?;
+                    self.add_header(&ancestor.header)?;
                     index.add_result(&ancestor.result)?;
                 }
                 self.add_confirmation(sidecar.finality)?;
@@ -123,8 +127,14 @@ impl Scanner<'_> {
         Ok(())
     }
 
+    fn add_header(&mut self, header: &BlockHeader) -> Result<()> {
+        let height = has_entries(header).then_some(header.height);
+        self.source.last_payload_height = self.source.last_payload_height.max(height);
+        self.index.add_header(header)
+    }
+
     fn record_claim(&mut self, slot: Slot, block_id: BlockId, is_confirmed: bool) {
-        self.source.certified_slot = self.source.certified_slot.max(slot);
+        self.source.certified = self.source.certified.max(Some((slot, block_id)));
         self.source.confirmed = self.source.confirmed.max(is_confirmed.then_some((slot, block_id)));
     }
 
@@ -147,14 +157,14 @@ impl Scanner<'_> {
             }
             None => Content::Inline(payload.to_vec()),
         };
-        self.index.add_header(block.get_header())?;
+        self.add_header(block.get_header())?;
         self.index.add_payload(block.get_header(), content)
     }
 
     fn add_damaged_proposal(&mut self, proposal: DamagedProposal<'_>) -> Result<()> {
         let DamagedProposal { header, payload, signer, proofs } = proposal;
         let payload = payload.unwrap_or_default();
-        self.index.add_header(&header)?;
+        self.add_header(&header)?;
         self.index.add_payload(&header, Content::Inline(payload.to_vec()))?;
         self.add_proofs(&proofs)?;
         match (Block::new(&self.index.chain_id, header, Bytes::copy_from_slice(payload)), signer) {
@@ -193,6 +203,7 @@ impl Scanner<'_> {
         self.source.conflict = state.get_halt().filter(is_conflict).map(HaltReason::to_string);
         self.source.incompleteness = state.is_recovering().then(|| "its validator was recovering".into());
         self.source.is_validator = true;
+        self.source.acked_slot = state.get_acked_slot();
         let (certificate, timeout_certificate) = state.get_certificates();
         self.add_certificate(certificate, true)?;
         timeout_certificate.map_or(Ok(()), |proof| self.add_timeout_certificate(proof))

@@ -36,11 +36,6 @@ pub(crate) struct Successor {
     pub cancelled_set_number: Option<u32>,
 }
 
-pub(crate) fn list_staked_keys(set: &ValidatorSet) -> Vec<StakedKey> {
-    let members = set.members.iter().filter(|member| member.info.stake > 0);
-    members.map(|member| StakedKey { stake: member.info.stake, key: member.info.key }).collect()
-}
-
 /// Returns the tip's set, and the scheduled one if there is one. Either may be signing blocks that no source has.
 pub(crate) fn list_signing_sets(chain: &RecoveredChain) -> &[ValidatorSet] {
     let sets = &chain.sets.sets;
@@ -71,7 +66,8 @@ pub(crate) fn build_successor(
     let destroyed_keys = find_keys(latest, &membership.destroyed)?;
     let mut dropped_keys = find_keys(latest, &membership.dropped)?;
     dropped_keys.retain(|key| !destroyed_keys.contains(key));
-    let retired_sets = sets.iter().map(|set| (chain_id, list_staked_keys(set))).chain(inputs.superseded);
+    let retired_sets =
+        sets.iter().map(|set| (chain_id, StakedKey::list_members(set))).chain(inputs.superseded);
     let retirement_quorums = retired_sets
         .map(|(chain_id, members)| build_quorum(chain_id, members, &dropped_keys))
         .collect::<Result<_>>()?;

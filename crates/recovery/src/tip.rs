@@ -1,4 +1,4 @@
-//! Selects the last block of the predecessor (rule R4 of `docs/consensus.md`).
+//! Selects the last block of the predecessor (`docs/recovery.md`).
 //!
 //! A block is **replayable** if the index has its header and payload, and those of its ancestors down to a snapshot.
 
@@ -36,8 +36,8 @@ pub(crate) struct Tip {
     pub block_id: BlockId,
     /// The highest replayable block that is certified or has a certified descendant.
     pub certified_id: BlockId,
-    /// The slot of a higher signed block whose leader cannot be computed.
-    pub unchecked_slot: Option<Slot>,
+    /// Describes a higher signed block that is dated in the future, or whose leader cannot be computed.
+    pub unchecked_block: Option<String>,
 }
 
 impl TipSelector<'_> {
@@ -50,10 +50,10 @@ impl TipSelector<'_> {
             .get(certified_id)?
             .map_or(self.initial_rules_version, |header| header.rules_version);
         let max_version = self.approved_rules_version.unwrap_or(u8::MAX).max(certified_version);
-        let mut tip = Tip { block_id: certified_id, certified_id, unchecked_slot: None };
+        let mut tip = Tip { block_id: certified_id, certified_id, unchecked_block: None };
         // A block can be confirmed although none of its certificates survives.
         for entry in self.index.signers.iter_blocks_from(LAST_SLOT) {
-            let (slot, block_id, _) = entry?;
+            let (slot, block_id, signers) = entry?;
             if slot <= certified_slot {
                 break;
             }
@@ -64,14 +64,15 @@ impl TipSelector<'_> {
             if version > max_version.min(MAX_SUPPORTED_RULES_VERSION) {
                 continue;
             }
+            let block = format!("the uncertified block of validator {} at slot {slot}", signers[0]);
             match self.check_extension(&headers)? {
                 Some(true) if version > certified_version && self.approved_rules_version.is_none() => bail!(
-                    "the uncertified block at slot {slot} raises the rules version from {certified_version} to {version}; \
+                    "{block} raises the rules version from {certified_version} to {version}; \
                      pass the highest version that a quorum approved as --rules-version"
                 ),
                 Some(true) => return Ok(Tip { block_id, ..tip }),
                 Some(false) => {}
-                None => tip.unchecked_slot = tip.unchecked_slot.max(Some(slot)),
+                None => tip.unchecked_block = tip.unchecked_block.or(Some(block)),
             }
         }
         Ok(tip)

@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::define_bytes;
-use crate::{BlockId, ChainId, Hash, PublicKey, Slot};
+use crate::{BlockId, ChainId, Hash, PublicKey, Slot, ValidatorSet};
 
 define_bytes!(
     /// The first bytes of a chain id, which a wallet address contains.
@@ -81,6 +81,12 @@ pub struct StakedKey {
 }
 
 impl StakedKey {
+    /// Lists the members of `set` that have stake.
+    pub fn list_members(set: &ValidatorSet) -> Vec<Self> {
+        let members = set.members.iter().filter(|member| member.info.stake > 0);
+        members.map(|member| Self { stake: member.info.stake, key: member.info.key }).collect()
+    }
+
     /// Sums the stakes of `members`, without overflow.
     pub fn sum_stakes<'a>(members: impl IntoIterator<Item = &'a Self>) -> u64 {
         members.into_iter().fold(0, |sum, member| sum.saturating_add(member.stake))

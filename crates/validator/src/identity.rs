@@ -24,6 +24,8 @@ pub(crate) struct Identity {
     pub validator: ValidatorId,
     pub keys: ValidatorKeys,
     pub peer_addresses: Vec<String>,
+    /// Keeps `mesa recover retire` from signing that a running validator has stopped.
+    _locked_key_file: Option<std::fs::File>,
 }
 
 fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
@@ -75,8 +77,7 @@ impl Identity {
         let identity = Self::read_files(config)?;
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
         let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
-        // `mesa recover retire` holds the directory's lock while it writes the record.
-        RetirementRecord::permit_signing(&config.key_file, &key, &identity.genesis)?;
+        let key_file = RetirementRecord::permit_signing(&config.key_file, &key, &identity.genesis)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = require_trusted_set(config, sets, &directory)? {
             discovery.wait_for_trusted_set(sets, hash, &directory)?;
@@ -108,7 +109,7 @@ impl Identity {
         }
         let former_ids = list_ids();
         let validator = sets.get_latest().find_validator(&key).unwrap_or_default();
-        let identity = Self { validator, ..identity };
+        let identity = Self { validator, _locked_key_file: Some(key_file), ..identity };
         identity.check_key()?;
         // The signer state belongs to the key, so it stays valid under a new id.
         for id in former_ids.into_iter().filter(|id| *id != validator) {
@@ -152,6 +153,7 @@ impl Identity {
             validator: ValidatorId(0),
             keys,
             peer_addresses,
+            _locked_key_file: None,
         })
     }
 

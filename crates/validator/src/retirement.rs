@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::{SignatureCheck, SigningKey, verify_signature};
 use mesa_types::predecessor::StakedKey;
-use mesa_types::{ChainId, Genesis, PublicKey, Signature, SigningDomain};
+use mesa_types::{ChainId, Genesis, Hash, PublicKey, Signature, SigningDomain, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
@@ -20,12 +20,14 @@ use crate::Config;
 pub const STATEMENT_DIRECTORY: &str = "retirements";
 const FORMAT_VERSION: u32 = 1;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RecordFields {
     version: u32,
     /// Maps each retired chain to the one successor for which it was retired.
     successors: BTreeMap<ChainId, ChainId>,
+    /// Maps each adopted successor to the hash of its validators, which a superseding one must state correctly.
+    member_hashes: BTreeMap<ChainId, Hash>,
     /// The last successor for which a data directory was initialized.
     initialized_chain_id: Option<ChainId>,
 }
@@ -38,18 +40,19 @@ pub struct RetirementRecord {
 }
 
 impl RetirementRecord {
-    /// Reads the record, and keeps other processes from changing it while the result exists.
+    /// Reads the record. While the result exists, no other process changes it, and no validator runs with the key file.
     pub fn open(key_file: &Path) -> Result<Self> {
-        let file = File::open(key_file).and_then(|file| file.lock().map(|()| file));
-        let file = file.with_context(|| format!("cannot lock {}", key_file.display()))?;
+        let file = File::open(key_file).with_context(|| format!("cannot open {}", key_file.display()))?;
+        file.try_lock().with_context(|| {
+            format!("cannot lock {}; stop every validator that uses it", key_file.display())
+        })?;
         Ok(Self { _locked_key_file: Some(file), ..Self::read(key_file)? })
     }
 
     /// Reads `KEY_FILE.retirements`. Only an absent file means that nothing is retired.
     fn read(key_file: &Path) -> Result<Self> {
         let path = key_file.canonicalize()?.with_added_extension("retirements");
-        let empty =
-            RecordFields { version: FORMAT_VERSION, successors: BTreeMap::new(), initialized_chain_id: None };
+        let empty = RecordFields { version: FORMAT_VERSION, ..RecordFields::default() };
         Ok(Self { fields: read_file(&path)?.unwrap_or(empty), path, _locked_key_file: None })
     }
 
@@ -89,7 +92,17 @@ impl RetirementRecord {
                  a successor with --supersede",
                 quorum.chain_id
             );
+            let expected_hash = fields.member_hashes.get(&quorum.chain_id);
+            ensure!(
+                quorum.chain_id == predecessor.chain_id
+                    || expected_hash.is_none_or(|hash| *hash == hash_members(&quorum.members)),
+                "chain {chain_id} misstates the validators of the superseded chain {}; write the successor again",
+                quorum.chain_id
+            );
         }
+        fields
+            .member_hashes
+            .insert(chain_id, hash_members(&StakedKey::list_members(&ValidatorSet::from_genesis(genesis))));
         self.store_fields(fields)
     }
 
@@ -111,18 +124,21 @@ impl RetirementRecord {
     }
 
     /// Fails unless `key` of `key_file` may sign for the chain of `genesis`. If its record is lost, it adopts that chain.
-    pub(crate) fn permit_signing(key_file: &Path, key: &PublicKey, genesis: &Genesis) -> Result<()> {
+    /// The key retires nothing while the returned file is open, even with another configuration or data directory.
+    pub(crate) fn permit_signing(key_file: &Path, key: &PublicKey, genesis: &Genesis) -> Result<File> {
         let (record, chain_id) = (Self::read(key_file)?, genesis.compute_chain_id());
+        record.check_not_retired(chain_id)?;
         let mut quorums = genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums);
         let must_adopt = quorums.any(|quorum| {
             quorum.members.iter().any(|member| member.key == *key)
                 && record.find_last_successor(quorum.chain_id) != chain_id
         });
         if must_adopt {
-            Self::open(key_file)?.adopt_successor(genesis)
-        } else {
-            record.check_not_retired(chain_id)
+            Self::open(key_file)?.adopt_successor(genesis)?;
         }
+        let file = File::open(key_file).and_then(|file| file.lock_shared().map(|()| file));
+        let file = file.with_context(|| format!("cannot lock {}", key_file.display()))?;
+        Self::read(key_file)?.check_not_retired(chain_id).map(|()| file)
     }
 
     /// Calls `initialize` if the validator with `config` may start the chain of `genesis`. A successor is initialized only
@@ -157,6 +173,10 @@ impl RetirementRecord {
         }
         Ok(())
     }
+}
+
+fn hash_members(members: &[StakedKey]) -> Hash {
+    Hash::digest(&[&borsh::to_vec(members).expect("writing to a Vec cannot fail")])
 }
 
 #[derive(Serialize, Deserialize)]

@@ -25,9 +25,12 @@ enum Step {
         /// The validator's current TOML configuration.
         #[arg(long)]
         config: PathBuf,
-        /// Gives up this validator's blocks that the successor lacks. Pass the height that the refusal names.
+        /// Gives up the blocks of which this validator has only evidence. Pass the height that the refusal names.
         #[arg(long, value_name = "HEIGHT")]
         accept_height: Option<u64>,
+        /// Reverts the payments that this validator holds and the successor lacks. Pass the height that the refusal names.
+        #[arg(long, value_name = "HEIGHT")]
+        discard_height: Option<u64>,
         /// Confirms the successor's claim that no copy of these validators' keys exists.
         #[arg(long, value_name = "ID", value_delimiter = ',')]
         destroyed: Vec<ValidatorId>,
@@ -113,9 +116,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             let report = mesa_recovery::write_successor(&options, report_progress)?;
             output.print_result(&report, || describe_successor(&report))
         }
-        Step::Retire { config, accept_height, destroyed, successor_directory } => {
-            let options =
-                RetirementOptions { successor_directory, accepted_height: accept_height, destroyed };
+        Step::Retire { config, accept_height, discard_height, destroyed, successor_directory } => {
+            let options = RetirementOptions {
+                successor_directory,
+                accepted_height: accept_height,
+                discarded_height: discard_height,
+                destroyed,
+            };
             let report =
                 mesa_recovery::retire_predecessor(&Config::load(&config)?, &options, report_progress)?;
             output.print_result(&report, || describe_retirement(&report))
@@ -158,9 +165,10 @@ fn describe_successor(report: &RecoveryReport) -> String {
 }
 
 fn describe_retirement(
-    RetirementReport { chain_id, statement_file, config_file }: &RetirementReport,
+    RetirementReport { chain_id, statement_file, config_file, losses }: &RetirementReport,
 ) -> String {
     let mut lines = vec![format!("this key has retired every chain that {chain_id} replaces")];
+    lines.extend(losses.iter().map(|loss| format!("accepted: {loss}")));
     lines.extend(statement_file.iter().map(|path| format!("send {} to the other operators", path.display())));
     lines.push(config_file.as_ref().map_or("it is not a validator of the successor".into(), |path| {
         format!(

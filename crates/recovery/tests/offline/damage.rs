@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use mesa_storage::{BlockLog, HistoryReader, Snapshot, StoreConfig};
+use mesa_consensus::SafetyState;
+use mesa_recovery::RecoveryOptions;
+use mesa_storage::{BlockLog, HistoryReader, LogRecord, Snapshot, StoreConfig};
+use mesa_types::Hash;
 
 use crate::support::*;
 
@@ -97,6 +100,19 @@ fn a_destroyed_payload_ends_the_chain_unless_a_snapshot_follows_it() {
     std::fs::remove_file(snapshot_path.with_extension("sidecar")).unwrap();
     network.open_directory(&source).quarantine_snapshot(30).unwrap();
     assert_eq!(assert_tip(&network.build_options(&[&source]), &chain).missing_heights, [20..=20]);
+}
+
+#[test]
+fn an_acked_block_whose_only_payload_is_destroyed_is_given_up_explicitly() {
+    let network = Network::new(4);
+    let chain = network.append_block(&network.extend_chain(&[], 9), true, |_| ());
+    let (source, mut state) = (network.create_path(), SafetyState::for_genesis(&network.chain_id).encode());
+    // The last ACK follows the format version.
+    state[1..41].copy_from_slice(&borsh::to_vec(&(chain[9].get_header().slot, chain[9].get_id())).unwrap());
+    network.append_to_log(&source, &chain).append_records(&[LogRecord::SafetyState(state.into())]).unwrap();
+    network.assert_recovers(&[&source], &chain);
+    damage_payload(&source, &chain[9]);
+    network.assert_loses(&[&source], &chain[..9], "slot 13 was acked");
 }
 
 #[test]
@@ -206,4 +222,59 @@ fn a_directory_of_another_chain_or_kind_is_refused() {
         run_recovery(&network.build_options(&[&network.directory.get_validator_path(0)])),
         "not a data directory",
     );
+}
+
+#[test]
+fn an_output_directory_inside_a_source_is_refused() {
+    let network = Network::new(4);
+    let source = network.write_source(&network.extend_chain(&[], 3));
+    let options =
+        RecoveryOptions { output_directory: source.join("log/next"), ..network.build_options(&[&source]) };
+    assert_refused(run_recovery(&options), "inside the source");
+}
+
+/// Unlike the random test on real processes, it also destroys the only copy of a block.
+#[test]
+fn randomly_damaged_sources_give_every_reachable_block_and_lose_none_silently() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 80);
+    let mut outcome_counts = [0; 2];
+    for seed in 0..40u8 {
+        let mut hash = Hash::digest(&[&[seed]]);
+        let mut choose_below = |limit: usize| {
+            hash = Hash::digest(&[&hash.0]);
+            usize::from(hash.0[0]) % limit
+        };
+        let (mut sources, mut is_held) = (Vec::new(), vec![false; chain.len()]);
+        let (mut snapshot_height, mut certified_height) = (0, 0);
+        for _ in 0..=choose_below(3) {
+            let blocks = &chain[..chain.len() - choose_below(50)];
+            let source = network.write_source(blocks);
+            certified_height = certified_height.max(blocks.len());
+            if blocks.len() > ROOT_DISTANCE + 10 && choose_below(2) == 0 {
+                let height = 10 + choose_below(blocks.len() - ROOT_DISTANCE - 10);
+                network.write_snapshot(&source, &chain, height);
+                snapshot_height = snapshot_height.max(height);
+            }
+            for (block, is_held) in blocks.iter().zip(&mut is_held) {
+                match choose_below(40) {
+                    0 => edit_record(&source, block, |record| record.fill(0xA5)),
+                    1 | 2 if block.proposal.block.get_entry_count() > 0 => damage_payload(&source, block),
+                    _ => *is_held = true,
+                }
+            }
+            sources.push(source);
+        }
+        let height =
+            snapshot_height + is_held[snapshot_height..].iter().take_while(|is_held| **is_held).count();
+        println!("seed {seed}: height {height} of {certified_height}");
+        let sources = Vec::from_iter(&sources);
+        if height < certified_height {
+            network.assert_loses(&sources, &chain[..height], "was certified");
+        } else {
+            assert_tip(&network.build_options(&sources), &chain[..height]);
+        }
+        outcome_counts[usize::from(height < certified_height)] += 1;
+    }
+    assert!(!outcome_counts.contains(&0), "{outcome_counts:?}");
 }

@@ -1,6 +1,7 @@
 //! Forks that the restart procedure of earlier releases abandoned, and sources that lie.
 
 use mesa_recovery::RecoveryOptions;
+use mesa_storage::{BlockLog, HistoryReader, StoreConfig};
 use mesa_types::{Genesis, Hash};
 
 use crate::support::*;
@@ -79,4 +80,26 @@ fn a_confirmed_result_that_the_executors_do_not_compute_is_never_continued() {
     confirmation.vote.result_hash = Hash::ZERO;
     confirmation.signature = network.sign_statement(&confirmation.vote);
     network.assert_loses(&[&network.write_source(&chain)], &chain[..9], "block 10 does not execute");
+}
+
+/// Retired keys can confirm a real block of their time with another result.
+#[test]
+fn the_archive_has_no_confirmation_that_contradicts_the_linked_result() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 70);
+    let mut forged = chain[..5].to_vec();
+    let confirmation = forged[4].confirmation.as_mut().unwrap();
+    confirmation.vote.result_hash = Hash::ZERO;
+    confirmation.signature = network.sign_statement(&confirmation.vote);
+    let source = network.write_source(&chain);
+    drop(network.write_history(&source, &chain[..38]));
+    network.write_snapshot(&source, &chain, 30);
+    let options = network.build_options(&[&network.write_source(&forged), &source]);
+    assert_eq!(assert_tip(&options, &chain).missing_heights, []);
+    let directory = network.open_directory(&options.output_directory.join("predecessor/data"));
+    let log = BlockLog::open(&directory, 30).unwrap().0.get_reader();
+    let history = HistoryReader::open(&directory, log, &StoreConfig::default()).unwrap();
+    let actual = history.find_block_without_receipts(5).unwrap().unwrap();
+    assert_eq!(actual.result, chain[4].executed.result);
+    assert_ne!(actual.confirmation, forged[4].confirmation);
 }

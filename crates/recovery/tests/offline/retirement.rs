@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use mesa_recovery::{Membership, RecoveryOptions, RetirementOptions, RetirementReport, retire_predecessor};
 use mesa_testnet::NetworkDirectory;
+use mesa_types::predecessor::RetirementQuorum;
 use mesa_types::{Genesis, Hash, ValidatorId};
 use mesa_validator::{Config, initialize_data_directory};
 
@@ -170,7 +171,8 @@ fn a_validator_retires_only_explicitly_for_a_successor_that_lacks_its_blocks() {
 
 #[test]
 fn nobody_retires_for_an_altered_genesis() {
-    let edits: [fn(&mut Genesis); 5] = [
+    let edits: [fn(&mut Genesis); 6] = [
+        |genesis| genesis.predecessor.as_mut().unwrap().block_time_ms *= 2,
         |genesis| genesis.state_hash = Hash::ZERO,
         |genesis| genesis.validators[0].stake += 1,
         |genesis| genesis.slot_duration_ms += 1,
@@ -179,11 +181,9 @@ fn nobody_retires_for_an_altered_genesis() {
     ];
     let disaster = Disaster::new();
     for edit_genesis in edits {
-        let directory = NetworkDirectory::new(disaster.write_successor(&[], |_| ()).unwrap());
-        let mut genesis = directory.read_genesis().unwrap();
-        edit_genesis(&mut genesis);
-        std::fs::write(directory.get_genesis_path(), serde_json::to_vec(&genesis).unwrap()).unwrap();
-        assert_refused(disaster.retire_validator(0, directory.get_path()), "does not follow from");
+        let successor = disaster.write_successor(&[], |_| ()).unwrap();
+        edit_genesis_file(&successor, edit_genesis);
+        assert_refused(disaster.retire_validator(0, &successor), "does not follow from");
     }
 }
 
@@ -196,4 +196,82 @@ fn a_damaged_record_permits_nothing() {
     edit_file(&config.key_file.with_added_extension("retirements"), Vec::clear);
     assert_refused(initialize_data_directory(&config), "key.json.retirements");
     assert_refused(disaster.retire_validator(0, &successor), "key.json.retirements");
+}
+
+#[test]
+fn the_accepted_height_discards_no_block_that_only_the_retiring_disk_holds() {
+    let disaster @ Disaster { network, chain, .. } = &Disaster::new();
+    let successor = disaster.write_successor(&[], |_| ()).unwrap();
+    // The acked block may be confirmed, although the disks with its certificates are lost.
+    let (acked, confirmed) = (network.append_block(chain, true, |_| ()), network.extend_chain(chain, 70));
+    let get_data_path = |index| disaster.load_config(index).data_directory;
+    network.append_to_log(&get_data_path(0), &acked);
+    network.append_to_log(&get_data_path(1), &confirmed);
+    network.write_snapshot(&get_data_path(2), &confirmed, 40);
+    for (index, height) in [11, 80, 40].into_iter().enumerate() {
+        let config = disaster.load_config(index);
+        let retire_with = |accepted_height, discarded_height| {
+            let options =
+                RetirementOptions { accepted_height, discarded_height, ..build_options(&successor) };
+            retire_predecessor(&config, &options, &|_| ())
+        };
+        for (accepted_height, discarded_height) in [(None, None), (Some(10), None), (Some(10), Some(10))] {
+            assert_refused(
+                retire_with(accepted_height, discarded_height),
+                &format!("--discard-height {height}"),
+            );
+        }
+        assert!(!config.key_file.with_added_extension("retirements").exists());
+        assert_ne!(retire_with(None, Some(height)).unwrap().losses.len(), 0);
+    }
+    network.append_to_log(&get_data_path(3), &network.append_block(chain, false, |_| ()));
+    assert_eq!(disaster.retire_validator(3, &successor).unwrap().losses.len(), 0);
+}
+
+#[test]
+fn a_voter_notices_that_a_lying_leaders_other_block_has_replaced_its_certified_one() {
+    let disaster @ Disaster { network, chain, source } = &Disaster::new();
+    let [certified, other] = [(); 2].map(|()| network.append_block(chain, true, |_| ()));
+    network.append_to_log(source, &other[chain.len()..]);
+    let successor = disaster.write_successor(&[], |_| ()).unwrap();
+    let data_path = disaster.load_config(0).data_directory;
+    network.append_to_log(&data_path, &[network.append_certifying_block(&certified)]);
+    assert_refused(disaster.retire_validator(0, &successor), "slot 14 was certified");
+    network.assert_loses(&[source, &data_path], &other, "slot 14 was certified");
+}
+
+fn edit_genesis_file(successor: &Path, edit_genesis: impl FnOnce(&mut Genesis)) {
+    let directory = NetworkDirectory::new(successor);
+    let mut genesis = directory.read_genesis().unwrap();
+    edit_genesis(&mut genesis);
+    std::fs::write(directory.get_genesis_path(), serde_json::to_vec(&genesis).unwrap()).unwrap();
+}
+
+/// Otherwise `second` would start with one statement of the validators of `first`, whose others could keep a quorum.
+#[test]
+fn a_successor_cannot_misstate_the_validators_of_the_attempt_that_it_supersedes() {
+    let disaster = Disaster::new();
+    let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    let first_id = NetworkDirectory::new(&first).read_genesis().unwrap().compute_chain_id();
+    let second = disaster.write_successor(&[0, 1], |_| ()).unwrap();
+    edit_genesis_file(&second, |genesis| {
+        let quorums = &mut genesis.predecessor.as_mut().unwrap().retirement_quorums;
+        let members = quorums[0].members[2..].to_vec();
+        quorums.push(RetirementQuorum { chain_id: first_id, required_stake: 2001, members });
+    });
+    assert_refused(disaster.retire_validator(2, &second), "misstates the validators");
+}
+
+#[test]
+fn a_successor_of_an_unrelated_chain_retires_nothing() {
+    let disaster = Disaster::new();
+    let unrelated = Network::new(5);
+    let options = unrelated.build_options(&[&unrelated.write_source(&unrelated.extend_chain(&[], 10))]);
+    run_recovery(&options).unwrap();
+    edit_genesis_file(&options.output_directory, |genesis| {
+        let quorums = &mut genesis.predecessor.as_mut().unwrap().retirement_quorums;
+        quorums.push(RetirementQuorum { chain_id: disaster.network.chain_id, ..quorums[0].clone() });
+    });
+    assert_refused(disaster.retire_validator(0, &options.output_directory), "does not replace chain");
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use mesa_consensus::window::get_window;
 use mesa_consensus::{
-    BlockCertificate, Proofs, Proposal, Protocol, SafetyState, Statement, Timeout, TimeoutCertificate,
+    Ack, BlockCertificate, Proofs, Proposal, Protocol, SafetyState, Statement, Timeout, TimeoutCertificate,
 };
 use mesa_crypto::{Committee, KeyFile, ValidatorKeys};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
@@ -192,6 +192,16 @@ impl Network {
             timeout_certificate: Some(Arc::new(TimeoutCertificate { window, groups, certificate })),
             ..Proofs::default()
         })
+    }
+
+    /// Returns a child of the last block of `chain`, whose proposal has the ACK certificate of that block.
+    pub fn append_certifying_block(&self, chain: &[TestBlock]) -> TestBlock {
+        let (parent, mut child) =
+            (chain.last().unwrap(), self.append_block(chain, false, |_| ()).pop().unwrap());
+        let ack = Ack { slot: parent.get_header().slot, block_id: parent.get_id() };
+        let certificate = Some(Arc::new(BlockCertificate::Acks(ack, self.sign_statement(&ack))));
+        child.proposal.proofs = Arc::new(Proofs { certificate, ..Proofs::default() });
+        child
     }
 
     pub fn open_directory(&self, path: &Path) -> DataDirectory {

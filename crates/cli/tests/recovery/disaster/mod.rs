@@ -112,7 +112,7 @@ fn a_validator_with_higher_abandoned_blocks_does_not_disturb_the_successor() {
     }
     assert_eq!(count_payments(&successor, 0), PAYMENTS_PER_BATCH);
     network.cluster.kill_validator(1).unwrap();
-    assert_refused(network.retire_validator(1, "next"), "--accept-height");
+    assert_refused(network.retire_validator(1, "next"), "--discard-height");
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn a_successor_keeps_every_payment_after_half_of_the_disks_are_lost() {
 
     // The operator of the omitted disk notices.
     network.write_successor("partial", &network.format_sources([0])).unwrap();
-    assert_refused(network.retire_validator(1, "partial"), "was certified");
+    assert_refused(network.retire_validator(1, "partial"), "--discard-height");
 
     let report = network.write_successor("next", &network.format_sources(0..4)).unwrap();
     assert_eq!(report.missing_heights, []);
@@ -153,4 +153,27 @@ fn a_successor_keeps_every_payment_after_half_of_the_disks_are_lost() {
         let command = format!("validator --config validator-0/config.toml {arguments}");
         assert_refused(network.try_command(&command), &format!("for its successor {}", report.chain_id));
     }
+}
+
+#[test]
+fn a_running_validator_retires_nothing_through_another_configuration() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_all().unwrap();
+    let sources = network.format_sources(0..4);
+    let height = network.write_successor("first", &sources).unwrap().predecessor.height;
+    (0..3).for_each(|index| drop(network.retire_validator(index, "first").unwrap()));
+    let directory = network.initialize_successor("first").cluster.get_directory().clone();
+    // Validator 3 joins on an empty directory, so its record does not show that it runs this chain.
+    network.retire_validator(3, "first").unwrap();
+    let mut first =
+        PaymentCluster::resume(mesa_testnet::LocalCluster::open(PROGRAM, directory).unwrap(), Vec::new());
+    first.confirm_payments(3);
+    first.wait_for_blocks(0, 5);
+    network.write_successor("second", &format!("--supersede first/genesis.json {sources}")).unwrap();
+    assert_refused(network.retire_validator(3, "second"), "stop every validator");
+
+    first.cluster.kill_all().unwrap();
+    let command =
+        format!("recover retire --config first/validator-0/config.toml --accept-height {height} second");
+    assert_refused(network.try_command(&command), "instead of superseding it");
 }

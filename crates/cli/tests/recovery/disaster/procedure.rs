@@ -83,10 +83,11 @@ impl PaymentCluster {
     /// Retires every stopped validator for the successor in `output_directory`, gives up the blocks that it lacks, and
     /// starts it. Keep `self` alive, as for [`Self::initialize_successor`].
     pub fn start_successor(&self, output_directory: &str) -> Self {
-        let directory = NetworkDirectory::new(self.cluster.get_directory().get_path().join(output_directory));
-        let height = directory.read_genesis().unwrap().predecessor.unwrap().height;
         for index in 0..self.cluster.get_validator_count() {
-            self.retire_validator(index, &format!("{output_directory} --accept-height {height}")).unwrap();
+            if let Err(message) = self.retire_validator(index, output_directory) {
+                let (_, option) = message.rsplit_once(" with --").expect(&message);
+                self.retire_validator(index, &format!("{output_directory} --{option}")).unwrap();
+            }
         }
         Self::resume(self.initialize_successor(output_directory).cluster, Vec::new())
     }

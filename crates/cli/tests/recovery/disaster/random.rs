@@ -135,6 +135,7 @@ fn run_seed(seed: u64) {
         let late_index = list_indexes(&faults, &[Late])[0];
         let indexes = Vec::from_iter((0..NETWORK_SIZE).filter(|index| *index != late_index));
         let report = network.write_successor("next", &network.format_sources(indexes.clone())).unwrap();
+        println!("the cancelled scheduled set is {:?}", report.cancelled_set_number);
         assert!(report.predecessor.height >= kept_height && report.missing_heights.is_empty(), "{report:?}");
         let reordered = format!("--skip-history {}", network.format_sources(indexes.iter().rev().copied()));
         assert_eq!(network.write_successor("reordered", &reordered).unwrap().chain_id, report.chain_id);
