@@ -16,6 +16,8 @@ pub use self::pending_io::{PendingIo, find_oldest_io, track_io};
 
 /// The suffix of a file that is not published yet.
 pub const TEMPORARY_SUFFIX: &str = ".tmp";
+/// The prefix of the random names that this crate gives such files. A killed process leaves its file behind.
+pub const TEMPORARY_PREFIX: &str = ".mesa-";
 /// The mode of an ordinary new file, before the umask applies.
 pub const DEFAULT_MODE: u32 = 0o666;
 /// The mode of a file that only its owner can access.
@@ -53,7 +55,11 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
 
 fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
     let permissions = Permissions::from_mode(mode);
-    tempfile::Builder::new().suffix(TEMPORARY_SUFFIX).permissions(permissions).tempfile_in(get_parent(path))
+    tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .suffix(TEMPORARY_SUFFIX)
+        .permissions(permissions)
+        .tempfile_in(get_parent(path))
 }
 
 /// The next content of a file. It is discarded unless [`Self::commit_file`] is called.

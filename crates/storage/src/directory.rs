@@ -72,7 +72,7 @@ pub struct StoredSnapshot {
 }
 
 impl DataDirectory {
-    /// Locks `path`, creating it if it is absent, and removes unpublished snapshots.
+    /// Locks `path`, creating it if it is absent, and removes unpublished snapshots and metadata files.
     pub fn open(path: &Path, chain_id: ChainId) -> Result<Self> {
         files::create_directory(path)?;
         let lock = NamedFile::open_writable(&path.join("lock"))?;
@@ -97,9 +97,12 @@ impl DataDirectory {
             // The previous process may have ended between a rename and its sync.
             files::sync_directory(path)?;
         }
-        for name in files::list_names(&snapshot_path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX))
-        {
-            files::remove_file(&snapshot_path.join(name))?;
+        for path in [path, &directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
+            for name in files::list_names(path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)) {
+                if path == snapshot_path || name.starts_with(mesa_files::TEMPORARY_PREFIX) {
+                    files::remove_file(&path.join(name))?;
+                }
+            }
         }
         Ok(directory)
     }

@@ -351,6 +351,8 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(page.locator("#peers .vetoing")).to_have_text("3vetoing")
     expect(page.locator("#peers .connected")).to_have_text(["1", "2"])
 
+    # The newest file is not a bundle, so the page must not name it.
+    (cluster.directory / "validator-3/data/incidents/.mesa-a1b2c3.tmp").touch()
     page.goto(cluster.validators[3]["monitoring"])
     expect(page.get_by_role("alert")).to_contain_text(re.compile(r"data ends at slot \d.*mesa incident .*\.incident"))
     expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")

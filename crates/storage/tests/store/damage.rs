@@ -393,3 +393,19 @@ fn wait_for_index_rebuild(node: &Node, path: &Path) {
     assert!(find_absent().is_err());
     wait_until(|| find_absent().is_ok());
 }
+
+#[test]
+fn a_start_removes_the_temporary_files_of_interrupted_replacements() {
+    let (root, chain_id) = (tempfile::tempdir().unwrap(), mesa_types::ChainId([1; 32]));
+    drop(DataDirectory::open(root.path(), chain_id).unwrap());
+    std::fs::write(root.path().join("operator-notes.tmp"), "").unwrap();
+    let directories = ["", "log", "history", "snapshots"].map(|name| root.path().join(name));
+    let count_entries = || directories.each_ref().map(|path| path.read_dir().unwrap().count());
+    let expected = count_entries();
+    for path in &directories {
+        // A killed process runs no destructor.
+        std::mem::forget(mesa_files::PendingFile::create(&path.join("metadata")).unwrap());
+    }
+    let directory = DataDirectory::open(root.path(), chain_id).unwrap();
+    assert_eq!((count_entries(), directory.has_chain().unwrap()), (expected, false));
+}

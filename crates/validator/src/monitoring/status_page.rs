@@ -102,8 +102,9 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
 
 fn find_latest_incident(monitor: &Monitor) -> Option<String> {
     let entries = std::fs::read_dir(monitor.sources.directory.get_path().join("incidents")).ok()?.flatten();
+    let bundles = entries.filter(|entry| entry.path().extension() == Some("incident".as_ref()));
     let latest =
-        entries.max_by_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok())?;
+        bundles.max_by_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok())?;
     Some(latest.path().display().to_string())
 }
 
