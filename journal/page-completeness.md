@@ -27,7 +27,7 @@ One validator on 4 cores of an AMD EPYC, over loopback HTTP, after `mesa bench -
 | One old record | 0.82, 0.98, 0.54 | 1.83, 1.40, 1.04 |
 | 100 old records | 26.0, 25.7, 23.4 | 25.0, 21.5, 23.8 |
 
-The check adds two index searches and reads at most four records, which took up to 1 ms. For an idle account, a query of a few heights now searches every run, as an unbounded one does. I did not measure that on a long history. A page that reaches the genesis also waits for the verification of `genesis.snapshot` after a start.
+The check adds two index searches and reads at most four records, which took up to 1 ms. For an idle account, a query of a few heights now searches every run, as an unbounded one does. In a store test, that search took 2.7 µs over 1 run and 22 µs over 9 (medians of 301, small runs in the page cache). A month of blocks has about 27 volumes of at most 32 runs, so the estimate is a few ms, plus a disk read for each run whose page is not cached. No history of that length was measured. A page that reaches the genesis also waits for the verification of `genesis.snapshot` after a start.
 
 ## Limits
 
