@@ -30,10 +30,15 @@ fn compute_root(proof: &Value, index: u32, leaf: Hash) -> CheckResult<Hash> {
     Ok(hash_path(&read_base64(proof, "path")?, index, leaf))
 }
 
+/// A node is zero if its four children are.
+fn hash_children(children: &[u8]) -> Hash {
+    if children == [0; 128] { [0; 32] } else { blake3::hash(children).into() }
+}
+
 fn hash_path(path: &[u8], mut index: u32, mut node: Hash) -> Hash {
     for siblings in path.as_chunks::<96>().0 {
         let (before, after) = siblings.split_at(index as usize % 4 * 32);
-        node = blake3::hash(&[before, &node, after].concat()).into();
+        node = hash_children(&[before, &node, after].concat());
         index /= 4;
     }
     node
@@ -122,7 +127,7 @@ fn get_commitment(state: &[u8], index: usize) -> &[u8] {
 fn compute_table_root(mut nodes: Vec<Hash>) -> Hash {
     for _ in 0..16 {
         nodes.resize(nodes.len().next_multiple_of(4), [0; 32]);
-        nodes = nodes.chunks(4).map(|children| blake3::hash(children.as_flattened()).into()).collect();
+        nodes = nodes.chunks(4).map(|children| hash_children(children.as_flattened())).collect();
     }
     nodes.first().copied().unwrap_or_default()
 }
@@ -157,6 +162,7 @@ fn check_policy_proof(policy: &Value, wallet: &[u8], state: &[u8]) -> CheckResul
         .map_err(|record| Failure::Wrong(format!("the policy has {} bytes, expected 32", record.len())))?;
     let root = compute_root(policy, number.wrapping_sub(1), leaf)?;
     let count = policy["policyCount"].as_u64().unwrap_or_default() as u32;
+    ensure_correct!((1..=count).contains(&number), "the wallet has policy {number}, expected 1 to {count}");
     let markets_root = hex::decode(policy["marketsRoot"].as_str().unwrap_or_default()).unwrap_or_default();
     let tail = blake3::hash(&[b"mesa-policies", &markets_root[..], &count.to_le_bytes(), &root].concat());
     compare_hashes("the policies' root in state", &get_commitment(state, 4)[4..], tail.as_bytes())
@@ -217,18 +223,21 @@ mod tests {
 
     #[test]
     fn only_the_policy_of_the_wallet_passes() {
-        let (leaves, markets_root) =
-            ([1, 2].map(|byte| mesa_types::Hash([byte; 32])).to_vec(), mesa_types::Hash([9; 32]));
-        let tail = wrap_markets_root(
-            markets_root,
-            TableCommitment { length: 2, root: merkle::compute_root(leaves.clone()) },
-        );
-        let (record, path) = (Base64(vec![2; 32].into()), MerklePath::from_leaves(leaves, 1));
-        let policy = json!(PolicyProofInfo { record, path, policy_count: 2, markets_root });
-        let state = [&[0; 172][..], &tail.0].concat();
-        let is_accepted = |number: u32| {
-            check_policy_proof(&policy, &[&[0; 76][..], &number.to_le_bytes()].concat(), &state).is_ok()
-        };
-        assert_eq!([0, 1, 2].map(is_accepted), [false, false, true]);
+        // A policy without guardians is all zero.
+        for bytes in [[1, 2], [1, 0], [0, 0]] {
+            let (leaves, markets_root) =
+                (bytes.map(|byte| mesa_types::Hash([byte; 32])).to_vec(), mesa_types::Hash([9; 32]));
+            let tail = wrap_markets_root(
+                markets_root,
+                TableCommitment { length: 2, root: merkle::compute_root(leaves.clone()) },
+            );
+            let (record, path) = (Base64(vec![bytes[1]; 32].into()), MerklePath::from_leaves(leaves, 1));
+            let policy = json!(PolicyProofInfo { record, path, policy_count: 2, markets_root });
+            let state = [&[0; 172][..], &tail.0].concat();
+            let is_accepted = |number: u32| {
+                check_policy_proof(&policy, &[&[0; 76][..], &number.to_le_bytes()].concat(), &state).is_ok()
+            };
+            assert_eq!([0, 1, 2].map(is_accepted), [false, bytes[0] == bytes[1], true]);
+        }
     }
 }
