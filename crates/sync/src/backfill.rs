@@ -250,7 +250,7 @@ impl Backfill {
         resume_heights.is_empty() && !task.is_unlinked
     }
 
-    /// Derives the result hashes of `tasks`, which are parts of `ranges`, and removes those for which the time does not suffice.
+    /// Derives the result hashes of `tasks`, which are parts of `ranges`, and removes the heights that it has not reached.
     async fn link_tasks(
         &mut self,
         tasks: &mut Tasks,
@@ -275,8 +275,12 @@ impl Backfill {
                 continue;
             }
             self.verifier.insert_stored_hashes(target.get_chain(), &needed, &ranges[index..]);
-            if !self.verifier.link_heights(needed.clone(), &mut source).await {
-                return tasks.retain(|height, _| *height < needed.start);
+            let covered_end_height = self.verifier.link_heights(needed.clone(), &mut source).await;
+            if covered_end_height < needed.end {
+                return tasks.retain(|height, task| {
+                    task.end_height = task.end_height.min(covered_end_height);
+                    *height < task.end_height
+                });
             }
         }
     }

@@ -101,34 +101,28 @@ impl ChainVerifier {
         })
     }
 
-    /// Derives the hashes of `needed` from the top, as far as `source` has the results.
-    /// Returns false if `source` is interrupted; the next call continues.
-    pub async fn link_heights(&mut self, mut needed: Range<u64>, source: &mut impl ResultSource) -> bool {
-        while let Some(heights) = self.plan_request(&needed) {
+    /// Derives the hashes of `needed`, those below the lowest known one first. It stops if `source` is interrupted or
+    /// lacks a result, because each failure can take a timeout. Returns the end of the heights that it has covered.
+    pub async fn link_heights(&mut self, needed: Range<u64>, source: &mut impl ResultSource) -> u64 {
+        while let Some(unknown_height) = needed.clone().find(|height| !self.hashes.contains_key(height))
+            && let Some(known_height) = self.find_next_height(unknown_height)
+        {
             if source.is_interrupted() {
-                return false;
+                return unknown_height;
             }
+            let end_height = known_height + 1;
+            let heights = end_height.saturating_sub(MAX_RESULT_COUNT).max(unknown_height + 1)..end_height;
             let link_results = |results: &[BlockResult]| self.link_results(&needed, &heights, results);
             if !source.fetch_results(heights.clone(), link_results).await {
-                // A checkpoint below the missing result still links its own ancestors.
-                needed.end =
-                    self.hashes.range(..heights.end - 1).next_back().map_or(0, |(height, _)| *height);
+                return end_height.min(needed.end);
             }
         }
-        true
+        needed.end
     }
 
     /// Drops the hashes below `height`, except those from which the others can be derived again.
     pub fn discard_hashes_below(&mut self, height: u64) {
         self.hashes.retain(|other, _| *other >= height || other.is_multiple_of(MAX_RESULT_COUNT));
-    }
-
-    /// Returns the heights of the next results to fetch, or `None` if no result would add a hash to `needed`.
-    fn plan_request(&self, needed: &Range<u64>) -> Option<Range<u64>> {
-        let mut linkable = needed.start..needed.end.min(*self.hashes.last_key_value()?.0);
-        let unknown_height = linkable.rfind(|height| !self.hashes.contains_key(height))?;
-        let end_height = self.find_next_height(unknown_height)? + 1;
-        Some(end_height.saturating_sub(MAX_RESULT_COUNT).max(needed.start + 1)..end_height)
     }
 
     /// Adds the parents of `results`, which a node has sent for `heights`, newest first. Returns the number of leading

@@ -110,3 +110,58 @@ fn a_validator_that_is_not_connected_is_dialed_for_a_missing_result() {
     }
     assert_eq!(target.list_heights(), []);
 }
+
+#[test]
+fn unavailable_heights_with_checkpoints_delay_no_repair_of_later_ones() {
+    const END_HEIGHT: u64 = 20_000;
+    // One silent peer, or a round trip between continents, makes each failed request for results slow.
+    for (has_silent_peer, round_trip_ms) in [(true, 1), (false, 150)] {
+        let target = PartialHistory::new(END_HEIGHT + 100, Some(1..END_HEIGHT));
+        let heights = (0..END_HEIGHT).step_by(mesa_storage::CHECKPOINT_INTERVAL as usize);
+        let find_hash = |height| (height, target.chain.find_result_hash(height).unwrap());
+        target.store_checkpoints(&Vec::from_iter(heights.map(find_hash)));
+        let (history, sets) =
+            (Chain::with_gap(END_HEIGHT + 100, u64::MAX, 0..END_HEIGHT), target.chain.build_sets());
+        let mut peers = Peers::with_delays(TIMEOUT, |time, peer, object| {
+            let is_silent = has_silent_peer && peer.0 == 0;
+            let answer = if is_silent { Answer::Silence } else { history.serve_object(object) };
+            (time + Duration::from_millis(round_trip_ms), answer)
+        });
+        let mut backfill = Backfill::new(OWN_ID, Vec::new());
+        target.missing.borrow_mut().push(END_HEIGHT + 10..END_HEIGHT + 20);
+        for _ in 0..12 {
+            peers.run_backfill_step(&mut backfill, &target, &sets, &list_ids(3));
+        }
+        assert_eq!(target.list_heights().len(), 1, "has_silent_peer {has_silent_peer}");
+    }
+}
+
+/// Runs the engine of `host` for two minutes among peers that have only the blocks from height 500 of another chain.
+/// Returns whether it halts.
+fn is_halted_by_pruned_peers(host: &PartialHistory) -> bool {
+    let (history, last_time) = (Chain::with_gap(900, 5, 0..500), Cell::new(Duration::ZERO));
+    let mut peers = Peers::with_delays(TIMEOUT, |time, _, object| {
+        last_time.set(time);
+        (time + Duration::from_millis(1), history.serve_object(object))
+    });
+    let mut engine = SyncEngine::new(engine::build_config(&host.chain, 0), host);
+    let output = peers.run_engine(&mut engine, || last_time.get() > Duration::from_secs(120));
+    matches!(output, Some(Output::Halt(_)))
+}
+
+#[test]
+#[should_panic(expected = "the validator keeps serving its abandoned blocks")]
+fn known_issue_a_validator_that_missed_a_restart_keeps_blocks_that_its_peers_have_pruned() {
+    let host = PartialHistory::new(400, None);
+    host.is_catching_up.set(true);
+    assert!(is_halted_by_pruned_peers(&host), "the validator keeps serving its abandoned blocks");
+}
+
+#[test]
+#[should_panic(expected = "the validator keeps serving the unlinked blocks")]
+fn known_issue_unlinked_blocks_of_an_earlier_builds_backfill_are_kept() {
+    let mut host =
+        PartialHistory { chain: Chain::with_fork(900, 5), ..PartialHistory::new(0, Some(401..500)) };
+    host.chain.blocks.splice(..400, Chain::with_height(400).blocks);
+    assert!(is_halted_by_pruned_peers(&host), "the validator keeps serving the unlinked blocks");
+}
