@@ -12,10 +12,11 @@ use std::ops::Range;
 
 use mesa_types::{ChainId, Hash};
 
+use crate::background::StopSignal;
 use crate::checksum::compute_checksum;
 use crate::error::Result;
 use crate::files::{self, Metadata, NamedFile};
-use crate::workers::Shared;
+use crate::history::History;
 use crate::{ChainStore, DataDirectory};
 
 /// The number of heights from one checkpoint to the next.
@@ -39,11 +40,11 @@ pub struct Checkpoints {
     file: Option<NamedFile>,
     chain_id: ChainId,
     /// The height and the result hash of the loaded snapshot, whose block the history may lack.
-    base: (u64, Hash),
+    pub(crate) base: Option<(u64, Hash)>,
 }
 
 impl Checkpoints {
-    pub(crate) fn open(directory: &DataDirectory, base: (u64, Hash)) -> Result<Self> {
+    pub(crate) fn open(directory: &DataDirectory) -> Result<Self> {
         let open_file = || {
             let (file, mut bytes) =
                 (NamedFile::open_writable(&directory.get_path().join(FILE_NAME))?, [0; RECORD_BYTES]);
@@ -60,7 +61,7 @@ impl Checkpoints {
             Err(error @ crate::StorageError::Version { .. }) => return Err(error),
             result => result.inspect_err(|error| tracing::warn!(%error, "cannot open the checkpoints")).ok(),
         };
-        Ok(Self { file, chain_id: directory.get_chain_id(), base })
+        Ok(Self { file, chain_id: directory.get_chain_id(), base: None })
     }
 
     fn encode_record(&self, number: u64, hash: Hash) -> Vec<u8> {
@@ -69,7 +70,10 @@ impl Checkpoints {
 
     /// Returns the result hash at `height`, if that has a checkpoint or is the loaded snapshot's.
     pub fn find_hash(&self, height: u64) -> Option<Hash> {
-        if height == self.base.0 { Some(self.base.1) } else { self.read_hash(height) }
+        match self.base {
+            Some((base_height, hash)) if base_height == height => Some(hash),
+            _ => self.read_hash(height),
+        }
     }
 
     fn read_hash(&self, height: u64) -> Option<Hash> {
@@ -105,25 +109,29 @@ fn find_record_number(height: u64) -> Option<u64> {
     (height > 0 && height.is_multiple_of(CHECKPOINT_INTERVAL)).then_some(height / CHECKPOINT_INTERVAL)
 }
 
-impl Shared {
-    /// Copies the absent checkpoints from the stored blocks above the highest gap. Earlier builds kept none, and could
-    /// store unlinked blocks below a gap. Call it before the first pruning.
-    pub(crate) fn restore_checkpoints(&self) -> Result<()> {
-        let last_height = self.get_history_height();
-        let first_height = self.history.list_gaps(last_height).last().map_or(1, |gap| gap.end);
-        let heights = (first_height.next_multiple_of(SHARED_CHECKPOINT_INTERVAL)..=last_height)
+impl History {
+    /// Copies the absent checkpoints below `end_height` from the stored blocks above the highest gap. Earlier builds kept
+    /// none, and could store unlinked blocks below a gap.
+    pub(crate) fn restore_checkpoints(
+        &self,
+        end_height: u64,
+        finalized_height: u64,
+        stop: &StopSignal,
+    ) -> Result<()> {
+        let first_height = self.list_gaps(finalized_height).last().map_or(1, |gap| gap.end);
+        let heights = (first_height.next_multiple_of(SHARED_CHECKPOINT_INTERVAL)..end_height)
             .step_by(SHARED_CHECKPOINT_INTERVAL as usize)
-            .take_while(|_| self.stop.check_signal().is_ok())
+            .take_while(|_| stop.check_signal().is_ok())
             .filter(|height| self.checkpoints.read_hash(*height).is_none());
-        let read_entry = |height| Some((height, self.history.read_result_hash(height).ok()?));
+        let read_entry = |height| Some((height, self.read_result_hash(height).ok()?));
         self.checkpoints.store_hashes(heights.filter_map(read_entry));
-        self.stop.check_signal()
+        stop.check_signal()
     }
 }
 
 impl ChainStore {
     /// Returns the checkpoints of the finalized chain.
     pub fn get_checkpoints(&self) -> &Checkpoints {
-        &self.shared.checkpoints
+        &self.shared.history.checkpoints
     }
 }

@@ -102,14 +102,12 @@ impl ChainStore {
             wallets: ChangeIndex::new(tables.wallets.len(), header.height),
             accounts: ChangeIndex::new(tables.accounts.len(), header.height),
         };
+        let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
+        stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));
         let shared = Shared {
             directory: directory.clone(),
-            history: History::open(directory, log.clone(), &config, maintenance_sender)?,
+            history: stored_history,
             median_bounds: Default::default(),
-            checkpoints: crate::Checkpoints::open(
-                directory,
-                (header.height, header.get_result().compute_hash()),
-            )?,
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,
             log,
             hooks,
@@ -387,7 +385,7 @@ impl ChainStore {
         });
         result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
         let hashes = parts.iter().map(|parts| (parts.block.get_header().height, parts.result.compute_hash()));
-        self.shared.checkpoints.store_hashes(hashes);
+        self.shared.history.checkpoints.store_hashes(hashes);
         // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.
         let snapshot_height = self.shared.older_snapshot_height.load(Ordering::Relaxed);
         let is_unreplayable =

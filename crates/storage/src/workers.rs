@@ -48,7 +48,6 @@ pub(crate) struct Shared {
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
     pub median_bounds: crate::history::block_time::MedianBounds,
-    pub checkpoints: crate::Checkpoints,
     pub time_descents: TimeDescents,
     pub pins: HeightPins,
     pub changes: ChangeIndexes,
@@ -153,7 +152,7 @@ impl Shared {
                 entry.index.get().map(|index| index.get_entries()),
                 &self.stop,
             )?;
-            self.checkpoints.store_hashes([(height, executed.result.compute_hash())]);
+            self.history.checkpoints.store_hashes([(height, executed.result.compute_hash())]);
             self.log.add_finalized(height, executed.block.get_id());
             self.history_height.store(height, Ordering::Release);
             let first_replayed_height = self.older_snapshot_height.load(Ordering::Relaxed) + 1;
@@ -164,7 +163,8 @@ impl Shared {
     }
 
     pub fn run_maintenance_thread(&self, requests: impl IntoIterator<Item = ()>) -> Result<()> {
-        self.restore_checkpoints()?;
+        let height = self.get_history_height();
+        self.history.restore_checkpoints(height + 1, height, &self.stop)?;
         let mut next_compaction_sequence = 0;
         for () in requests {
             self.stop.check_signal()?;

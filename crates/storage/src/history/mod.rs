@@ -87,6 +87,7 @@ struct Context {
 pub(crate) struct History {
     context: Arc<Context>,
     pub config: StoreConfig,
+    pub checkpoints: crate::Checkpoints,
     /// Ordered by height.
     volumes: RwLock<Vec<Arc<Volume>>>,
     retention: RetentionHeights,
@@ -159,6 +160,7 @@ impl History {
         let history = Self {
             context,
             config,
+            checkpoints: crate::Checkpoints::open(directory)?,
             volumes,
             retention,
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),

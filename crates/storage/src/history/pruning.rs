@@ -90,6 +90,7 @@ impl History {
             return Ok(());
         }
         if plan.end_height > 0 {
+            self.restore_checkpoints(plan.end_height, finalized_height, stop)?;
             self.record_pruning(&plan, stop)?;
         }
         self.volumes.write().drain(..plan.whole_volumes.len());

@@ -108,3 +108,22 @@ fn a_finalized_block_becomes_a_checkpoint() {
     let expected = model.get_block(CHECKPOINT_INTERVAL).result.compute_hash();
     assert_eq!(node.store.get_checkpoints().find_hash(CHECKPOINT_INTERVAL), Some(expected));
 }
+
+#[test]
+fn the_first_start_after_an_upgrade_keeps_the_checkpoints_of_the_blocks_that_it_prunes() {
+    const HEIGHT: u64 = SHARED_CHECKPOINT_INTERVAL + 100;
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(10, 6).with_idle_blocks(HEIGHT + 40));
+    let config = StoreConfig { snapshot_interval_blocks: 30, ..build_config() };
+    let mut node = Node::start_with(path.path(), &model, config, Some(HEIGHT), Box::new(|_| Ok(())));
+    let blocks = Vec::from_iter((1..=HEIGHT).map(|height| model.build_stored_block(height)));
+    node.store.backfill_blocks(&blocks).unwrap();
+    node.advance_to_snapshot(&model, HEIGHT + 30);
+    drop(node);
+    std::fs::remove_file(path.path().join("checkpoints")).unwrap();
+
+    let config = StoreConfig { history_retention_blocks: Some(10), ..build_config() };
+    let node = Node::start(path.path(), &model, config);
+    assert!(node.store.list_history_gaps()[0].contains(&SHARED_CHECKPOINT_INTERVAL));
+    let expected = model.get_block(SHARED_CHECKPOINT_INTERVAL).result.compute_hash();
+    assert_eq!(node.store.get_checkpoints().find_hash(SHARED_CHECKPOINT_INTERVAL), Some(expected));
+}
