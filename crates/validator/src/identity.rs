@@ -11,7 +11,7 @@ use mesa_network::TransportError;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
 use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
-use crate::membership::{Discovery, Retired, require_trusted_set};
+use crate::membership::{Discovery, Retired, require_trusted_set, update_trusted_set};
 use crate::node_parts::NodeSettings;
 use crate::retirement::RetirementRecord;
 use crate::{Config, RestartRequired};
@@ -81,6 +81,10 @@ impl Identity {
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = require_trusted_set(config, sets, &directory)? {
             discovery.wait_for_trusted_set(sets, hash, &directory)?;
+            // Once the log exists, a start no longer requires the hash.
+            if !directory.has_chain()? {
+                update_trusted_set(config, sets)?;
+            }
         }
         let goal = format!("a validator set with key {key} of {}", config.key_file.display());
         let has_stake = |committee: &Committee| {

@@ -24,7 +24,7 @@ use crate::host_clock::HostClock;
 use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::incident_log::run_pending_rebuild;
-use crate::membership::{Membership, SetServer};
+use crate::membership::{Membership, SetServer, update_trusted_set};
 use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
@@ -67,6 +67,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
     let RestoredState { protocol, log, store, execution, restore, records } =
         restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor)?;
+    // A full disk has been pruned by now.
+    let trusted_set = update_trusted_set(config, &identity.sets)?;
     // After the guard has started, because its own threads inherit the workers' class.
     if config.tuning.uses_idle_scheduling {
         move_workers_to_idle_class();
@@ -191,7 +193,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         stored_records: Some(records),
         log_progress: LogProgress::default(),
         log_end_height: Arc::default(),
-        replay_filter: mesa_sync::ReplayFilter::new(&identity.sets, config.trusted_set).into(),
+        replay_filter: mesa_sync::ReplayFilter::new(&identity.sets, trusted_set).into(),
         detached_blocks: DetachedBlocks::new(log.get_reader()),
         inbox: inbox.clone(),
         peer_sender: peer_sender.clone(),
@@ -214,7 +216,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         directory: directory.clone(),
         store: store.clone(),
         sets: identity.sets.clone(),
-        trusted_set: config.trusted_set,
+        trusted_set,
         trusted_results: config.trusted_results.clone(),
         validator,
         protocol,

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
 pub use self::trusted_set::{discard_unscheduled_sets, fetch_latest_set_hash, wait_for_trusted_set};
-pub(crate) use self::trusted_set::{is_unscheduled, require_trusted_set};
+pub(crate) use self::trusted_set::{is_unscheduled, require_trusted_set, update_trusted_set};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;

@@ -1,6 +1,7 @@
 //! Anchors the validator sets at a trusted hash, because the keys of a retired set can still sign another successor.
 
 use std::cmp::Ordering;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use anyhow::{Context, ensure};
 use mesa_crypto::{Committee, SetHistory};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel, write_set_proofs};
 use mesa_types::{Genesis, Hash, SetProof};
+use serde::{Deserialize, Serialize};
 
 use super::Discovery;
 use crate::{Config, RestartRequired};
@@ -15,6 +17,41 @@ use crate::{Config, RestartRequired};
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A waiting node logs its reason once in this many rounds.
 const LOG_INTERVAL_ROUNDS: usize = 240;
+const FILE_NAME: &str = "trusted-set.json";
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct TrustedSetFile {
+    format_version: u8,
+    trusted_set: Hash,
+}
+
+/// Returns the later of `config.trusted_set` and that of the previous starts, and stores it. So a catch-up stays
+/// protected from retired keys if a service manager restarts it without `--trusted-set`.
+pub(crate) fn update_trusted_set(config: &Config, sets: &SetHistory) -> anyhow::Result<Option<Hash>> {
+    let path = config.data_directory.join(FILE_NAME);
+    let stored = read_trusted_set(&path)
+        .with_context(|| format!("cannot read {}; delete it, and pass --trusted-set", path.display()))?;
+    let latest = stored.into_iter().chain(config.trusted_set).max_by_key(|hash| sets.find_number(*hash));
+    // The genesis set has no predecessor.
+    if let Some(trusted_set) = latest.filter(|hash| latest != stored && sets.find_number(*hash) > Some(0)) {
+        let bytes = serde_json::to_vec(&TrustedSetFile { format_version: FORMAT_VERSION, trusted_set })?;
+        mesa_files::replace_file(&path, &bytes)?;
+    }
+    Ok(latest)
+}
+
+fn read_trusted_set(path: &Path) -> anyhow::Result<Option<Hash>> {
+    let TrustedSetFile { format_version, trusted_set } = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => serde_json::from_slice(&bytes?)?,
+    };
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "format_version is {format_version}, expected {FORMAT_VERSION}"
+    );
+    Ok(Some(trusted_set))
+}
 
 /// Returns `config.trusted_set`. It fails without one if `directory` is empty, because from the genesis alone the sets
 /// and the blocks that retired keys sign verify like the genuine ones.

@@ -188,10 +188,14 @@ fn an_empty_validator_replays_no_block_that_only_retired_keys_have_confirmed() {
     mesa_storage::write_set_proofs(&network.get_data_path(2), &proofs).unwrap();
     network.cluster.restart_validator(0).unwrap();
     network.wait_for_blocks(0, 50);
-    network.cluster.restart_validator(2).unwrap();
-    network.cluster.wait_until_status(2, |status| status.node.current_slot.0 > 50).unwrap();
-    network.wait_for_blocks(0, 100);
-    assert_eq!(network.cluster.fetch_status(2).unwrap().confirmed_height, 0, "forged blocks were replayed");
+    // Only the start on the empty directory gets `--trusted-set`.
+    for start_index in 0..2 {
+        network.cluster.restart_validator(2).unwrap();
+        network.cluster.wait_until_status(2, |status| status.node.current_slot.0 > 50).unwrap();
+        network.wait_for_blocks(0, 100);
+        let height = network.cluster.fetch_status(2).unwrap().confirmed_height;
+        assert_eq!(height, 0, "start {start_index} has replayed forged blocks");
+    }
 
     network.cluster.kill_all().unwrap();
     network.cluster.wipe_validator(2).unwrap();
