@@ -29,6 +29,14 @@ An archive still copies blocks over RPC with its own rotation of sources. It sha
 - The archive first trusted a result as soon as over 1/3 of the stake had reported it through `getBlock`. Those answers are not signed. In a test, a proxy's forged hash stalled the archive until its next start, and by reading, an intermediary could have had unconfirmed blocks stored. A reported result now needs a confirmation too.
 - It kept the validators' reported set after the reports had stopped, and then counted the stakes of a set that its own blocks had replaced.
 - Linking the backfill and the snapshot left the catch-up of consensus, which replays any certified chain from the genesis. `ReplayFilter` drops a proposal below `trusted_set` until over 1/3 of the current stake has its result.
+- That filter existed only in a process that was given the hash, so a restart during the catch-up lost it. The data directory now keeps the hash.
+- The walk began at the highest needed height, and went on below each failure. With pruned peers, 64 checkpoints cost 64 failed requests. One silent peer or a round trip of 150 ms then exhausted every step, and no later damage was repaired. The walk now takes the lowest heights first, and ends at its first failure.
+- Checkpoints were restored by the maintenance thread, but a start prunes before that runs. Each pruning now restores those of its own heights.
+
+## Blocks above a hole
+
+A snapshot skips the logged blocks above a hole that no peer fills in time. Executing them in the validator would need a second pair of executors and the old snapshot.
+The recovery command already replays whatever its sources hold, and the history that it writes contains its payloads. So the operator moves that directory into the validator, which needed no code.
 
 ## What has no fix
 

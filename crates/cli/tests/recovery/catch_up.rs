@@ -100,13 +100,18 @@ fn installing_a_snapshot_keeps_the_last_copy_of_the_history() {
     });
 }
 
-/// A payload is destroyed in every copy, so no node can execute the intact blocks above it.
+/// Follows "Blocks above a hole" in `docs/storage.md`.
 #[test]
-fn the_logged_blocks_above_an_unfilled_hole_are_kept_and_reported_as_unavailable() {
+fn the_logged_blocks_above_an_unfilled_hole_get_their_receipts_once_a_holder_returns() {
     let mut network = start_with_pruning_peers();
     network.confirm_payments(3);
     let damaged_payment = network.get_last_transaction();
-    network.wait_for_blocks(3, 1);
+    // This copy has the damaged payment, and none of the later ones.
+    let directory_path = network.cluster.get_directory().get_path().to_owned();
+    network.wait_for_blocks(2, 20);
+    network.cluster.kill_validator(2).unwrap();
+    copy_directory(&network.get_data_path(2), &directory_path.join("holder"));
+    network.cluster.restart_validator(2).unwrap();
     network.confirm_payments(3);
     network.wait_for_blocks(3, 1);
     let segment = list_files(&network.get_data_path(3).join("log"), "segment").remove(0);
@@ -130,6 +135,18 @@ fn the_logged_blocks_above_an_unfilled_hole_are_kept_and_reported_as_unavailable
         assert_eq!(account.balance, INITIAL_BALANCE + network.payments.len() as u64);
     });
     assert!(find_payment(&intact_payment).is_some(), "the snapshot has deleted the last copy of a block");
+
+    network.cluster.kill_validator(3).unwrap();
+    let (mut command, data_path) = (Command::new(PROGRAM), network.get_data_path(3));
+    command.args("recover successor --genesis genesis.json --output-dir salvage holder".split(' '));
+    let output = command.arg(&data_path).current_dir(&directory_path).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let history_path = data_path.join("history");
+    std::fs::rename(&history_path, directory_path.join("previous-history")).unwrap();
+    std::fs::rename(directory_path.join("salvage/predecessor/data/history"), history_path).unwrap();
+    network.cluster.restart_validator(3).unwrap();
+    network.assert_has_payments(3);
+    network.assert_votes(3);
 }
 
 /// Damages a new payment in the log of validator 0, and returns whether a read of its block fails.

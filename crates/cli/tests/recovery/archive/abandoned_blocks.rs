@@ -94,6 +94,30 @@ fn wait_until_halted(archive: &mut Archive, network: &PaymentCluster) -> Status 
 }
 
 #[test]
+fn an_archive_halts_instead_of_serving_abandoned_blocks_as_current() {
+    let (mut network, mut archive) = (start_unequal_validators(), Archive::new());
+    let (data_path, shared_path) = (network.get_data_path(0), archive.get_path("shared"));
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_path, &shared_path);
+    resume_validator(&mut network);
+    network.confirm_payments(0);
+    archive.start_process(&network.cluster, &[]);
+    archive.assert_has_payments(&network);
+    let min_height = network.get_last_payment_height() + 300;
+    archive.wait_until_status(&network, |status| status.finalized_height >= min_height);
+    network.cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&data_path).unwrap();
+    std::fs::rename(&shared_path, &data_path).unwrap();
+    network.cluster.wipe_validator(1).unwrap();
+    resume_validator(&mut network);
+    network.wait_for_blocks(0, 1);
+
+    let result = archive.read_value(&network, &GetBalance { account: BOB_USD }, ReadOptions::FINALIZED);
+    assert!(result.is_err(), "{result:?}");
+    wait_until_halted(&mut archive, &network);
+}
+
+#[test]
 fn neither_a_repair_nor_a_refill_takes_abandoned_blocks_at_pruned_heights() {
     let (mut archive, mut other_archive) = (Archive::new(), Archive::new());
     let archive_addresses = vec![archive.get_address(), other_archive.get_address()];
@@ -198,13 +222,17 @@ fn an_archive_halts_although_its_abandoned_blocks_have_started_another_set() {
 
 /// Starts two validators. Validator 0 is a quorum alone, and validator 1 has under 1/3 of the stake.
 fn start_unequal_validators() -> PaymentCluster {
+    start_with_dominant_validator(2, build_tuning())
+}
+
+fn start_with_dominant_validator(validator_count: usize, tuning: Tuning) -> PaymentCluster {
     let parameters =
         ChainParameters { slot_duration_ms: Some(5), epoch_length_windows: Some(16), ..Default::default() };
     let layout = TestNetwork {
         stakes: vec![7_000, 1_000],
         parameters,
-        tuning: build_tuning(),
-        ..TestNetwork::new_local(2)
+        tuning,
+        ..TestNetwork::new_local(validator_count)
     };
     PaymentCluster::resume(LocalCluster::create(PROGRAM, layout).unwrap(), Vec::new())
 }
@@ -365,6 +393,53 @@ fn a_new_archive_takes_no_proof_of_a_set_that_its_blocks_have_not_scheduled() {
     proxy.set_faults(faults);
     archive.assert_has_payments(&network);
     assert_has_no_set_proof(&archive);
+}
+
+/// Validator 2 has missed the restart, and validator 1 starts on an empty directory.
+#[test]
+#[should_panic(expected = "the abandoned set stalls the validator")]
+fn known_issue_a_validator_that_catches_up_takes_the_proof_of_an_abandoned_set() {
+    let tuning =
+        Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
+    let mut network = start_with_dominant_validator(3, tuning);
+    let data_paths = [0, 1, 2].map(|index| network.get_data_path(index));
+    let has_proof = |index: usize| !mesa_storage::read_set_proofs(&data_paths[index]).unwrap().is_empty();
+    let shared_path = data_paths[0].with_file_name("shared");
+    network.cluster.kill_all().unwrap();
+    copy_directory(&data_paths[0], &shared_path);
+    resume_validator(&mut network);
+    schedule_change(&network.cluster, "change", "--stake 1=7000", &[0]);
+    let start_slot = wait_for_set(&mut network.cluster, 1);
+    network.cluster.wait_until_status(2, |_| has_proof(2)).unwrap();
+    network.cluster.kill_all().unwrap();
+    std::fs::remove_dir_all(&data_paths[0]).unwrap();
+    std::fs::rename(&shared_path, &data_paths[0]).unwrap();
+    network.cluster.restart_validator(0).unwrap();
+    for slot in (0..start_slot.0 + 800).step_by(100) {
+        network.cluster.wait_until_status(0, |status| status.finalized_slot.0 > slot).unwrap();
+    }
+
+    let genesis = network.cluster.get_directory().read_genesis().unwrap();
+    let trusted_set = mesa_types::ValidatorSet::from_genesis(&genesis).compute_hash().to_string();
+    network.cluster.wipe_validator(1).unwrap();
+    network.cluster.kill_validator(0).unwrap();
+    network.cluster.restart_validator(2).unwrap();
+    network.cluster.wait_until_status(2, |_| true).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["validator", "--trusted-set", &trusted_set, "--config"]);
+    command.arg(network.cluster.get_directory().get_config_path(1)).stderr(std::process::Stdio::null());
+    let mut child = spawn_child(command).unwrap();
+    let address = network.cluster.get_rpc_address(1);
+    let result = network.cluster.wait_until_status(2, |_| std::net::TcpStream::connect(&address).is_ok());
+    child.kill().and_then(|()| child.wait()).unwrap();
+    result.unwrap();
+
+    network.cluster.kill_validator(2).unwrap();
+    [0, 1].into_iter().for_each(|index| network.cluster.restart_validator(index).unwrap());
+    network.cluster.wait_until_status(1, |status| status.node.network.connected_peer_count > 0).unwrap();
+    (0..8).for_each(|_| network.wait_for_blocks(0, 100));
+    let slot = network.cluster.wait_until_status(1, |_| true).unwrap().confirmed_slot;
+    assert!(slot > start_slot || !has_proof(1), "the abandoned set stalls the validator");
 }
 
 #[test]
