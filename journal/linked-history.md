@@ -24,6 +24,16 @@ One `ChainVerifier` in the crate `sync` follows result hashes down from trusted 
 
 An archive still copies blocks over RPC with its own rotation of sources. It shares the verifier, the parent walk and the stake tally, but not the engine or its peer selector.
 
+## Cost
+
+Four validators, the archive and `mesa bench --rate 3000 --accounts 20000` shared four cores of a loaded host, over loopback and on tmpfs. One validator was wiped at height 2,000, and a new archive started once it had recovered.
+Release builds ran alternately. They do not differ on such a short chain; a long one and a real round trip are not measured.
+
+| Seconds until ready with complete history | ff3b092f | Linked history |
+| --- | --- | --- |
+| Wiped validator | 1.7, 1.5, 1.7 | 1.8, 1.4, 1.2 |
+| New archive | 2.8, 3.0, 2.6 | 2.7, 2.9, 3.1 |
+
 ## Wrong guesses
 
 - The archive first trusted a result as soon as over 1/3 of the stake had reported it through `getBlock`. Those answers are not signed. In a test, a proxy's forged hash stalled the archive until its next start, and by reading, an intermediary could have had unconfirmed blocks stored. A reported result now needs a confirmation too.
