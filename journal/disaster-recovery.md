@@ -49,6 +49,23 @@ The old restore started with the latest scheduled set, whose new members may nev
 Two sources of 138 MB each, with 4,949 blocks and 40 s of payments at 8,000 tx/s, on 4 cores of a loaded host with a development build, three runs each:
 `mesa recover successor` took 2.8 to 3.0 s and at most 277 MiB, and with `--skip-history` 2.0 to 2.6 s. Both gave the same chain id. No history of production size was measured.
 
+One source with 1 ms slots and 20,000 accounts, on the same host, one run each. The time is CPU time:
+
+| Blocks | Source | Time | Peak memory |
+| --- | --- | --- | --- |
+| 68,464 | 230 MB | 17 s | 425 MB |
+| 235,163 | 700 MB | 61 s, or 11 s with `--skip-history` | 565 MB |
+| 343,892 | 1.5 GB | 100 s | 842 MB |
+
+In the last, the scan stayed near 430 MB once the index's cache was full, and the replay and the archive added the rest.
+
+## What a second reader found
+
+- `retire` compared only slots and confirmations with its own disk. So it missed an acked block above the tip, and a certified block that an equivocating leader's other block had replaced. It now selects a tip again, with its own disk as a source.
+- One `--accept-height` is passed to every operator, so it cannot consent to discarding what only one disk holds. An option that names the disk's highest slot was rejected: a disaster stops all disks at about the same slot. `--discard-height` is separate.
+- The proof assumed that the genesis names superseded attempts and their validators correctly, and nothing checked that. Copying their genesis files would need the whole tree of attempts. Only the key that signed for both needs to check, so its record has the hash of each adopted set.
+- The data directory's lock does not show that a key has stopped, because the key may run with another configuration. A validator now locks its key file.
+
 ## Not done
 
 - Trailing empty blocks that only a history has are given up explicitly, because it keeps neither their confirmation nor the leader's signature.
