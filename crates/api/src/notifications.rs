@@ -59,8 +59,9 @@ define_objects! {
         pub subscription: u64,
         /// The block. Resume with `afterHeight` set to its height.
         pub context: Context,
-        /// The block's id.
-        pub block_id: BlockId,
+        /// The block's id. Only a history that was recorded from release 0.3.0 lacks it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub block_id: Option<BlockId>,
         /// The height of the subscription's previous notification, or the height that it started after.
         pub previous_height: u64,
         /// The content.

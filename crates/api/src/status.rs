@@ -226,8 +226,10 @@ define_objects! {
         pub finalized_slot: Slot,
         pub finalized_height: u64,
         /// The rules version of the latest confirmed block.
+        #[serde(default = "get_first_rules_version")]
         pub rules_version: u8,
         /// The highest rules version that the validator's build can run.
+        #[serde(default = "get_first_rules_version")]
         pub max_rules_version: u8,
         /// Whether history that the validator should have is missing or damaged.
         #[serde(default)]
@@ -327,4 +329,8 @@ impl std::fmt::Display for DiskStatus {
         }
         Ok(())
     }
+}
+
+fn get_first_rules_version() -> u8 {
+    mesa_types::block::FIRST_RULES_VERSION
 }

@@ -77,7 +77,7 @@ impl Subscription {
             let notification = Notification {
                 subscription: request.subscription,
                 context: start,
-                block_id: position.block_id,
+                block_id: Some(position.block_id),
                 previous_height: start.height,
                 update,
             };
@@ -229,7 +229,7 @@ impl Cursor {
         let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
         let context = Context { slot: header.slot, height: header.height, commitment };
         let (subscription, previous_height) = (self.request.subscription, self.previous_height);
-        let block_id = header.compute_id(&backend.chain_id);
+        let block_id = Some(header.compute_id(&backend.chain_id));
         let encode = |update| {
             encode_update(
                 &self.client,
