@@ -7,7 +7,7 @@ pub(crate) use mesa_files::TEMPORARY_SUFFIX;
 
 use crate::checksum::compute_checksum;
 use crate::error::{IoContext, Result, StorageError};
-use crate::file_system::{FileHandle, OpenMode, use_file_system};
+use crate::file_system::{FileHandle, FileSystem, OpenMode, use_file_system};
 
 /// An open file with the path that its errors name.
 #[derive(Debug)]
@@ -137,10 +137,14 @@ pub(crate) fn is_present(path: &Path) -> Result<bool> {
     Ok(find_length(path)?.is_some())
 }
 
+/// An EIO of any step is damage, because the unreadable sector may hold the inode.
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
-    let file = NamedFile::open(path)?;
-    let mut bytes = vec![0; file.get_length()? as usize];
-    file.read_into(&mut bytes, 0).map(|()| bytes)
+    let read_bytes = |system: &dyn FileSystem| {
+        let file = system.open_file(path, OpenMode::Read)?;
+        let mut bytes = vec![0; file.get_status()?.length as usize];
+        file.read_exact(&mut bytes, 0).map(|()| bytes)
+    };
+    use_file_system(path, read_bytes).add_context("read", path)
 }
 
 /// Returns the names in `directory`, sorted.
