@@ -247,29 +247,20 @@ impl History {
             .collect()
     }
 
-    /// Returns the heights of each damaged run that covers `first_height` or a higher one, ascending.
-    fn list_damaged_runs(&self, first_height: u64) -> Vec<Range<u64>> {
+    /// Counts the damaged runs that cover `first_height` or a higher one.
+    fn count_damaged_runs(&self, first_height: u64) -> u64 {
         let runs = self.list_volumes().into_iter().flat_map(|volume| volume.list_runs());
-        runs.filter(|run| run.is_damaged() && run.info.heights.end > first_height)
-            .map(|run| run.info.heights.clone())
-            .collect()
+        runs.filter(|run| run.is_damaged() && run.info.heights.end > first_height).count() as u64
     }
 
     /// Returns the damaged and the missing ranges among the retained and the unarchived heights up to `last_height`.
     pub fn list_defects(&self, last_height: u64) -> [Vec<Range<u64>>; 2] {
         let retained = self.get_first_required_height(last_height)..last_height + 1;
         let gaps = self.list_gaps(last_height).into_iter().map(|gap| intersect_ranges(&gap, &retained));
-        // A run is rebuilt from all of its blocks, expired ones too.
-        let run_start =
-            self.list_damaged_runs(retained.start).first().map_or(retained.start, |heights| heights.start);
-        let first_repaired_height = run_start.max(self.retention.get_pruned_height() + 1).min(retained.start);
-        [
-            self.list_damaged_heights(&(first_repaired_height..retained.end)),
-            gaps.filter(|gap| !gap.is_empty()).collect(),
-        ]
+        [self.list_damaged_heights(&retained), gaps.filter(|gap| !gap.is_empty()).collect()]
     }
 
-    /// Returns the height from which to fetch the lowest `defect`. If the row before it is invalid, nothing repairs that
+    /// Returns the height from which to fetch `defect`, the lowest damaged range. If the row before it is invalid, nothing repairs that
     /// row, so the blocks are repaired downward from the valid row after them, about one batch at a time.
     pub fn find_repair_start(&self, defect: &Range<u64>) -> u64 {
         let is_after_invalid_row = self.find_volume(defect.start).is_some_and(|volume| {
@@ -289,8 +280,7 @@ impl History {
         StorageHealth {
             damaged_block_count: count_heights(&damaged),
             missing_block_count: count_heights(&missing),
-            damaged_index_count: self.list_damaged_runs(self.get_first_required_height(last_height)).len()
-                as u64,
+            damaged_index_count: self.count_damaged_runs(self.get_first_required_height(last_height)),
             detected_damage_count: counters.detected_damage_count.load(Ordering::Relaxed),
             repaired_block_count: counters.repaired_block_count.load(Ordering::Relaxed),
             scrubbed_byte_count: counters.scrubbed_byte_count.load(Ordering::Relaxed),

@@ -395,9 +395,10 @@ impl History {
         let _guard = self.maintenance_lock.lock();
         self.prune_expired(finalized_height, stop)?;
         let volumes = self.list_volumes();
-        let mut has_worked = false;
+        let (first_required_height, mut has_worked) =
+            (self.get_first_required_height(finalized_height), false);
         for volume in volumes {
-            match volume.maintain_runs(self.config.index_memory_entries, stop) {
+            match volume.maintain_runs(first_required_height, self.config.index_memory_entries, stop) {
                 Err(error @ StorageError::HistoryUnavailable { .. }) => {
                     tracing::debug!(%error, "an index rebuild needs a block repair")
                 }

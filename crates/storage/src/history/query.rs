@@ -96,14 +96,20 @@ impl Source<'_> {
         }
     }
 
-    /// Adds the records from `scan` to `page` until that is finished.
-    fn collect_records(&self, query: Query<'_>, mut scan: IndexScan, page: &mut PageScan) -> Result<()> {
+    /// Adds the records from `scan`, which starts at `first_height` or above, to `page` until that is finished.
+    fn collect_records(
+        &self,
+        query: Query<'_>,
+        mut scan: IndexScan,
+        first_height: u64,
+        page: &mut PageScan,
+    ) -> Result<()> {
         loop {
             // Each search of the index in memory starts at its newest entry, so collisions must not cause many.
             scan.limit = (page.limit - page.matches.len()).saturating_add(page.collision_count);
             let ordinals = match self {
                 Self::Recent(entry) => entry.get_index().find_ordinals(&scan),
-                Self::Stored(volume) => volume.find_ordinals(&scan)?,
+                Self::Stored(volume) => volume.find_ordinals(&scan, first_height)?,
                 Self::Missing => Vec::new(),
             };
             let (first_batch, remainder) = ordinals.split_at(ordinals.len().min(FIRST_BATCH_SIZE));
@@ -310,7 +316,7 @@ impl ChainStore {
             .count_receipts_before(bounds.end.min(ReceiptLocation { height: heights.end, index: 0 }))?;
         let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit: page.limit };
         source
-            .collect_records(query, scan, page)
+            .collect_records(query, scan, bounds.start.height, page)
             .inspect_err(|_| self.shared.history.request_maintenance())?;
         source.check_untrimmed(heights)
     }

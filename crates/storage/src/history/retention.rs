@@ -53,10 +53,6 @@ impl RetentionHeights {
         })
     }
 
-    pub fn get_pruned_height(&self) -> u64 {
-        self.pruned.load(Ordering::Relaxed)
-    }
-
     /// Returns the highest height that the archives report to store.
     pub fn get_archive_height(&self) -> u64 {
         self.archive_tip.load(Ordering::Relaxed)

@@ -247,7 +247,12 @@ impl Volume {
 
     /// Rebuilds a damaged run or merges adjacent runs. Returns whether it did either.
     /// Only one thread may call it.
-    pub fn maintain_runs(&self, memory_entry_limit: usize, stop: &StopSignal) -> Result<bool> {
+    pub fn maintain_runs(
+        &self,
+        first_required_height: u64,
+        memory_entry_limit: usize,
+        stop: &StopSignal,
+    ) -> Result<bool> {
         let runs = self.list_runs();
         let first_height = self.get_heights().start;
         let expired_count = runs.partition_point(|run| run.info.heights.end <= first_height);
@@ -258,15 +263,24 @@ impl Volume {
             drop(runs);
             return paths.iter().try_for_each(|path| remove_file_gradually(path)).map(|()| true);
         }
-        let has_blocks = |run: &Run| self.damaged_heights.lock().list_ranges(&run.info.heights).is_empty();
-        if let Some(index) = runs.iter().position(|run| run.is_damaged() && has_blocks(run)) {
-            let heights = runs[index].info.heights.clone();
-            let start = heights.start.max(first_height);
-            let rebuilt = self.rebuild_runs(start..heights.end, memory_entry_limit, stop)?;
-            let expired_run = (heights.start < start)
-                .then_some(RunInfo { heights: heights.start..start, entry_count: UNKNOWN_ENTRY_COUNT });
+        // Nothing repairs a block below `first_required_height`, so the heights above it are rebuilt first and separately.
+        let find_rebuild = |(index, run): (usize, &Arc<Run>)| {
+            let Range { start, end } = run.info.heights;
+            let required_start = if first_required_height < end { first_required_height } else { start };
+            let heights = start.max(first_height).max(required_start)..end;
+            (run.is_damaged() && self.damaged_heights.lock().list_ranges(&heights).is_empty())
+                .then_some((index, heights))
+        };
+        if let Some((index, heights)) = runs.iter().enumerate().rev().find_map(find_rebuild) {
+            let mut replacements = self.rebuild_runs(heights.clone(), memory_entry_limit, stop)?;
+            let lower_heights = runs[index].info.heights.start..heights.start;
+            if !lower_heights.is_empty() {
+                // They stay damaged, because a height without a run has no index entries.
+                let info = RunInfo { heights: lower_heights, entry_count: UNKNOWN_ENTRY_COUNT };
+                replacements.insert(0, Arc::new(Run::open(&self.path, info)?));
+            }
             self.context.counters.count_damage();
-            self.replace_runs(index..index + 1, expired_run, rebuilt)?;
+            self.replace_runs(index..index + 1, replacements)?;
             tracing::info!(?heights, "history index rebuilt");
             return Ok(true);
         }
@@ -283,7 +297,7 @@ impl Volume {
         match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => {
                 drop(runs);
-                self.replace_runs(range, None, vec![Arc::new(merged)]).map(|()| true)
+                self.replace_runs(range, vec![Arc::new(merged)]).map(|()| true)
             }
             Err(_) if runs.iter().any(|run| run.is_damaged()) => Ok(true),
             Err(error) => Err(error),
@@ -313,17 +327,12 @@ impl Volume {
         Ok(runs)
     }
 
-    /// Replaces the visible runs at `range` by `runs`. Only the manifest gets `expired_run`, which precedes them.
-    fn replace_runs(
-        &self,
-        range: Range<usize>,
-        expired_run: Option<RunInfo>,
-        runs: Vec<Arc<Run>>,
-    ) -> Result<()> {
+    /// Replaces the visible runs at `range` by `runs`.
+    fn replace_runs(&self, range: Range<usize>, runs: Vec<Arc<Run>>) -> Result<()> {
         let mut writer = self.writer.lock();
         let mut manifest = writer.manifest.clone();
         let expired_count = manifest.runs.len() - self.visible.read().runs.len();
-        let infos = expired_run.into_iter().chain(runs.iter().map(|run| run.info.clone()));
+        let infos = runs.iter().map(|run| run.info.clone());
         let removed: Vec<_> =
             manifest.runs.splice(expired_count + range.start..expired_count + range.end, infos).collect();
         self.commit_manifest(&mut writer, manifest)?;
@@ -355,10 +364,12 @@ impl Volume {
         })
     }
 
-    pub fn find_ordinals(&self, scan: &IndexScan) -> Result<Vec<u32>> {
+    /// `scan` starts at `first_height` or above, so a damaged run below that height does not fail it.
+    pub fn find_ordinals(&self, scan: &IndexScan, first_height: u64) -> Result<Vec<u32>> {
         let visible = self.visible.read();
         let (mut runs, in_memory) = (visible.runs.clone(), visible.memory.find_ordinals(scan));
         drop(visible);
+        runs.retain(|run| run.info.heights.end > first_height);
         let (mut ordinals, trailing) =
             if scan.is_descending { (in_memory, Vec::new()) } else { (Vec::new(), in_memory) };
         if scan.is_descending {

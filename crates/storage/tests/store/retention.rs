@@ -6,6 +6,7 @@ use std::path::Path;
 use mesa_storage::*;
 
 use crate::chain_model::*;
+use crate::history::assert_history_matches;
 
 const ROW_BYTES: u64 = 109;
 
@@ -101,6 +102,43 @@ fn damaged_rows_that_begin_below_the_retention_are_repaired_above_it() {
                 find_heights(&node.store, &model, height).iter().all(|actual| *actual == Ok(Some(height)))
             );
         }
+    }
+}
+
+#[test]
+fn the_retained_heights_of_damaged_runs_are_served_without_a_damaged_expired_block() {
+    let model = ChainModel::new(100, 6);
+    // The run of block 2 ends below the first retained height 11, or above it.
+    for checkpoint_height in [8, 40] {
+        let path = tempfile::tempdir().unwrap();
+        let config =
+            StoreConfig { snapshot_interval_blocks: 90, index_memory_entries: 1 << 16, ..build_config() };
+        let mut node = Node::start(path.path(), &model, config);
+        node.advance_to(&model, checkpoint_height + ROOT_DEPTH);
+        node.store.flush().unwrap();
+        node.advance_to_snapshot(&model, 90);
+        drop(node);
+        zero_rows(path.path(), &(2..3));
+        for entry in std::fs::read_dir(path.path().join("history/0000000000000001")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "run") {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+        let config = StoreConfig { history_retention_blocks: Some(80), ..build_config() };
+        let node = Node::start(path.path(), &model, config);
+        wait_until(|| node.store.get_health().is_complete());
+        assert_history_matches(&node.store, &model, 11..=90);
+        for height in 1..11 {
+            assert!(!find_heights(&node.store, &model, height).contains(&Ok(None)), "height {height}");
+        }
+        drop(node);
+
+        let node = Node::start(path.path(), &model, build_config());
+        node.store.read_block(2).unwrap_err();
+        node.store.backfill_blocks(&[model.build_stored_block(2)]).unwrap();
+        wait_until(|| node.store.get_health().is_complete());
+        assert_history_matches(&node.store, &model, 1..=90);
     }
 }
 
