@@ -17,7 +17,7 @@ A test compares the hash of two runs' I/O, so a new source of nondeterminism fai
 
 | Bug | Seeds | Fix |
 | --- | --- | --- |
-| A damaged index run that crossed the retention boundary waited for a damaged block below it, which nothing fetched. The node stayed `repairing` until the volume was pruned | 3 of 1,500 | Such blocks are backfilled, and a run that has wholly expired does not count |
+| A damaged index run that crossed the retention boundary waited for a damaged block below it, which nothing fetched. The node stayed `repairing` until the volume was pruned | 3 of 1,500 | The retained heights are rebuilt separately, and a run that has wholly expired does not count |
 | After a failed sync of repaired rows, the next process read them from the page cache and reported a complete history. A power loss brought the damage back | 1 of 5,000 | The failure evicts those pages |
 | A process ended between a snapshot's rename and the directory's sync. The next one started from that snapshot, and a power loss removed it | 1 of 3,000 | A start syncs the directories that it reads |
 
@@ -40,10 +40,21 @@ The last two are the log's earlier bug in other files: what a start reads must b
 | `damage-at-retention-boundary` | **0** |
 | `trimmed-payments-reported-absent`, one of its two causes | **0** |
 
-The likely reasons for the misses: after any damage, the checker accepts any block as unavailable until the repair; the last repair passes whole ranges, not batches; and the third needs a trim and damage to two particular files.
+Those counts are from the first checker. It accepted any block as unavailable after any damage, and its last repair passed whole ranges at a height where most damage had expired.
+The second one excuses only the blocks that log damage overlaps, concentrates a seed's damage, and repairs at the current height, in batches, from peers that may have pruned.
+It finds the first two misses in 1 of 1,000 seeds each, and `pruning-above-snapshot` in only 4. It still misses the third, which needs a trim and damage to two particular files.
+
+## Bugs that a review and the second checker found
+
+| Bug | Seeds | Fix |
+| --- | --- | --- |
+| A damaged expired run failed the pages of its volume's retained heights, although the history counted as complete | None; found by reading | A page skips the runs below its first height |
+| The last backfill was not synced if an index rebuild completed the history after it. A power loss removed those blocks | 16 of 2,000 | The sync depends only on the blocks |
+| Below damaged rows, a gap of trimmed heights prevented their downward repair, and waited for it | 1 of 2,000 | The lowest damaged range is repaired downward, also above a gap |
 
 ## Wrong guesses
 
+- The first fix for the run at the retention boundary backfilled its expired blocks. If every peer had pruned them, the run still waited.
 - The first checker failed 74 of 300 seeds by its own errors. A page may end at a gap with a cursor, and a start prunes by the history's end, not by the height that it has replayed.
 - The first checker excused every loss of the log after any damage. Limiting that to the next start revealed the third bug.
 - Two seeds failed because an unreadable block outlived the power loss that had shortened its file. That was the simulation's error.

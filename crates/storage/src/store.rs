@@ -348,11 +348,12 @@ impl ChainStore {
     /// Returns the heights to fetch from peers for [`Self::backfill_blocks`], as disjoint ranges: the damaged
     /// and the missing ones, ascending. Of trimmed heights, it returns only the highest.
     pub fn list_backfill_heights(&self) -> Vec<Range<u64>> {
-        let mut ranges = self.shared.history.list_defects(self.shared.get_history_height()).concat();
-        ranges.sort_unstable_by_key(|range| range.start);
+        let [mut ranges, missing] = self.shared.history.list_defects(self.shared.get_history_height());
         if let Some(first) = ranges.first_mut() {
             first.start = self.shared.history.find_repair_start(first);
         }
+        ranges.extend(missing);
+        ranges.sort_unstable_by_key(|range| range.start);
         ranges.into_iter().flat_map(|range| self.shared.history.list_storable_heights(range)).collect()
     }
 
@@ -381,7 +382,10 @@ impl ChainStore {
             stop.check_signal()?;
             history.store_blocks(&parts, None, stop)?;
             // Peers delete their copies once this node is complete, and no later volume may exist to mark the gap's end.
-            if self.get_health().is_complete() { history.write_checkpoint(stop) } else { Ok(()) }
+            // An index rebuild or the expiry of a lower defect can complete the history without another backfill.
+            let is_last = parts.last().is_some_and(|parts| parts.block.get_header().height == *heights.end())
+                || self.list_backfill_heights().is_empty();
+            if is_last { history.write_checkpoint(stop) } else { Ok(()) }
         });
         result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
         let hashes = parts.iter().map(|parts| (parts.block.get_header().height, parts.result.compute_hash()));

@@ -54,18 +54,16 @@ impl Process<'_> {
         let heights = first_height..=last_height.min(first_height + 30);
         simulation.steps.push(format!("read {heights:?}"));
         check_reads(&self.stepped.store, heights, |height| {
-            simulation.has_damage
+            simulation.damaged_heights.contains(&height)
                 || height <= simulation.prunable_height
                 || simulation.skipped_heights.contains(&height)
         });
     }
 
     pub fn check_retained_history(&self) {
-        let retention = self.simulation.config.history_retention_blocks.unwrap_or(u64::MAX);
-        let expired_height = self.get_height(ReadLevel::Finalized).saturating_sub(retention);
-        let store = &self.stepped.store;
+        let (store, expired_height) = (&self.stepped.store, self.get_expired_height());
         check_reads(store, 1..=expired_height, |height| height <= expired_height);
-        check_reads(store, expired_height + 1..=LAST_HEIGHT, |_| false);
+        check_reads(store, expired_height + 1..=self.get_height(ReadLevel::Confirmed), |_| false);
     }
 }
 

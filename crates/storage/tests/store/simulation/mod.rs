@@ -5,6 +5,7 @@ mod process;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -18,11 +19,22 @@ use self::process::Process;
 use crate::chain_model::*;
 
 const LAST_HEIGHT: u64 = 400;
+const DISK_BLOCK_BYTES: usize = 4096;
 /// Each round scrubs, backfills every listed range, and runs the maintenance.
 const MAX_REPAIR_ROUNDS: usize = 100;
 
 static MODEL: LazyLock<ChainModel> =
     LazyLock::new(|| ChainModel::with_rules_version(4, 300, 6).with_idle_blocks(LAST_HEIGHT - 300));
+
+/// The files that one seed damages.
+#[derive(Clone, Copy)]
+enum DamageScope {
+    AnyFile,
+    /// A start continues it.
+    NewestSegment,
+    /// It has the retention boundary and the trim record.
+    OldestVolume,
+}
 
 /// One node's disk, and what the node may have lost of it.
 struct Simulation {
@@ -43,7 +55,8 @@ struct Simulation {
     start_height: u64,
     /// The highest height that any process has given to the history.
     stored_height: u64,
-    has_damage: bool,
+    /// The heights that any damage so far may have made unavailable.
+    damaged_heights: BTreeSet<u64>,
     /// Whether the log or a snapshot was damaged since the last start. An older snapshot may need a pruned segment.
     has_new_log_damage: bool,
     /// Whether a start has lost the safety state since the last append.
@@ -76,7 +89,7 @@ impl Simulation {
             archived_height: 0,
             start_height: 0,
             stored_height: 0,
-            has_damage: false,
+            damaged_heights: BTreeSet::new(),
             has_new_log_damage: false,
             is_state_lost: false,
             steps: Vec::new(),
@@ -97,8 +110,12 @@ impl Simulation {
     }
 
     fn run_scenario(&mut self) {
+        use DamageScope::*;
         BlockLog::initialize(&self.open_directory().unwrap()).unwrap();
         let damage_probability = *[0.0, 0.0, 0.1, 0.4].choose(&mut self.random).unwrap();
+        let scope = *[AnyFile, AnyFile, AnyFile, NewestSegment, OldestVolume, OldestVolume]
+            .choose(&mut self.random)
+            .unwrap();
         for _ in 0..self.random.random_range(1..20) {
             if self.random.random_ratio(1, 3) {
                 self.config.history_retention_blocks =
@@ -109,7 +126,7 @@ impl Simulation {
                 self.cut_power();
             }
             while self.random.random_bool(damage_probability) {
-                self.damage_file();
+                self.damage_file(scope);
             }
         }
         self.check_repair().expect("no fault is injected");
@@ -144,13 +161,26 @@ impl Simulation {
         self.file_system.cut_power();
     }
 
-    fn damage_file(&mut self) {
-        let path = self.file_system.list_files().choose(&mut self.random).unwrap().clone();
-        let Some(last_offset) = self.file_system.read_file(&path).iter().rposition(|byte| *byte != 0) else {
-            return;
-        };
+    fn select_file(&mut self, scope: DamageScope) -> Option<PathBuf> {
+        let mut paths = self.file_system.list_files();
+        match scope {
+            DamageScope::AnyFile => {}
+            DamageScope::NewestSegment => return paths.into_iter().rfind(|path| is_segment(path)),
+            DamageScope::OldestVolume => {
+                let volume = paths.iter().find(|path| path.ends_with("rows"))?.parent()?.to_owned();
+                paths.retain(|path| path.starts_with(&volume));
+            }
+        }
+        paths.choose(&mut self.random).cloned()
+    }
+
+    fn damage_file(&mut self, scope: DamageScope) {
+        let Some(path) = self.select_file(scope) else { return };
+        let bytes = self.file_system.read_file(&path);
+        let Some(last_offset) = bytes.iter().rposition(|byte| *byte != 0) else { return };
         let is_history = path.iter().any(|name| name == "history");
-        let offset = self.random.random_range(0..=last_offset as u64);
+        let max_offset = if self.random.random_ratio(1, 4) { 0 } else { last_offset as u64 };
+        let offset = self.random.random_range(0..=max_offset);
         let kind = match self.random.random_range(0..2 + u8::from(is_history)) {
             0 => {
                 self.file_system.add_unreadable_block(&path, offset);
@@ -166,14 +196,23 @@ impl Simulation {
             }
         };
         self.steps.push(format!("damage {} at {offset} by {kind}", path.display()));
-        self.has_damage = true;
+        if is_segment(&path) {
+            self.damaged_heights.extend(list_proposal_heights(&bytes, offset as usize));
+        } else if !path.iter().any(|name| name == "snapshots") {
+            self.damaged_heights.extend(1..=LAST_HEIGHT);
+        }
         self.has_new_log_damage |= !is_history;
     }
 
     /// Without further faults, the repair ends with all retained blocks, and a power loss keeps them.
     fn check_repair(&mut self) -> Result<()> {
+        // At `LAST_HEIGHT`, most damage has expired, and most retained blocks are empty.
+        let added_block_count = *[0, 0, 10, LAST_HEIGHT].choose(&mut self.random).unwrap();
+        let last_height = LAST_HEIGHT.min(self.stored_height + ROOT_DEPTH + added_block_count);
         let mut process = Process::start(self)?;
-        process.advance_to(LAST_HEIGHT)?;
+        process.advance_to(last_height)?;
+        let have_peers_pruned = process.simulation.random.random();
+        let first_peer_height = if have_peers_pruned { process.get_expired_height() + 1 } else { 1 };
         for round in 0.. {
             process.stepped.run_scrub(2)?;
             let health = process.stepped.store.get_health();
@@ -181,9 +220,7 @@ impl Simulation {
                 break;
             }
             assert!(round < MAX_REPAIR_ROUNDS, "the repair does not end: {health:?}");
-            for heights in process.stepped.store.list_backfill_heights() {
-                process.backfill_heights(heights)?;
-            }
+            process.run_backfill_pass(first_peer_height)?;
             process.run_maintenance()?;
         }
         process.check_retained_history();
@@ -191,10 +228,26 @@ impl Simulation {
         self.cut_power();
         // A damaged log does not replay the blocks that the history has not synced, so peers supply them again.
         let mut process = Process::start(self)?;
-        process.advance_to(LAST_HEIGHT)?;
+        process.advance_to(last_height)?;
         process.check_retained_history();
         Ok(())
     }
+}
+
+fn is_segment(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "segment")
+}
+
+/// Lists the heights whose proposals overlap the disk block of `segment` that contains `offset`.
+fn list_proposal_heights(segment: &[u8], offset: usize) -> impl Iterator<Item = u64> {
+    let start = offset - offset % DISK_BLOCK_BYTES;
+    (1..=LAST_HEIGHT).filter(move |height| {
+        let proposal = MODEL.build_proposal(*height);
+        let end = segment.len().min(start + DISK_BLOCK_BYTES + proposal.len() - 1);
+        segment[start.saturating_sub(proposal.len() - 1)..end]
+            .windows(proposal.len())
+            .any(|bytes| bytes == proposal)
+    })
 }
 
 /// Returns the hash of the seed's I/O, or prints its steps if it fails.

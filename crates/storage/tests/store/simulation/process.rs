@@ -1,8 +1,9 @@
 //! One process of the simulated node. It makes the calls that a validator makes, and `MODEL` stands for its peers.
 
-use std::path::Path;
-
 use super::*;
+
+/// The most blocks in one answer of a peer.
+const BATCH_BLOCKS: u64 = 8;
 
 pub struct Process<'a> {
     pub simulation: &'a mut Simulation,
@@ -54,6 +55,12 @@ impl<'a> Process<'a> {
 
     pub fn get_height(&self, level: ReadLevel) -> u64 {
         self.stepped.store.get_position(level).height
+    }
+
+    /// Returns the highest height that the retention excludes.
+    pub fn get_expired_height(&self) -> u64 {
+        let retention = self.simulation.config.history_retention_blocks.unwrap_or(u64::MAX);
+        self.get_height(ReadLevel::Finalized).saturating_sub(retention)
     }
 
     fn record_step(&mut self, step: impl Into<String>) -> &mut Self {
@@ -145,6 +152,22 @@ impl<'a> Process<'a> {
         let ancestors = vec![BlockSummary { header: *executed.block.get_header(), result: executed.result }];
         self.directory.publish_snapshot(&path, SnapshotSidecar { finality, ancestors })?;
         Err(StorageError::Closed)
+    }
+
+    /// Requests the first two batches of every listed range, from peers that have pruned the blocks below `first_peer_height`.
+    pub fn run_backfill_pass(&mut self, first_peer_height: u64) -> Result<()> {
+        for heights in self.stepped.store.list_backfill_heights() {
+            if heights.start < first_peer_height {
+                let is_pruned = self.stepped.store.record_pruned_heights(heights.start..first_peer_height);
+                self.record_step(format!("peers deny {heights:?} below {first_peer_height}: {is_pruned}"));
+            }
+            for start in
+                (heights.start.max(first_peer_height)..heights.end).step_by(BATCH_BLOCKS as usize).take(2)
+            {
+                self.backfill_heights(start..heights.end.min(start + BATCH_BLOCKS))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn backfill_heights(&mut self, heights: Range<u64>) -> Result<()> {
