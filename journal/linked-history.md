@@ -26,13 +26,17 @@ An archive still copies blocks over RPC with its own rotation of sources. It sha
 
 ## Cost
 
-Four validators, the archive and `mesa bench --rate 3000 --accounts 20000` shared four cores of a loaded host, over loopback and on tmpfs. One validator was wiped at height 2,000, and a new archive started once it had recovered.
-Release builds ran alternately. They do not differ on such a short chain; a long one and a real round trip are not measured.
+Four validators, the archive and `mesa bench --rate 3000 --accounts 20000` shared four cores of a loaded host, over loopback and on tmpfs. One validator was wiped, and a new archive started once it had recovered.
+Release builds ran alternately. At height 4,500 the validator always chose replay. A long chain and a real round trip are not measured.
 
 | Seconds until ready with complete history | ff3b092f | Linked history |
 | --- | --- | --- |
-| Wiped validator | 1.7, 1.5, 1.7 | 1.8, 1.4, 1.2 |
-| New archive | 2.8, 3.0, 2.6 | 2.7, 2.9, 3.1 |
+| Wiped validator, height 2,000 | 1.7, 1.5, 1.7 | 1.8, 1.4, 1.2 |
+| Wiped validator, height 4,500 | 2.9, 2.5, 2.4 | 3.3, 2.7, 2.6 |
+| New archive, height 2,200 | 2.8, 3.0, 2.6 | 2.7, 2.9, 3.1 |
+| New archive, height 4,800 | 4.8, 4.6, 4.2 | 4.8, 4.6, 3.8 |
+
+With seven pruning validators, of which one was paused, a snapshot and its backfill took 4.6 s before and 4.8 s after. That is one run each, and the latter had the test profile.
 
 ## Wrong guesses
 
