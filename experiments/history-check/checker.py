@@ -255,6 +255,17 @@ def is_maker(transaction):
     )
 
 
+def is_immutable_read(method, params):
+    """Returns whether a sealed archive answers the read without minContextSlot."""
+    return (method == "getBlock" and "height" in params) or method in (
+        "getRawBlocks",
+        "getReceiptProof",
+        "getTransactionStatuses",
+        "lookUpTransaction",
+        "getGenesisBalance",
+    )
+
+
 def is_malformed(chain_id, data, rules_version):
     try:
         decode_transaction(chain_id, data, rules_version)
@@ -1073,6 +1084,17 @@ class Checker:
 
     def check_staleness(self, event, value, height):
         method, stale = event["method"], event["result"].get("stale")
+        if self.is_sealed:
+            has_marker = "minContextSlot" in event["params"] and stale and stale["cause"] == "ended"
+            self.expect_condition(
+                "staleness",
+                has_marker or is_immutable_read(method, event["params"]),
+                "the sealed archive answered {} {} with stale {}",
+                method,
+                event["params"],
+                stale,
+            )
+            return
         is_absent = (
             (value is None and method != "getGenesisBalance")
             or (method == "getHold" and not any(value.values()))
@@ -1509,6 +1531,15 @@ class Checker:
     def check_error(self, event):
         name, method, params = event["error"]["data"]["name"], event["method"], event["params"]
         self.check_schema("RpcError", event["error"])
+        if self.is_sealed and name == "chain_ended":
+            self.expect_condition(
+                "valid_responses",
+                "minContextSlot" not in params and not is_immutable_read(method, params),
+                "the sealed archive refused {} {}",
+                method,
+                params,
+            )
+            return
         is_permanent = event["error"]["data"].get("isPermanent")
         if is_permanent:
             # No chain of this harness has a wrong clock.

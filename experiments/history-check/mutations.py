@@ -216,7 +216,7 @@ def list_mutations(chain):
         (
             "subscriptions",
             "notification omitted",
-            lambda event: event["type"] == "notification",
+            lambda event: event["type"] == "notification" and event["name"].startswith("resumed"),
             lambda event: event.update(type="omitted"),
         ),
         (
@@ -269,6 +269,9 @@ def list_mutations(chain):
 def detect_mutation(events, chain, check, predicate, corrupt_event):
     """Corrupts the first matching event. Only the events that can interact with it are checked again."""
     ended_connections = {event["connection"] for event in events if event["type"] == "stream_end"} | {None}
+    if check == "stream_completeness":
+        # A refusal leaves the later nonces of an exclusive stream pending.
+        ended_connections -= {event["connection"] for event in events if event.get("method") == "refusals"}
     target = next(
         (event for event in events if predicate(event) and event.get("connection") in ended_connections), None
     )
@@ -287,6 +290,11 @@ def detect_mutation(events, chain, check, predicate, corrupt_event):
             and (event["type"] != "notification" or target["type"] == "notification")
         )
     ]
+    if check == "subscriptions":
+        # Only the subscription's next notification shows an omission, and it may be far away.
+        related_events = [
+            mutated if event is target else event for event in events if event.get("name") == target["name"]
+        ]
     Checker(chain, report).check_events(related_events)
     return bool(report.violations[check])
 

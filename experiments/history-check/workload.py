@@ -1035,7 +1035,11 @@ class Workload:
             method, params = self.choose_read()
             if method not in ("getSetProofs", "getGenesis"):
                 params["commitment"] = self.random.choices(COMMITMENTS, [1, 1])[0]
-                if self.random.random() < 0.25 and method != "getSignedHeight":
+                # Only a sealed archive runs without validators, and it requires minContextSlot.
+                if (
+                    self.random.random() < (0.25 if self.client.validators else 0.75)
+                    and method != "getSignedHeight"
+                ):
                     params["minContextSlot"] = self.random.choice(
                         [0, self.client.latest_slot + self.random.randrange(4)]
                     )
