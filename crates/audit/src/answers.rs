@@ -43,6 +43,9 @@ pub async fn audit_validator(
     }
     let connection = SocketConnection::new(address);
     let mut checker = Checker::new(replay.attach_feed(), genesis_json, Box::new(connection))?;
+    if replay.has_last_result() {
+        checker.mark_chain_ended();
+    }
     // The thread stops when this function drops the flag.
     let has_caught_up = Arc::new(AtomicBool::new(false));
     let flag = Arc::downgrade(&has_caught_up);

@@ -130,6 +130,11 @@ impl Replay {
         self.last_result = Some((height, result_hash));
     }
 
+    /// Whether [`Self::set_last_result`] was called.
+    pub(crate) fn has_last_result(&self) -> bool {
+        self.last_result.is_some()
+    }
+
     /// Verifies the confirmations from the start of the trusted `set` with it.
     pub(crate) fn add_set(&mut self, set: &ValidatorSet) {
         self.genesis.add_set(set);

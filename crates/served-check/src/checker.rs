@@ -50,6 +50,7 @@ pub struct Checker {
     /// The checked receipts that the rounds have yet to check again.
     revisits: Vec<Position>,
     genesis_snapshot: Option<File>,
+    has_chain_ended: bool,
     round_count: u64,
 }
 
@@ -79,6 +80,7 @@ impl Checker {
             delayed_checks: BTreeMap::new(),
             revisits: Vec::new(),
             genesis_snapshot: None,
+            has_chain_ended: false,
             round_count: 0,
         })
     }
@@ -86,6 +88,11 @@ impl Checker {
     /// Also checks `getGenesisBalance`, against this file.
     pub fn set_genesis_snapshot(&mut self, file: File) {
         self.genesis_snapshot = Some(file);
+    }
+
+    /// Stops requesting slots after the feed's last block, because the archive of an ended chain never reaches them.
+    pub fn mark_chain_ended(&mut self) {
+        self.has_chain_ended = true;
     }
 
     /// Takes the feed's confirmed blocks without checking anything, and waits up to `timeout` for the first.
@@ -282,7 +289,8 @@ impl Checker {
     /// Checks random records, the latest block, an earlier receipt, and one of the costlier methods in turn.
     fn run_round(&mut self) -> CheckResult {
         let tip = require_known(self.session.window.get_tip().cloned())?;
-        let later_view = View { min_slot: Some(tip.head.slot + 2), ..View::CONFIRMED };
+        let min_slot = if self.has_chain_ended { tip.head.slot } else { tip.head.slot + 2 };
+        let later_view = View { min_slot: Some(min_slot), ..View::CONFIRMED };
         allow_inconclusive(blocks::check_slot(&mut self.session, later_view))?;
         self.round_count += 1;
         let view = if self.round_count.is_multiple_of(2) { View::FINALIZED } else { View::CONFIRMED };

@@ -464,5 +464,8 @@ fn an_archive_ends_at_the_block_that_the_successor_names() {
         ))
     };
     assert!(audit_chain("fork").unwrap_err().contains("the last result_hash"));
-    assert!(audit_chain("next").unwrap().contains(&format!("Finalized height: {}", last_block.height)));
+    let report = audit_chain("next").unwrap();
+    assert!(report.contains(&format!("Finalized height: {}", last_block.height)), "{report}");
+    // A request for a slot after the last block would time out.
+    assert!(report.contains(", 0 requests unanswered"), "{report}");
 }
