@@ -15,9 +15,12 @@ A client without a chain id took the first answer, and asked the second address 
 | The first listed node, however slow | One frozen node delays every connection, and one stopped node changes the chain |
 | All nodes must answer and agree | One dead or lying node blocks every client |
 | All that answer within a short time agree | Still a race, with a longer delay |
-| **A majority of the listed nodes that is not stale; else all that answer within 3 s agree** | Chosen |
+| A majority of the listed nodes that is not stale; else all that answer within 3 s agree | Our first choice. Of two nodes, one that was 3 s late still lost by timing |
+| **That majority; else every node answers or definitely fails, and the answers agree** | Chosen |
 
-A majority of the list does not depend on the order of the answers, and with three addresses a frozen node adds no wait to the vote. With two, a frozen node costs 3 s. Giving a tie to the first address would avoid that, but would hide a mixed list until the first node is down. A node that stays silent is indistinguishable from an unlisted one, so only a chain id covers that case.
+A majority of the list does not depend on the order of the answers, and with three addresses a frozen node adds no wait to the vote. With two, a frozen node makes the connection fail after 3 s. Giving a tie to the first address would avoid that, but would hide a mixed list until the first node is down. A node that refuses connections is indistinguishable from an unlisted one, so only a chain id covers that case.
+
+We looked for a chain that a command already knows, to spare users that failure. A key file records only a wallet id, which is why it works on a successor. The state directory has journals of every network that the user has reached, and just after a recovery it names only the predecessor, so it would select a dropped validator. Neither selects the chain.
 
 A sealed archive has no vote, and an ordinary client refuses it. Our first idea was to serve it like any archive. But users list archives beside validators, and a failover would then have read the last balances as current forever.
 

@@ -82,7 +82,11 @@ async def test_order_of_answers_does_not_select_the_chain(cluster: Cluster, tmp_
             for addresses in [slow.address, other], [other, slow.address]:
                 with pytest.raises(AmbiguousChainError, match=other_cluster.chain_id):
                     await Client.connect(addresses)
-            for addresses in [slow.address, other, own], [other, slow.address, own], [frozen.address, own]:
+            for addresses in (
+                [slow.address, other, own],
+                [other, slow.address, own],
+                [frozen.address, slow.address, own],
+            ):
                 async with await Client.connect(addresses) as client:
                     assert (await client.get_status()).chain_id == cluster.chain_id
             # Validators that a recovery has dropped are stale.
@@ -91,6 +95,21 @@ async def test_order_of_answers_does_not_select_the_chain(cluster: Cluster, tmp_
                 dropped.alter_message = lambda _, message: message["result"].update(stale=staleness)
                 with pytest.raises(AmbiguousChainError, match="stale"):
                     await Client.connect([dropped.address, dropped.address, slow.address])
+
+
+@pytest.mark.parametrize("request_timeout", [2, 60], ids=["request_timeout", "selection_timeout"])
+async def test_unresponsive_node_prevents_a_selection_without_a_majority(
+    cluster: Cluster, request_timeout: float
+) -> None:
+    address = cluster.addresses[0]
+    async with run_proxy(address) as frozen:
+        frozen.is_frozen, addresses = True, [frozen.address, address]
+        with pytest.raises(AmbiguousChainError, match=f"{frozen.address} has not answered.*set chain_id"):
+            await Client.connect(addresses, ClientOptions(request_timeout=request_timeout))
+        (await Client.connect(addresses, ClientOptions(chain_id=cluster.chain_id))).close()
+    with reserve_ports() as closed_port:
+        async with await Client.connect([f"127.0.0.1:{closed_port}", address]) as client:
+            assert client.genesis.chain_id == cluster.chain_id
 
 
 async def test_payments_and_cursors_across_a_recovery(cluster: Cluster, alice: Wallet) -> None:

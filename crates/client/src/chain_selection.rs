@@ -1,19 +1,19 @@
 //! Decides which chain a client uses, and whether a node serves it (`journal/successor-clients.md`).
 //!
 //! Without a chain id, that is the chain of over half of the listed nodes, which no order of their answers can change.
-//! If there is none, every node that answers must serve one chain. Neither the archive of an ended chain nor a node
-//! without the trusted set has a vote. Stale nodes form no majority, because they may be validators that a recovery has
-//! dropped, with blocks that it has lost.
+//! If there is none, every node must answer or definitely fail, and those that answer must serve one chain. Neither the
+//! archive of an ended chain nor a node without the trusted set has a vote. Stale nodes form no majority, because they
+//! may be validators that a recovery has dropped, with blocks that it has lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::GenesisInfo;
+use mesa_api::{ErrorCode, GenesisInfo};
 use mesa_types::ChainId;
 use mesa_types::predecessor::PredecessorTip;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::failover::{Endpoints, compute_deadline, select_error};
 use crate::socket::CONNECT_TIMEOUT;
@@ -104,6 +104,21 @@ fn list_candidates(answers: &Answers) -> Vec<SelectedChain> {
 }
 
 impl Endpoints {
+    /// Builds the error that names the chain of each of `answers`, and the nodes at `unanswered_indexes`.
+    fn build_ambiguity_error(&self, answers: &Answers, unanswered_indexes: &BTreeSet<usize>) -> ClientError {
+        let answered = answers.iter().map(|(index, GenesisAnswer { info, is_stale, .. })| {
+            let state = match &info.end {
+                Some(end) => format!(" (ended, and continued by {})", end.successor.compute_chain_id()),
+                None => if *is_stale { " (stale)" } else { "" }.to_owned(),
+            };
+            format!("{} serves {}{state}", self.get_address(*index), info.chain_id)
+        });
+        let unanswered = unanswered_indexes.iter().map(|index| {
+            format!("{} has not answered and may serve another chain", self.get_address(*index))
+        });
+        ClientError::AmbiguousChain(Vec::from_iter(answered.chain(unanswered)).join(", "))
+    }
+
     /// Asks every node for its chain. After the first answer, the others have [`CONNECT_TIMEOUT`].
     pub(crate) async fn select_chain(
         &self,
@@ -115,18 +130,29 @@ impl Endpoints {
             if options.trusted_set.is_some() {
                 KnownSets::start(&answer.info, &answer.connection, options.trusted_set, None).await?;
             }
-            Ok((index, answer))
+            Ok::<_, ClientError>(answer)
         };
-        let mut requests = FuturesUnordered::from_iter((0..self.get_count()).map(ask_node));
+        let earliest_timeout = compute_deadline(CONNECT_TIMEOUT.min(options.request_timeout));
+        let mut unanswered_indexes = BTreeSet::from_iter(0..self.get_count());
+        let mut requests = FuturesUnordered::from_iter(
+            (0..self.get_count()).map(|index| async move { (index, ask_node(index).await) }),
+        );
         let (mut answers, mut errors) = (Answers::new(), Vec::new());
         let mut deadline = compute_deadline(Duration::MAX);
-        while let Ok(Some(result)) = timeout_at(deadline, requests.next()).await {
+        while let Ok(Some((index, result))) = timeout_at(deadline, requests.next()).await {
             match result {
-                Ok((index, answer)) => {
+                Ok(answer) => {
+                    unanswered_indexes.remove(&index);
                     deadline = deadline.min(compute_deadline(CONNECT_TIMEOUT));
                     answers.insert(index, answer);
                 }
-                Err(error) => errors.push(error),
+                Err(error) => {
+                    // A later error may be a timeout, which does not show that the node is down.
+                    if Instant::now() < earliest_timeout && error.get_code() != Some(ErrorCode::Overloaded) {
+                        unanswered_indexes.remove(&index);
+                    }
+                    errors.push(error);
+                }
             }
             if let Some(chain) = find_majority(&answers, self.get_count()) {
                 return Ok((chain, answers));
@@ -134,17 +160,10 @@ impl Endpoints {
         }
         let chains = list_candidates(&answers);
         let Some(&chain) = chains.first() else { return Err(select_error(errors)) };
-        if chains.iter().any(|other| *other != chain) {
-            let descriptions = answers.iter().map(|(index, GenesisAnswer { info, is_stale, .. })| {
-                let state = match &info.end {
-                    Some(end) => format!(" (ended, and continued by {})", end.successor.compute_chain_id()),
-                    None => if *is_stale { " (stale)" } else { "" }.to_owned(),
-                };
-                format!("{} serves {}{state}", self.get_address(*index), info.chain_id)
-            });
-            return Err(ClientError::AmbiguousChain(Vec::from_iter(descriptions).join(", ")));
+        if !unanswered_indexes.is_empty() || chains.iter().any(|other| *other != chain) {
+            return Err(self.build_ambiguity_error(&answers, &unanswered_indexes));
         }
-        // A node that has not answered may serve the successor.
+        // A node that is down may serve the successor.
         let allows_ended_chain = options.allows_ended_chain && answers.len() == self.get_count();
         Ok((SelectedChain { tip: chain.tip.filter(|_| allows_ended_chain), ..chain }, answers))
     }

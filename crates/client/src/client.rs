@@ -28,7 +28,8 @@ const SLOT_CACHE_LIFETIME: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
     /// The chain to use. With `None`, the client uses the chain of over half of the listed nodes, or else the one chain
-    /// of all that answer. It then trusts them for the stake table that checks proofs.
+    /// of all that are not definitely down, so that a timeout fails with [`ClientError::AmbiguousChain`]. It then
+    /// trusts them for the stake table that checks proofs.
     pub chain_id: Option<ChainId>,
     /// Whether the listed nodes may be archives of a chain that has ended, whose balances are out of date. Their word
     /// for the last block has no proof, so this has no effect with `chain_id`.

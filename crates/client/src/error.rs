@@ -20,7 +20,9 @@ pub enum ClientError {
          with the operators, and connect to its validators"
     )]
     ChainEnded { address: String, chain_id: ChainId, successor: ChainId },
-    #[error("the listed nodes serve different chains: {0}; set the chain id, or list the nodes of one chain")]
+    #[error(
+        "no chain has a majority of the listed nodes: {0}; set the chain id, or list only responsive nodes of one chain"
+    )]
     AmbiguousChain(String),
     #[error("this needs an archive of chain {chain_id}, which a disaster recovery has ended: {cause}")]
     ArchiveRequired { chain_id: ChainId, cause: String },

@@ -1,8 +1,9 @@
 """Decides which chain a client uses, and whether a node serves it.
 
 Without a chain id, that is the chain of over half of the listed nodes, which no order of their answers can
-change. If there is none, every node that answers must serve one chain. An ended chain's archive has no vote.
-Stale nodes form no majority, because they may be validators that a recovery has dropped.
+change. If there is none, every node must answer or definitely fail, and those that answer must serve one
+chain. An ended chain's archive has no vote. Stale nodes form no majority, because they may be validators that
+a recovery has dropped.
 """
 
 from collections.abc import Sequence

@@ -67,7 +67,7 @@ class ChainEndedError(WrongChainError):
 
 
 class AmbiguousChainError(WrongChainError):
-    """The listed nodes serve different chains, and none has a majority."""
+    """No chain has a majority, and the listed nodes serve different chains or one has not answered."""
 
     is_retryable = False
 

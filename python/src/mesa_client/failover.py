@@ -33,7 +33,8 @@ class ClientOptions:
     """The settings of a `Client`. Times are in seconds."""
 
     chain_id: str | None = None
-    """With `None`, the chain of over half of the listed nodes, or else of all that answer, is trusted."""
+    """With `None`, the chain of over half of the listed nodes, or else of all that are not definitely down,
+    is trusted. Without a majority, a node that times out causes `AmbiguousChainError`."""
     request_timeout: float = 8
     """The longest wait for a validator's response. A read adds the excess of 96 slots over 5 s."""
     retry_timeout: float = 15
@@ -61,6 +62,11 @@ def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
 def _describe_node(socket: Socket) -> str:
     state = " (ended)" if socket.genesis.end else " (stale)" if socket.is_stale else ""
     return f"{socket.address} serves {socket.genesis.chain_id}{state}"
+
+
+def _is_timeout_or_overload(error: MesaError) -> bool:
+    is_overloaded = isinstance(error, RpcError) and error.name == "overloaded"
+    return is_overloaded or isinstance(error.__cause__, TimeoutError)
 
 
 def _rank_error(error: MesaError) -> tuple[bool, ...]:
@@ -107,12 +113,16 @@ class Endpoints:
     async def select_chain(self, sockets: dict[int, Socket]) -> SelectedChain:
         """Asks every node for its chain, and adds each that answers to `sockets`."""
         errors: list[MesaError] = []
+        unanswered_indexes = set(range(self.get_count()))
 
         async def ask_node(index: int) -> None:
             try:
                 sockets[index] = await self.open_socket(index)
             except MesaError as error:
                 errors.append(error)
+                if _is_timeout_or_overload(error):
+                    return
+            unanswered_indexes.remove(index)
 
         tasks = {asyncio.create_task(ask_node(index)) for index in range(self.get_count())}
         deadline = None
@@ -135,12 +145,16 @@ class Endpoints:
         if not answers:
             raise max(errors, key=_rank_error)
         chain, *others = list_candidates(answers)
-        if others:
-            nodes = ", ".join(map(_describe_node, sockets.values()))
+        if others or unanswered_indexes:
+            nodes = [_describe_node(socket) for socket in sockets.values()] + [
+                f"{self.addresses[index]} has not answered and may serve another chain"
+                for index in sorted(unanswered_indexes)
+            ]
             raise AmbiguousChainError(
-                f"the listed nodes serve different chains: {nodes}; set chain_id, or list one chain's nodes"
+                f"no chain has a majority of the listed nodes: {', '.join(nodes)}; "
+                "set chain_id, or list only responsive nodes of one chain"
             )
-        # A node that has not answered may serve the successor.
+        # A node that is down may serve the successor.
         allows_ended_chain = self.options.allows_ended_chain and len(answers) == self.get_count()
         return chain if allows_ended_chain else SelectedChain(chain.chain_id)
 

@@ -18,6 +18,8 @@ fn call_admin(cluster: &LocalCluster, arguments: &str) -> Result<(), String> {
     let directory = cluster.get_directory().get_path();
     let mut command = Command::new(PROGRAM);
     command.arg("admin").args(arguments.split(' ')).args(["--rpc", &cluster.list_rpc_addresses().join(",")]);
+    // A paused validator may leave the listed nodes without a majority.
+    command.args(["--genesis", "genesis.json"]);
     let output =
         command.current_dir(directory).env("MESA_STATE_DIR", directory.join("state")).output().unwrap();
     output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into())

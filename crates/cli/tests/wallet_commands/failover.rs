@@ -90,6 +90,24 @@ fn submissions_reads_and_subscriptions_leave_a_frozen_validator() {
 }
 
 #[test]
+fn command_names_the_frozen_node_and_the_option_that_pins_the_chain() {
+    let shell = Shell::start(1);
+    let [frozen, responsive] = start_proxies(&shell);
+    frozen.set_faults(Faults { is_frozen: true, ..Faults::default() });
+    let command = format!("balance alice --rpc {},{}", frozen.address, responsive.address);
+    shell.assert_failure(
+        &command,
+        &format!(
+            "{} has not answered and may serve another chain; set the chain id, or list only responsive nodes of \
+             one chain (--chain-id and --rpc)",
+            frozen.address
+        ),
+    );
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    assert!(shell.run_text(&format!("{command} --chain-id {chain_id}")).contains("EUR"));
+}
+
+#[test]
 fn slow_link_does_not_change_the_validator() {
     let shell = Shell::start(1);
     let proxies: [_; 2] = start_proxies(&shell);

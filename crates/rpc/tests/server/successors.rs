@@ -49,10 +49,33 @@ async fn order_of_answers_does_not_select_the_chain() {
         &[slow_address, old_address, new_address][..],
         &[old_address, slow_address, new_address],
         &[frozen_address, slow_address, new_address],
-        &[frozen_address, new_address],
     ] {
         assert_eq!(select_chain(addresses).await, Ok(new.chain.chain_id));
     }
+}
+
+#[tokio::test]
+async fn unresponsive_node_prevents_a_selection_without_a_majority() {
+    let (old, new) = start_chains().await;
+    let frozen_address = &start_relay(&new.server.address, 10 * TEST_TIMEOUT).await;
+    // Its answer extends the selection's deadline beyond the handshake timeout of `frozen_address`.
+    let slow_address = &start_relay(&old.server.address, Duration::from_millis(500)).await;
+    for addresses in [[frozen_address, &old.server.address], [slow_address, frozen_address]] {
+        let error = Client::connect(&addresses, build_options()).await.err();
+        let expected = format!("{frozen_address} has not answered");
+        assert!(
+            matches!(&error, Some(ClientError::AmbiguousChain(nodes)) if nodes.contains(&expected)),
+            "{error:?}"
+        );
+    }
+    let options = ClientOptions { chain_id: Some(new.chain.chain_id), ..build_options() };
+    Client::connect(&[frozen_address, &new.server.address], options).await.unwrap();
+    // A bound socket that does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let addresses = [&socket.local_addr().unwrap().to_string(), &new.server.address];
+    let client = Client::connect(&addresses, build_options()).await.unwrap();
+    assert_eq!(client.get_genesis().chain_id, new.chain.chain_id);
 }
 
 #[tokio::test]

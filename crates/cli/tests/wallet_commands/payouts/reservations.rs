@@ -83,7 +83,10 @@ fn check_pruned_reservation(lists_frozen_node: bool) {
     if lists_frozen_node {
         addresses += &format!(",{}", frozen_node.address);
     }
-    shell.run_text(&format!("payout second.csv --key alice --pay-again --state-dir other --rpc {addresses}"));
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    shell.run_text(&format!(
+        "payout second.csv --key alice --pay-again --state-dir other --rpc {addresses} --chain-id {chain_id}"
+    ));
     let expiry_slot = Transaction::decode(&reservation.transaction.0).unwrap().body.envelope.expiry_slot;
     let slot = read_record(1).slot;
     assert!(slot > expiry_slot, "the payout took a reserved nonce in slot {slot}, before {expiry_slot}");
