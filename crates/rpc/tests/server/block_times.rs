@@ -55,7 +55,12 @@ async fn the_first_block_above_pruned_history_has_a_time() {
     };
     let fixture = build_chain(1, store_config).await;
     let get_first_height = || fixture.chain.store.list_history_gaps().first().map(|gap| gap.end);
-    wait_until(|| get_first_height().is_some()).await;
+    // Pruning stops at the older snapshot, and a block starts no snapshot while another is being written.
+    wait_until(|| {
+        fixture.confirm_empty_blocks(1);
+        get_first_height().is_some()
+    })
+    .await;
     // Pruning may advance during the reads.
     let (height, answers) = loop {
         let height = get_first_height().unwrap();
