@@ -52,6 +52,17 @@ With seven pruning validators, of which one was paused, a snapshot and its backf
 A snapshot skips the logged blocks above a hole that no peer fills in time. Executing them in the validator would need a second pair of executors and the old snapshot.
 The recovery command already replays whatever its sources hold, and the history that it writes contains its payloads. So the operator moves that directory into the validator, which needed no code.
 
+## Open: stored blocks of an abandoned chain
+
+Linking covers the blocks that a node takes from others. Those that an earlier release has stored are still trusted, and `mesa recover apply` may have abandoned them. If every peer has pruned the heights above them, nothing contradicts them, and the directory looks like that of a validator that was down for longer than its peers' retention. The README lists both triggers.
+
+| Option | Cost |
+| --- | --- |
+| Halt on every gap that no peer fills | It also halts each correct validator that was down for long, on any chain |
+| Compare the own checkpoints with the peers' | Peers that pruned before their upgrade have none, and up to 4,095 blocks follow the last one |
+| Answer `history_unavailable` for an earlier release's blocks below such a gap, until a peer or `trusted_results` links them | It closes both triggers, but needs the height of the upgrade on disk and hidden ranges in the history. It also hides correct blocks of a released directory. Not built |
+| An upgrade step: empty the directory of a validator that missed the procedure | The present remedy. It relies on the operator |
+
 ## What has no fix
 
 If a payload is destroyed in every copy, no node can execute the blocks between it and the next snapshot, so their receipts cannot be recomputed. Waiting instead of installing the snapshot would only keep the validator from voting.
