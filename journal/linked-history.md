@@ -52,16 +52,20 @@ With seven pruning validators, of which one was paused, a snapshot and its backf
 A snapshot skips the logged blocks above a hole that no peer fills in time. Executing them in the validator would need a second pair of executors and the old snapshot.
 The recovery command already replays whatever its sources hold, and the history that it writes contains its payloads. So the operator moves that directory into the validator, which needed no code.
 
-## Open: stored blocks of an abandoned chain
+## Stored blocks of an abandoned chain
 
-Linking covers the blocks that a node takes from others. Those that an earlier release has stored are still trusted, and `mesa recover apply` may have abandoned them. If every peer has pruned the heights above them, nothing contradicts them, and the directory looks like that of a validator that was down for longer than its peers' retention. The README lists both triggers.
+Linking covers the blocks that a node takes from others. Those that an earlier release has stored were still trusted, and `mesa recover apply` may have abandoned them. If every peer has pruned the heights above them, nothing contradicts them, and the directory looks like that of a validator that was down for longer than its peers' retention.
 
 | Option | Cost |
 | --- | --- |
 | Halt on every gap that no peer fills | It also halts each correct validator that was down for long, on any chain |
 | Compare the own checkpoints with the peers' | Peers that pruned before their upgrade have none, and up to 4,095 blocks follow the last one |
 | Answer `history_unavailable` for an earlier release's blocks below such a gap, until a peer or `trusted_results` links them | It closes both triggers, but needs the height of the upgrade on disk and hidden ranges in the history. It also hides correct blocks of a released directory. Not built |
-| An upgrade step: empty the directory of a validator that missed the procedure | The present remedy. It relies on the operator |
+| An upgrade step: empty the directory of a validator that missed the procedure | It relies on the operator |
+| **Hide every unlinked block below a gap, on a chain with a version 1 genesis** | Chosen. Only those chains could run the procedure, so no height of the upgrade is needed. That height would also have missed the abandoned blocks that the new release replays from its log. After a state sync, correct blocks are unavailable until the first backfilled batch |
+
+A backfilled batch links the blocks below it only if no unlinked block lies above it, because the walk may have started at that block.
+Before it has installed a snapshot, a validator that missed the procedure has no gap, and cannot be told from one that lags. It then still answers reads that ask for no freshness.
 
 ## What has no fix
 

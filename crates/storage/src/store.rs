@@ -289,9 +289,9 @@ impl ChainStore {
         Some(self.shared.chain.lock().get_entry(height)?.executed.clone())
     }
 
-    /// Returns the ranges of finalized heights that the history lacks, pruned ones included, ascending.
+    /// Returns the ranges of finalized heights that the history lacks, pruned and unlinked ones included, ascending.
     pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
-        self.shared.history.list_gaps(self.shared.get_history_height())
+        self.shared.history.list_unavailable_heights(self.shared.get_history_height())
     }
 
     /// Whether the unavailable `heights` are the pruned history.
@@ -377,6 +377,9 @@ impl ChainStore {
                 confirmation: confirmation.as_ref(),
             })
             .collect();
+        let are_linked = (parts.first()).is_some_and(|parts| {
+            !history.has_unlinked_blocks(parts.block.get_header().height, *heights.end())
+        });
         let result = history.store_trimmed_blocks(&parts, stop).and_then(|()| {
             let _guard = history.backfill_lock.lock();
             stop.check_signal()?;
@@ -389,7 +392,8 @@ impl ChainStore {
         });
         result.inspect_err(|error| self.shared.report_failure(error.clone()))?;
         let hashes = parts.iter().map(|parts| (parts.block.get_header().height, parts.result.compute_hash()));
-        self.shared.history.checkpoints.store_hashes(hashes);
+        history.link_results(hashes.clone().next_back().filter(|_| are_linked), *heights.end());
+        history.checkpoints.store_hashes(hashes);
         // Neither a restart nor a peer can replay a block without its proposal, so a snapshot must follow it.
         let snapshot_height = self.shared.older_snapshot_height.load(Ordering::Relaxed);
         let is_unreplayable =

@@ -50,7 +50,7 @@ impl<T: Borrow<ChainStore>> LocalChain for T {
     }
 
     fn find_summary(&self, height: u64) -> Option<BlockSummary> {
-        self.borrow().read_summary(height).ok()?
+        self.borrow().find_stored_summary(height)
     }
 
     fn find_checkpoint(&self, height: u64) -> Option<Hash> {

@@ -8,6 +8,7 @@ mod retired_keys;
 mod shared_link;
 mod snapshots;
 mod stores;
+mod unlinked;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

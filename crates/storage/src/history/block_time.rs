@@ -40,9 +40,7 @@ impl Shared {
         let chain = self.load_chain();
         let summary = match chain.get_entry(height) {
             Some(entry) => entry.get_summary(),
-            None => {
-                self.history.read_with_row(height, |volume, row| volume.files.read_metadata(row))?.summary
-            }
+            None => self.read_linked_row(height, |volume, row| volume.files.read_metadata(row))?.summary,
         };
         let is_median = summary.header.get_time_ms().is_none();
         match is_median {

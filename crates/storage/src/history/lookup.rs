@@ -5,7 +5,7 @@ use mesa_types::{AccountId, TransactionId, WalletId};
 use super::keys::{IndexScan, Query};
 use super::query::{Source, describe_gap};
 use crate::error::Result;
-use crate::{ChainStore, ReadLevel, TransactionRecord};
+use crate::{ChainStore, TransactionRecord};
 
 /// These methods may read the disk. `Ok(None)` is a definite absence up to the confirmed block. If a missing or damaged
 /// part of the history could hold the transaction, the error is [`crate::StorageError::HistoryUnavailable`].
@@ -41,10 +41,9 @@ impl ChainStore {
         let mut pending: Vec<_> = queries.iter().map(Query::compute_key).zip(0..).collect();
         pending.sort_unstable();
         let chain = self.shared.load_chain();
-        let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
-        let mut lookup =
-            Lookup { queries, confirmed_height, pending, outcomes: vec![Ok(None); queries.len()] };
+        let mut lookup = Lookup { queries, end_height: 0, pending, outcomes: vec![Ok(None); queries.len()] };
         for (heights, source) in self.list_indexed_sources(&chain, queries).iter().rev() {
+            lookup.end_height = heights.end;
             match source {
                 _ if lookup.pending.is_empty() => break,
                 Source::Missing => lookup.search_index(source, |_| Err(describe_gap(heights))),
@@ -75,8 +74,8 @@ impl ChainStore {
 
 struct Lookup<'a> {
     queries: &'a [Query<'a>],
-    /// After a restart a volume can have blocks above this height, which replay has not reached.
-    confirmed_height: u64,
+    /// The end of the current source. Its volume can have later blocks, which are unlinked or not replayed yet.
+    end_height: u64,
     /// The key and the index of each query that has no record yet, ascending.
     pending: Vec<(u32, usize)>,
     outcomes: Vec<Result<Option<TransactionRecord>>>,
@@ -98,7 +97,7 @@ impl Lookup<'_> {
             let outcome = &mut self.outcomes[query_index];
             match record.and_then(|record| self.queries[query_index].check_candidate(record)) {
                 Ok(None) => {}
-                Ok(Some(record)) if record.block.height > self.confirmed_height => {}
+                Ok(Some(record)) if record.block.height >= self.end_height => {}
                 _ if matches!(outcome, Ok(Some(_))) => {}
                 result => *outcome = result,
             }

@@ -29,12 +29,13 @@ mod sort;
 mod tests;
 mod trimmed_backfill;
 mod trimming;
+mod unlinked;
 mod volume;
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
@@ -93,6 +94,8 @@ pub(crate) struct History {
     retention: RetentionHeights,
     pruned_range: Mutex<PrunedRange>,
     index_check: IndexCheck,
+    /// Set if unlinked blocks are hidden.
+    links: OnceLock<unlinked::Links>,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Held during a backfill, which pruning must not deprive of its volume.
@@ -165,6 +168,7 @@ impl History {
             retention,
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
             index_check: IndexCheck::default(),
+            links: OnceLock::new(),
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
             maintenance_lock: Mutex::default(),
@@ -394,6 +398,7 @@ impl History {
     pub fn maintain_volumes(&self, finalized_height: u64, stop: &StopSignal) -> Result<bool> {
         let _guard = self.maintenance_lock.lock();
         self.prune_expired(finalized_height, stop)?;
+        self.save_links();
         let volumes = self.list_volumes();
         let (first_required_height, mut has_worked) =
             (self.get_first_required_height(finalized_height), false);

@@ -195,6 +195,14 @@ impl ChainStore {
         Ok(self.read_metadata(height)?.map(|(summary, _)| summary))
     }
 
+    /// Like [`Self::read_summary`], but it also reads an unlinked block, for a comparison with another chain.
+    pub fn find_stored_summary(&self, height: u64) -> Option<BlockSummary> {
+        self.read_summary(height).unwrap_or_else(|_| {
+            let history = &self.shared.history;
+            Some(history.read_with_row(height, |volume, row| volume.files.read_metadata(row)).ok()?.summary)
+        })
+    }
+
     /// Reads one receipt with its entry.
     pub fn read_record(&self, location: ReceiptLocation) -> Result<Option<TransactionRecord>> {
         let ReceiptLocation { height, index } = location;
@@ -262,7 +270,7 @@ impl ChainStore {
     ) -> Result<Option<T>> {
         let chain = self.shared.load_chain();
         if (1..=chain.anchor.height).contains(&height) {
-            return self.shared.history.read_with_row(height, read_stored).map(Some);
+            return self.shared.read_linked_row(height, read_stored).map(Some);
         }
         chain.get_entry(height).map(|entry| read_recent(entry)).transpose()
     }
@@ -375,14 +383,32 @@ pub(super) fn describe_gap(heights: &Range<u64>) -> StorageError {
 }
 
 impl Shared {
+    /// Calls `read` with the volume and the row of the finalized `height`, unless that block is unlinked.
+    pub(super) fn read_linked_row<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&Volume, &super::Row) -> Result<T>,
+    ) -> Result<T> {
+        match self.history.find_hidden_range(height, self.get_history_height()) {
+            Some(heights) => Err(describe_gap(&heights)),
+            None => self.history.read_with_row(height, read),
+        }
+    }
+
     /// Partitions the heights from 1 to the confirmed one, ascending.
     pub(super) fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
         let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
         let stored_height = self.get_history_height().clamp(chain.anchor.height, confirmed_height);
         let (mut sources, mut start) = (Vec::new(), 1);
+        let unavailable = self.history.list_unavailable_heights(stored_height);
         for volume in self.history.volumes.read().iter() {
             let heights = volume.get_heights();
-            let heights = heights.start.min(stored_height + 1)..heights.end.min(stored_height + 1);
+            let next_range = unavailable.iter().find(|range| range.end > heights.start);
+            let heights =
+                heights.start..heights.end.min(next_range.map_or(stored_height + 1, |range| range.start));
+            if heights.is_empty() {
+                continue;
+            }
             sources.push((start..heights.start, Source::Missing));
             start = heights.end;
             sources.push((heights, Source::Stored(volume.clone())));

@@ -8,7 +8,7 @@ use mesa_types::*;
 
 use crate::chain_model::*;
 
-fn build_request(heights: RangeInclusive<u64>, is_descending: bool, limit: usize) -> PageRequest {
+pub fn build_request(heights: RangeInclusive<u64>, is_descending: bool, limit: usize) -> PageRequest {
     PageRequest { level: ReadLevel::Confirmed, heights, cursor: None, is_descending, limit }
 }
 

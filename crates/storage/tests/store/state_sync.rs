@@ -5,7 +5,7 @@ use std::path::Path;
 use mesa_storage::*;
 
 use crate::chain_model::*;
-use crate::history::{assert_history_matches, run_backfill};
+use crate::history::{assert_history_matches, build_request, run_backfill};
 
 const SNAPSHOT_HEIGHT: u64 = 60;
 
@@ -27,6 +27,34 @@ fn a_flush_below_a_snapshot_keeps_every_confirmed_block() {
         assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
         assert!(node.store.read_confirmation_proof(height).unwrap().is_some(), "height {height}");
     }
+}
+
+#[test]
+fn no_search_finds_an_unlinked_block_in_a_volume_whose_first_blocks_are_linked() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(70, 12));
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, 25);
+    node.store.flush_below_snapshot(SNAPSHOT_HEIGHT).unwrap();
+    let (account, request) = (mesa_types::AccountId(5), build_request(0..=u64::MAX, false, 10_000));
+    let (linked, unlinked): (Vec<_>, Vec<_>) =
+        (node.store.list_by_account(account, &request).unwrap().records)
+            .into_iter()
+            .partition(|record| record.block.height <= 10);
+    assert!(!linked.is_empty() && !unlinked.is_empty());
+    drop(node);
+
+    let node = start_from_snapshot(path.path(), &model);
+    node.store.hide_unlinked_blocks(vec![(10, model.get_block(10).result.compute_hash())]).unwrap();
+    let unavailable = StorageError::HistoryUnavailable { first_height: 11, last_height: SNAPSHOT_HEIGHT };
+    let page = node.store.list_by_account(account, &request).unwrap();
+    assert_eq!(page.records, linked);
+    let request = PageRequest { cursor: page.next_cursor, ..request };
+    assert_eq!(node.store.list_by_account(account, &request), Err(unavailable.clone()));
+    for receipt in (11..=25).flat_map(|height| model.get_block(height).receipts.iter()) {
+        assert_eq!(node.store.find_transaction(&receipt.get_id()), Err(unavailable.clone()));
+    }
+    run_backfill(&node.store, &model);
+    assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT);
 }
 
 #[test]

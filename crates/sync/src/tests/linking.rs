@@ -135,33 +135,3 @@ fn unavailable_heights_with_checkpoints_delay_no_repair_of_later_ones() {
         assert_eq!(target.list_heights().len(), 1, "has_silent_peer {has_silent_peer}");
     }
 }
-
-/// Runs the engine of `host` for two minutes among peers that have only the blocks from height 500 of another chain.
-/// Returns whether it halts.
-fn is_halted_by_pruned_peers(host: &PartialHistory) -> bool {
-    let (history, last_time) = (Chain::with_gap(900, 5, 0..500), Cell::new(Duration::ZERO));
-    let mut peers = Peers::with_delays(TIMEOUT, |time, _, object| {
-        last_time.set(time);
-        (time + Duration::from_millis(1), history.serve_object(object))
-    });
-    let mut engine = SyncEngine::new(engine::build_config(&host.chain, 0), host);
-    let output = peers.run_engine(&mut engine, || last_time.get() > Duration::from_secs(120));
-    matches!(output, Some(Output::Halt(_)))
-}
-
-#[test]
-#[should_panic(expected = "the validator keeps serving its abandoned blocks")]
-fn known_issue_a_validator_that_missed_a_restart_keeps_blocks_that_its_peers_have_pruned() {
-    let host = PartialHistory::new(400, None);
-    host.is_catching_up.set(true);
-    assert!(is_halted_by_pruned_peers(&host), "the validator keeps serving its abandoned blocks");
-}
-
-#[test]
-#[should_panic(expected = "the validator keeps serving the unlinked blocks")]
-fn known_issue_unlinked_blocks_of_an_earlier_builds_backfill_are_kept() {
-    let mut host =
-        PartialHistory { chain: Chain::with_fork(900, 5), ..PartialHistory::new(0, Some(401..500)) };
-    host.chain.blocks.splice(..400, Chain::with_height(400).blocks);
-    assert!(is_halted_by_pruned_peers(&host), "the validator keeps serving the unlinked blocks");
-}

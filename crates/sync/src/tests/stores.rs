@@ -19,15 +19,15 @@ fn build_tables() -> StateTables {
 }
 
 /// A running node on a simulated disk.
-struct Node {
-    stepped: SteppedStore,
-    directory: DataDirectory,
+pub(super) struct Node {
+    pub stepped: SteppedStore,
+    pub directory: DataDirectory,
     _log: BlockLog,
 }
 
 impl Node {
     /// Starts from the newest snapshot.
-    fn start(disk: &SimulatedFileSystem, chain: &Chain) -> Result<Self> {
+    pub fn start(disk: &SimulatedFileSystem, chain: &Chain, trusted_results: &[(u64, Hash)]) -> Result<Self> {
         let directory = DataDirectory::open(&disk.get_root().join("data"), chain.committee.get_chain_id())?;
         let stored = directory.list_snapshots()?.into_iter().next();
         let snapshot = match &stored {
@@ -49,11 +49,12 @@ impl Node {
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
         let stepped = SteppedStore::open(&directory, log.get_reader(), snapshot, sidecar, config, hooks)?;
+        stepped.store.hide_unlinked_blocks(trusted_results.to_vec())?;
         Ok(Self { stepped, directory, _log: log })
     }
 
     /// Confirms and finalizes the blocks of `chain` up to `last_height`, as consensus would.
-    fn advance_to(&self, chain: &Chain, last_height: u64) -> Result<()> {
+    pub fn advance_to(&self, chain: &Chain, last_height: u64) -> Result<()> {
         let store = &self.stepped.store;
         for block in
             chain.blocks.iter().take(last_height as usize).skip(store.get_confirmed_height() as usize)
@@ -100,7 +101,7 @@ fn run_process(
     peers: &mut Peers<'_>,
     seed: u64,
 ) -> anyhow::Result<bool> {
-    let node = Node::start(disk, chain)?;
+    let node = Node::start(disk, chain, &[])?;
     let store = &node.stepped.store;
     // Without a snapshot, consensus replays only the blocks of its own log.
     node.advance_to(chain, if store.get_confirmed_height() > 0 { LAST_HEIGHT } else { seed % 50 })?;
@@ -182,7 +183,7 @@ fn an_empty_store_reaches_the_confirmed_chain_despite_crashes_damage_and_a_peer_
     let chains = [Chain::with_height(LAST_HEIGHT), Chain::with_fork(LAST_HEIGHT, 100)];
     let disks = [0, 1].map(SimulatedFileSystem::new);
     let nodes = [0, 1].map(|index| {
-        let node = Node::start(&disks[index], &chains[index]).unwrap();
+        let node = Node::start(&disks[index], &chains[index], &[]).unwrap();
         node.advance_to(&chains[index], LAST_HEIGHT).unwrap();
         assert_eq!(node.directory.list_snapshots().unwrap().len(), 1);
         node
