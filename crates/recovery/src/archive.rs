@@ -4,12 +4,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use mesa_archive::block_log::{ConfirmedBlock, open_log};
+use mesa_gateway::block_log::{ConfirmedBlock, open_log};
+use mesa_node::NodeSettings;
+use mesa_node::store::build_store_config;
 use mesa_storage::{
     BlockSummary, ChainStore, DataDirectory, LogReader, Snapshot, SnapshotSidecar, StoreConfig, StoreHooks,
     StoredBlock, StoredSnapshot,
 };
-use mesa_validator::node_parts::{NodeSettings, build_store_config};
 
 use crate::chain::RecoveredChain;
 use crate::index::Index;

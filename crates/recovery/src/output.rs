@@ -11,12 +11,12 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use mesa_node::{NodeSettings, read_genesis};
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
 use mesa_types::state::StateTables;
 use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
 use mesa_validator::Tuning;
-use mesa_validator::node_parts::{NodeSettings, read_genesis};
 use mesa_validator::retirement::STATEMENT_DIRECTORY;
 use serde::Serialize;
 use tempfile::TempDir;

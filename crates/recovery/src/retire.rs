@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::KeyFile;
+use mesa_node::read_genesis;
 use mesa_storage::DataDirectory;
 use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
 use mesa_validator::Config;
-use mesa_validator::node_parts::read_genesis;
 use mesa_validator::retirement::{RetirementRecord, check_statements, write_statement};
 use serde::Serialize;
 

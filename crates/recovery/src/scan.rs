@@ -144,7 +144,7 @@ impl Scanner<'_> {
             self.add_signature(&proposal)?;
             self.add_proofs(&proposal.proofs)?;
             proposal.block
-        } else if let Ok(confirmed) = mesa_archive::block_log::decode_block(chain_id, &bytes, None) {
+        } else if let Ok(confirmed) = mesa_gateway::block_log::decode_block(chain_id, &bytes, None) {
             self.index.add_result(&confirmed.result)?;
             confirmed.block
         } else {

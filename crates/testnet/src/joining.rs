@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Context;
 use mesa_crypto::{KeyFile, SigningKey};
 use mesa_types::Hash;
-use mesa_validator::node_parts::fetch_latest_set_hash;
+use mesa_validator::fetch_latest_set_hash;
 use mesa_validator::{Config, Tuning};
 
 use crate::NetworkDirectory;

@@ -4,12 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use mesa_guard::{BaseState, Guard, GuardConfig};
+use mesa_node::read_genesis;
 use mesa_replica::Event;
 use mesa_storage::Snapshot;
 use mesa_types::GenesisValidators;
 
 use crate::Config;
-use crate::identity::read_genesis;
 use crate::inbox::Inbox;
 
 #[derive(Clone)]

@@ -8,11 +8,11 @@ use anyhow::{Context, ensure};
 use mesa_consensus::Protocol;
 use mesa_crypto::{Committee, KeyFile, SetHistory, ValidatorKeys};
 use mesa_network::TransportError;
+use mesa_node::{NodeSettings, read_genesis, read_json};
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
 use mesa_types::{ChainId, Genesis, SignatureScheme, Slot, ValidatorId};
 
 use crate::membership::{Discovery, Retired, require_trusted_set, update_trusted_set};
-use crate::node_parts::NodeSettings;
 use crate::retirement::RetirementRecord;
 use crate::{Config, RestartRequired};
 
@@ -26,23 +26,6 @@ pub(crate) struct Identity {
     pub peer_addresses: Vec<String>,
     /// Keeps `mesa recover retire` from signing that a running validator has stopped.
     _locked_key_file: Option<std::fs::File>,
-}
-
-fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let context = || format!("cannot read {}", path.display());
-    serde_json::from_slice(&std::fs::read(path).with_context(context)?).with_context(context)
-}
-
-/// Reads and validates the `genesis.json` at `path`.
-pub fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
-    let genesis: Genesis = read_json(path)?;
-    genesis.check_values()?;
-    let version = genesis.get_initial_rules_version();
-    anyhow::ensure!(
-        (1..=mesa_types::block::MAX_SUPPORTED_RULES_VERSION).contains(&version),
-        "the genesis has rules version {version}, which this build does not support"
-    );
-    Ok(genesis)
 }
 
 /// Verifies the BLS proofs of possession only once per data directory, because thousands of them take seconds.

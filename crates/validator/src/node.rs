@@ -1,54 +1,23 @@
 //! The validator as the RPC server sees it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
-use mesa_guard::Guard;
-use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, Unavailable};
+use mesa_node::api::request_proof;
+use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
-use crate::admission::{OVERLOADED, admit_transactions};
+use crate::admission::admit_transactions;
 use crate::execution::Execution;
 use crate::health::Health;
 use crate::mempool_service::MempoolHandle;
-use crate::node_parts::NodeSettings;
 use crate::read_barrier::ReadBarriers;
 use crate::routing::PeerSender;
-
-/// Proofs share the guard's queue with blocks, so only this many may wait in it.
-pub const MAX_QUEUED_PROOFS: usize = 256;
-/// A validator is stale after this many window timeouts without a confirmed block.
-const STALE_WINDOW_TIMEOUTS: u32 = 10;
-
-/// Returns `[tuning.rpc]` with the values that derive from the genesis and the core count.
-pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
-    let NodeSettings { tuning, genesis, .. } = settings;
-    RpcConfig {
-        submission_threads: tuning.get_core_count().div_ceil(4),
-        read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
-        stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALE_WINDOW_TIMEOUTS,
-        ..tuning.rpc.clone()
-    }
-}
-
-/// Asks `guard` for a proof of `account`, unless `permits` are exhausted.
-pub async fn request_proof(
-    guard: &Guard,
-    permits: &Arc<Semaphore>,
-    account: AccountId,
-) -> Result<Option<AccountProof>, Unavailable> {
-    let permit = permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
-    let (sender, receiver) = oneshot::channel();
-    let reply = move |proof| drop((sender.send(proof), permit));
-    guard.prove_account(account, reply).map_err(|_| OVERLOADED)?;
-    receiver.await.map_err(|_| OVERLOADED)
-}
 
 pub(crate) struct ValidatorNode {
     pub chain_id: ChainId,

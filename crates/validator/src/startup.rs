@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mesa_consensus::{CommitteeAuthenticator, Core};
+use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{ConsensusTuning, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
@@ -28,7 +29,7 @@ use crate::membership::{Membership, SetServer, update_trusted_set};
 use crate::mempool_service::{MempoolHandle, MempoolService, create_mempool};
 use crate::metrics::Metrics;
 use crate::monitoring::Monitor;
-use crate::node::{MAX_QUEUED_PROOFS, ValidatorNode, build_rpc_config};
+use crate::node::ValidatorNode;
 use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::receipt_repair::ReceiptRepair;
@@ -118,7 +119,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         peer_sender: peer_sender.clone(),
         membership: membership.clone(),
         read_barriers: Arc::new(ReadBarriers::new(inbox.clone(), metrics.clone())),
-        genesis_snapshot: crate::restore::open_genesis_snapshot(&settings)?,
+        genesis_snapshot: mesa_node::store::open_genesis_snapshot(&settings)?,
         archive_watch: ArchiveWatch::new(&config.tuning),
         proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
     });

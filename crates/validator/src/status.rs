@@ -1,32 +1,10 @@
 //! Assembles the status that RPC and monitoring report.
 
-use mesa_api::{AuditorState, Condition, Lockout, NetworkCounters, NodeStatus, RulesUpgrade};
-use mesa_guard::GuardStatus;
+use mesa_api::{Lockout, NetworkCounters, NodeStatus, RulesUpgrade};
+use mesa_node::api::collect_process_status;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::node::ValidatorNode;
-
-/// Returns a status with only the fields that describe the process, its `condition` and its guard.
-pub fn collect_process_status(guard: &GuardStatus, condition: Condition) -> NodeStatus {
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-    NodeStatus {
-        version: env!("CARGO_PKG_VERSION").into(),
-        readiness: condition.state.to_readiness(),
-        condition: Some(condition),
-        auditor: match guard.halt_reason {
-            Some(_) => AuditorState::Mismatch,
-            None if crate::incident_log::has_mismatch() => AuditorState::WrongAnswer,
-            None if guard.is_serial => AuditorState::Serial,
-            None => AuditorState::Agreeing,
-        },
-        executed_slot: guard.executed_slot,
-        executed_transaction_count: guard.transaction_count,
-        cpu_time_us: cpu_time.tv_sec as u64 * 1_000_000 + cpu_time.tv_nsec as u64 / 1_000,
-        resident_memory_bytes: memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem as u64),
-        ..NodeStatus::default()
-    }
-}
 
 pub(crate) fn collect_status(node: &ValidatorNode) -> NodeStatus {
     let consensus = node.health.get_status();

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use mesa_archive::{ArchiveConfig, run_archive};
+use mesa_gateway::{ArchiveConfig, run_archive};
 
 use crate::commands::validator::run_node;
 use crate::output::OutputFormat;

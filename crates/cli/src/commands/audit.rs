@@ -44,7 +44,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut replay = start_replay(&arguments, &genesis_json)?;
     if let Some(path) = &arguments.successor_genesis {
-        let tip = mesa_validator::node_parts::read_genesis(path)?.get_predecessor_tip();
+        let tip = mesa_node::read_genesis(path)?.get_predecessor_tip();
         let tip = tip.context("--successor-genesis continues no chain")?;
         replay.set_last_result(tip.height, tip.result_hash.0);
     }

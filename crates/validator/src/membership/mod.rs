@@ -12,14 +12,15 @@ use std::time::{Duration, Instant};
 
 use mesa_consensus::{Input, RecoveryPhase};
 use mesa_crypto::Committee;
+pub(crate) use mesa_node::trusted_set::{discard_unscheduled_sets, is_unscheduled, wait_for_trusted_set};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
-pub use self::trusted_set::{discard_unscheduled_sets, fetch_latest_set_hash, wait_for_trusted_set};
-pub(crate) use self::trusted_set::{is_unscheduled, require_trusted_set, update_trusted_set};
+pub use self::trusted_set::fetch_latest_set_hash;
+pub(crate) use self::trusted_set::{require_trusted_set, update_trusted_set};
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;

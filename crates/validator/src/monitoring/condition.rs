@@ -1,53 +1,14 @@
 //! The one definition of a node's health. `getStatus`, the health checks, the metrics, the status page, the log and
 //! systemd all report this [`Condition`].
 
-use std::time::Duration;
-
 use mesa_api::{Condition, NodeState};
 use mesa_consensus::{ClockFault, MAX_FULL_MESH_VALIDATORS, RecoveryPhase};
-use mesa_files::PendingIo;
-use mesa_storage::ChainStore;
+use mesa_node::monitoring::build_condition;
 
 use super::findings::list_vetoing_validators;
 use super::service_observer::compute_stall_timeout;
-use crate::incident_log::has_mismatch;
 use crate::membership::list_members;
 use crate::node::ValidatorNode;
-
-/// A reason names a write or a sync that has been pending for this time.
-const SLOW_IO_AGE: Duration = Duration::from_secs(2);
-
-pub(super) fn find_slow_io() -> Option<PendingIo> {
-    mesa_files::find_oldest_io().filter(|io| io.start_time.elapsed() >= SLOW_IO_AGE)
-}
-
-/// Completes the `state` in which a node follows the network with what applies to every kind of node: its answers, the
-/// history in its `store`, and its disk.
-pub fn build_condition(store: &ChainStore, state: NodeState, reason: String) -> Condition {
-    let storage = store.get_health();
-    let (state, mut reason) = match state {
-        NodeState::Ready | NodeState::WrongClock if has_mismatch() => (
-            NodeState::Inconsistent,
-            "an answer or stored data differed from the auditor's; a restart rebuilds the derived data"
-                .into(),
-        ),
-        NodeState::Ready if !storage.is_complete() => (
-            NodeState::Repairing,
-            format!(
-                "{reason}, with {} missing blocks, {} damaged blocks and {} damaged indexes",
-                storage.missing_block_count, storage.damaged_block_count, storage.damaged_index_count
-            ),
-        ),
-        _ => (state, reason),
-    };
-    if let Some(PendingIo { name, path, start_time }) = find_slow_io() {
-        // Clients read the reason too, so it omits the directory.
-        let (file_name, age_s) =
-            (path.file_name().unwrap_or_default().display(), start_time.elapsed().as_secs());
-        reason += &format!("; the disk has not completed the {name} of {file_name} for {age_s} s");
-    }
-    Condition { state, reason }
-}
 
 pub(crate) fn get_validator_condition(node: &ValidatorNode) -> Condition {
     let (slot, service) = (node.get_confirmed_slot(), node.health.get_service_observations());

@@ -9,7 +9,7 @@ use procfs::process::{Process, Task};
 use procfs::{CpuPressure, Current, CurrentSI, IoPressure, KernelStats, MemoryPressure};
 use prometheus_client::metrics::counter::ConstCounter;
 
-use super::exporter::Scrape;
+use super::Scrape;
 
 /// Each thread counter's name and description, and the kernel's units per exported unit.
 const THREAD_METRICS: [(&str, &str, f64); 4] = [

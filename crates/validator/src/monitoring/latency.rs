@@ -6,7 +6,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::Monitor;
-use super::exporter::Scrape;
+use super::Scrape;
 
 pub(super) fn collect_latency(monitor: &Monitor, scrape: &mut Scrape) {
     let counts = monitor.node.health.get_status().counters.timeout_counts_by_rule;

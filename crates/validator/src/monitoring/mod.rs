@@ -4,12 +4,10 @@
 
 mod addresses;
 mod condition;
-mod disk;
 mod exporter;
 mod findings;
 mod host;
 mod latency;
-mod node;
 mod overload;
 mod routes;
 mod service_observer;
@@ -19,17 +17,15 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use mesa_api::{Condition, DiskStatus};
+use mesa_node::monitoring::{MetricSources, MonitoredNode, Scrape, run_monitoring};
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
 use mesa_types::Genesis;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-pub use self::condition::build_condition;
 pub(crate) use self::condition::get_validator_condition;
-use self::exporter::Scrape;
 use self::findings::{FindingTracker, observe_findings};
-pub use self::node::{MetricSources, MonitoredNode, run_monitoring};
 use self::service_observer::ServiceObserver;
 use crate::evidence::EvidenceStore;
 use crate::metrics::Metrics;

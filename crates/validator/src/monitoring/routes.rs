@@ -8,22 +8,12 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_api::{NodeState, Readiness};
+use mesa_node::monitoring::select_status_code;
 
-use super::{Monitor, MonitoredNode, exporter, status_page};
+use super::{Monitor, status_page};
 
 /// The consensus thread publishes its status 10 times a second, unless a full queue blocks it.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
-const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-
-pub(super) fn build_routes(node: Arc<dyn MonitoredNode>) -> Router {
-    Router::new()
-        .route("/metrics", get(export_metrics))
-        .route("/health/ready", get(check_readiness))
-        .route("/health/serving", get(check_serving))
-        .with_state(node.clone())
-        .merge(node.build_routes())
-}
 
 pub(super) fn build_validator_routes(monitor: Arc<Monitor>) -> Router {
     Router::new()
@@ -32,14 +22,6 @@ pub(super) fn build_validator_routes(monitor: Arc<Monitor>) -> Router {
         .route("/evidence/{name}", get(read_evidence))
         .merge(status_page::build_routes())
         .with_state(monitor)
-}
-
-async fn export_metrics(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> Response {
-    // Some values come from the file system, and the runtime's threads also serve clients.
-    match tokio::task::spawn_blocking(move || exporter::encode_metrics(&*node)).await {
-        Ok(text) => ([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text).into_response(),
-        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
-    }
 }
 
 async fn list_evidence(Shared(monitor): Shared<Arc<Monitor>>) -> Response {
@@ -57,10 +39,6 @@ async fn read_evidence(Shared(monitor): Shared<Arc<Monitor>>, Path(name): Path<S
     }
 }
 
-fn select_status_code(is_healthy: bool) -> StatusCode {
-    if is_healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
-}
-
 async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoResponse {
     let age = monitor.node.health.get_status_age();
     let is_live = age < LIVENESS_TIMEOUT;
@@ -69,14 +47,4 @@ async fn check_liveness(Shared(monitor): Shared<Arc<Monitor>>) -> impl IntoRespo
         "reason": format!("the consensus thread last ran {} ms ago", age.as_millis()),
     });
     (select_status_code(is_live), Json(body))
-}
-
-async fn check_readiness(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
-    let condition = node.get_condition();
-    (select_status_code(condition.state == NodeState::Ready), Json(condition))
-}
-
-async fn check_serving(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
-    let condition = node.get_condition();
-    (select_status_code(condition.state.to_readiness() == Readiness::Ready), Json(condition))
 }

@@ -11,6 +11,7 @@ use crossbeam_channel::RecvTimeoutError;
 use mesa_consensus::{HaltReason, Input, Protocol};
 use mesa_crypto::SetHistory;
 use mesa_network::{Channel, NetworkHandle};
+use mesa_node::RestartRequired;
 use mesa_storage::{ChainStore, DataDirectory};
 use mesa_sync::protocol::{Reply, Request, SyncMessage};
 use mesa_sync::{
@@ -29,47 +30,6 @@ use crate::threads::Supervisor;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 /// Consensus learns at this interval which proposals the store can serve.
 const STORED_RANGE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Ends [`crate::run_validator`] so that the caller starts the process again.
-#[derive(Debug)]
-pub enum RestartRequired {
-    /// A downloaded snapshot is published.
-    Snapshot {
-        /// The height of the snapshot that the next start loads.
-        height: u64,
-    },
-    /// The proof of a set that the finalized chain has not scheduled is deleted.
-    UnscheduledSet {
-        /// The set's number.
-        number: u32,
-    },
-    /// A later validator set has readmitted the key under another id.
-    NewId {
-        /// That id.
-        validator: ValidatorId,
-    },
-}
-
-impl std::fmt::Display for RestartRequired {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Snapshot { height } => {
-                write!(formatter, "a restart is required to load the snapshot at height {height}")
-            }
-            Self::NewId { validator } => {
-                write!(formatter, "a restart is required to run as validator {validator}")
-            }
-            Self::UnscheduledSet { number } => {
-                write!(
-                    formatter,
-                    "a restart is required to drop validator set {number}, which the finalized chain has not scheduled"
-                )
-            }
-        }
-    }
-}
-
-impl std::error::Error for RestartRequired {}
 
 pub(crate) struct StateSync {
     pub directory: DataDirectory,
@@ -184,6 +144,6 @@ impl SyncNode for StateSync {
     }
 
     fn verify_snapshot(&self, path: &std::path::Path) -> Result<(), String> {
-        crate::restore::verify_snapshot_file(path)
+        mesa_node::store::verify_snapshot_file(path)
     }
 }

@@ -13,14 +13,14 @@ use mesa_types::{
 use parking_lot::{Mutex, MutexGuard};
 
 /// About one leader window, after which a full mempool has room again.
-pub(crate) const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
+pub const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
 /// The number of insertions after which the outbox is released, so that a large batch does not delay the lane.
 const INSERTIONS_PER_LOCK: usize = 128;
 
 type ValidTransaction = (PendingTransaction, SenderState);
 
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
-pub(crate) fn admit_transactions(
+pub fn admit_transactions(
     committee: &Committee,
     store: &ChainStore,
     outbox: &Mutex<Outbox>,

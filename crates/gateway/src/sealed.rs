@@ -8,11 +8,11 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use crossbeam_channel::Sender;
 use mesa_api::{ChainEnd, EncodedConfirmation, ResultProof};
+use mesa_node::read_genesis;
 use mesa_storage::ChainStore;
 use mesa_sync::ChainVerifier;
 use mesa_types::predecessor::PredecessorTip;
 use mesa_types::{BlockResult, ChainId, Genesis, Hash};
-use mesa_validator::node_parts::read_genesis;
 use tokio::runtime::Handle;
 
 use crate::block_log::{ArchiveLog, ConfirmedBlock};

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{ChainEnd, DiskStatus, NodeStatus};
 use mesa_guard::Guard;
+use mesa_node::api::{collect_process_status, request_proof};
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
-use mesa_validator::node_parts::{collect_process_status, request_proof};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 

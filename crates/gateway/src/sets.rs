@@ -8,10 +8,10 @@ use anyhow::ensure;
 use futures_util::future::join_all;
 use mesa_client::Connection;
 use mesa_crypto::{Backend, Committee, SetHistory};
+use mesa_node::trusted_set::{discard_unscheduled_sets, wait_for_trusted_set};
 use mesa_storage::{ChainStore, read_set_proofs, write_set_proofs};
 use mesa_sync::select_trusted_sets;
 use mesa_types::{Genesis, Hash, SetProof, ValidatorId, ValidatorSet};
-use mesa_validator::node_parts::{discard_unscheduled_sets, wait_for_trusted_set};
 use parking_lot::Mutex;
 
 use crate::ArchiveConfig;

@@ -11,8 +11,8 @@ use mesa_served_check::{Checker, Connection, Counters, Feed, Reference};
 use mesa_types::{BlockId, ExecutedBlock};
 use tokio::runtime::Handle;
 
+use crate::NodeSettings;
 use crate::incident_log::IncidentLog;
-use crate::node_parts::NodeSettings;
 use crate::threads::Supervisor;
 
 /// The default of `served_check_cpu_percent`.
@@ -27,6 +27,10 @@ const QUORUM_READ_INTERVAL: Duration = Duration::from_millis(500);
 /// Returns the number of read barriers that have passed.
 type BarrierCounter = Box<dyn Fn() -> u64 + Send>;
 
+#[cfg(feature = "fault-injection")]
+/// Changes a block between the guard and the chain store.
+pub type StoreFault = Box<dyn Fn(&mut ExecutedBlock) + Send + Sync>;
+
 /// The input side of the check.
 #[derive(Clone)]
 pub struct ServedCheck {
@@ -34,8 +38,9 @@ pub struct ServedCheck {
     /// What the server compares outcomes and balances with.
     pub reference: Arc<Reference>,
     incidents: Arc<IncidentLog>,
+    /// Changes each block before the store receives it.
     #[cfg(feature = "fault-injection")]
-    pub(crate) store_fault: Arc<std::sync::OnceLock<crate::faults::StoreFault>>,
+    pub store_fault: Arc<std::sync::OnceLock<StoreFault>>,
 }
 
 impl ServedCheck {
@@ -113,13 +118,14 @@ impl ServedCheck {
         self.feed.finalize_block(&block_id.0);
     }
 
-    pub(crate) fn get_counters(&self) -> &Counters {
+    /// Returns the totals of the sampled check.
+    pub fn get_counters(&self) -> &Counters {
         self.feed.get_counters()
     }
 
     /// Returns `executed` as the store receives it under the injected fault.
     #[cfg(feature = "fault-injection")]
-    pub(crate) fn apply_store_fault(&self, mut executed: Arc<ExecutedBlock>) -> Arc<ExecutedBlock> {
+    pub fn apply_store_fault(&self, mut executed: Arc<ExecutedBlock>) -> Arc<ExecutedBlock> {
         self.store_fault.get().inspect(|fault| fault(Arc::make_mut(&mut executed)));
         executed
     }

@@ -10,7 +10,7 @@ use mesa_served_check::Mismatch;
 use mesa_storage::DataDirectory;
 use parking_lot::Mutex;
 
-use crate::node_parts::NodeSettings;
+use crate::NodeSettings;
 
 /// This file in the incident directory makes the next start rebuild the derived data.
 const PENDING_REBUILD_FILE: &str = "rebuild.pending";
@@ -72,7 +72,7 @@ impl IncidentLog {
 }
 
 /// Counts the incident files in `directory`, also those of earlier processes.
-pub(crate) fn count_incidents(directory: &Path) -> u64 {
+pub fn count_incidents(directory: &Path) -> u64 {
     let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(INCIDENT_PREFIX)).count() as u64
 }

@@ -1,4 +1,9 @@
-//! The monitoring that a validator and an archive share.
+//! The metrics, the health checks and the service manager's status of every kind of node.
+
+mod condition;
+mod disk;
+mod exporter;
+mod routes;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -10,10 +15,11 @@ use mesa_storage::{ChainStore, DataDirectory};
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 
-use super::condition::find_slow_io;
-use super::disk::DiskTracker;
-use super::exporter::Scrape;
-use super::routes;
+pub use self::condition::build_condition;
+use self::condition::find_slow_io;
+use self::disk::DiskTracker;
+pub use self::exporter::{Scrape, build_flag, build_time_counter};
+pub use self::routes::select_status_code;
 
 /// A further connection replaces the longest idle one, so that monitoring cannot exhaust the file descriptors.
 const MAX_CONNECTIONS: usize = 64;

@@ -5,10 +5,16 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use crossbeam_channel::bounded;
+use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
+use mesa_node::incident_log::run_pending_rebuild;
+use mesa_node::monitoring::run_monitoring;
+use mesa_node::read_genesis;
+use mesa_node::served_check::ServedCheck;
+use mesa_node::store::{build_store_config, build_store_hooks, open_genesis_snapshot};
+use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_sync::ReceiptCheck;
-use mesa_validator::node_parts::*;
 use tokio::sync::Semaphore;
 
 use crate::ArchiveConfig;
@@ -23,7 +29,7 @@ use crate::sealed::{Replay, Seal};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
 
-/// Runs an archive in this process. It returns only with a fatal error or [`mesa_validator::RestartRequired`].
+/// Runs an archive in this process. It returns only with a fatal error or [`mesa_node::RestartRequired`].
 pub fn run_archive(config: &ArchiveConfig) -> anyhow::Result<()> {
     install_panic_hook();
     let core_count = config.tuning.get_core_count();

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
+use mesa_node::served_check::ServedCheck;
 use mesa_rpc::RpcServer;
 use mesa_storage::ReadLevel;
 use mesa_types::{Confirmation, ExecutedBlock};
-use mesa_validator::node_parts::ServedCheck;
 
 use crate::block_log::ConfirmedBlock;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};

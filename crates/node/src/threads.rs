@@ -20,7 +20,7 @@ fn lower_priority(_thread_index: usize) {
 /// Moves the workers to `SCHED_IDLE`. Unlike a nice value, that lets a waking thread take a worker's core at once
 /// (`journal/top-rate.md`). Any other busy process can then starve the workers, so the host must be the validator's own.
 #[allow(unsafe_code, reason = "neither the standard library nor rustix has sched_setscheduler")]
-pub(crate) fn move_workers_to_idle_class() {
+pub fn move_workers_to_idle_class() {
     #[cfg(target_os = "linux")]
     rayon::spawn_broadcast(|_| {
         // SAFETY: all zeros are a valid `sched_param`, which the call only reads.

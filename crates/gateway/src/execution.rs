@@ -5,10 +5,11 @@ use std::sync::Arc;
 use anyhow::bail;
 use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
+use mesa_node::NodeSettings;
+use mesa_node::store::load_newest_snapshot;
 use mesa_storage::{DataDirectory, Snapshot, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::{ExecutedBlock, GenesisValidators};
-use mesa_validator::node_parts::{NodeSettings, load_newest_snapshot};
 
 use crate::block_log::ConfirmedBlock;
 

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use mesa_node::{NodeSettings, Tuning};
 use mesa_types::{Genesis, Hash};
-use mesa_validator::Tuning;
-use mesa_validator::node_parts::NodeSettings;
 use serde::Deserialize;
 
 /// One archive's settings. Relative paths are relative to the configuration file.

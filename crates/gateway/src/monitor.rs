@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use mesa_api::{Condition, DiskStatus, NodeState};
+use mesa_node::monitoring::{MetricSources, MonitoredNode, build_condition};
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
-use mesa_validator::node_parts::{MetricSources, MonitoredNode, build_condition};
 
 use crate::node::ArchiveNode;
 

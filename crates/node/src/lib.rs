@@ -1,0 +1,20 @@
+//! The parts that a validator, a gateway and an archive have in common. None of them votes.
+//!
+//! [`store`] loads the state, [`admission`] checks clients' transactions against it, and [`served_check`] compares the
+//! answers with the auditor. [`threads`] and [`monitoring`] run and report on the process.
+
+pub mod admission;
+pub mod api;
+pub mod incident_log;
+pub mod monitoring;
+mod restart;
+pub mod served_check;
+mod settings;
+pub mod store;
+pub mod threads;
+pub mod trusted_set;
+mod tuning;
+
+pub use restart::RestartRequired;
+pub use settings::{NodeSettings, read_genesis, read_json};
+pub use tuning::Tuning;

@@ -1,0 +1,144 @@
+//! Loads a node's snapshot, and configures its chain store.
+
+use std::path::Path;
+
+use anyhow::{anyhow, ensure};
+use mesa_auditor::SnapshotError;
+use mesa_served_check::Mismatch;
+use mesa_storage::{
+    DataDirectory, DirectReader, GenesisSnapshot, Snapshot, SnapshotHeader, StorageError, StorageEvent,
+    StoreConfig, StoreHooks, StoredSnapshot,
+};
+use mesa_types::Slot;
+
+use crate::NodeSettings;
+use crate::incident_log::IncidentLog;
+use crate::threads::Supervisor;
+
+/// The leader schedule reads the current epoch and the two before it (rule S2).
+const SCHEDULE_EPOCH_COUNT: u64 = 3;
+/// Validators write snapshots in groups of this size, so a state sync has several sources for one file.
+const SNAPSHOT_GROUP_SIZE: u64 = 4;
+/// A small network has smaller groups, so that under a third of it writes at any time.
+const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
+
+/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with the path of its file.
+pub fn load_newest_snapshot<T>(
+    settings: &NodeSettings<'_>,
+    directory: &DataDirectory,
+    max_height: u64,
+    load: impl Fn(Snapshot, &Path) -> anyhow::Result<T>,
+) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
+    for stored in directory.list_snapshots()?.into_iter().filter(|stored| stored.header.height <= max_height)
+    {
+        let damage = match Snapshot::read(&stored.path).map(|snapshot| load(snapshot, &stored.path)) {
+            Ok(Ok(loaded)) => return Ok((loaded, Some(stored))),
+            Ok(Err(error)) => match audit_snapshot_file(&stored.path, |_| ()) {
+                Err(damage) if damage.is_damage() => damage,
+                // Nothing shows that the file is the cause, so an older one would not help.
+                _ => return Err(error),
+            },
+            Err(error) if error.is_damage() => error,
+            Err(error) => return Err(error.into()),
+        };
+        tracing::warn!(height = stored.header.height, "withdrawing a damaged snapshot: {damage}");
+        directory.quarantine_snapshot(stored.header.height)?;
+    }
+    let path = settings.genesis_snapshot_file;
+    let snapshot = Snapshot::read(path)?;
+    ensure!(
+        snapshot.header == SnapshotHeader::from_genesis(settings.genesis),
+        "{} does not belong to {}",
+        path.display(),
+        settings.genesis_file.display()
+    );
+    Ok((load(snapshot, path)?, None))
+}
+
+/// Opens the genesis snapshot for reads of single records, and has the auditor verify it in the background.
+pub fn open_genesis_snapshot(settings: &NodeSettings<'_>) -> mesa_storage::Result<GenesisSnapshot> {
+    let header = SnapshotHeader::from_genesis(settings.genesis);
+    GenesisSnapshot::open(settings.genesis_snapshot_file, &header, |file| {
+        mesa_auditor::verify_snapshot(file).map(drop).map_err(|error| error.to_string())
+    })
+}
+
+/// Derives the snapshot schedule and the retention.
+pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
+    let NodeSettings { tuning, genesis, stagger_index, .. } = *settings;
+    let period_slots = tuning.snapshot_min_interval_s.saturating_mul(1000) / genesis.slot_duration_ms;
+    let group_count = (genesis.validators.len() as u64 / SNAPSHOT_GROUP_SIZE).max(MIN_SNAPSHOT_GROUP_COUNT);
+    StoreConfig {
+        snapshot_interval_transactions: tuning.snapshot_interval_transactions,
+        snapshot_interval_blocks: tuning.snapshot_interval_blocks,
+        snapshot_period_slots: period_slots,
+        snapshot_phase_slots: period_slots.saturating_mul(u64::from(stagger_index) % group_count)
+            / group_count,
+        ancestor_slot_span: SCHEDULE_EPOCH_COUNT * genesis.epoch_length_windows * Slot::PER_WINDOW,
+        history_retention_blocks: tuning.history_retention_blocks,
+        prunes_only_archived: tuning.prunes_only_archived(),
+        compute_receipts_hash: Some(mesa_ledger::compute_receipts_hash),
+        block_time_rule: mesa_storage::BlockTimeRule::new(genesis),
+        ..StoreConfig::default()
+    }
+}
+
+/// Has the auditor recompute the state hash, the totals and the invariants of a snapshot file.
+pub fn verify_snapshot_file(path: &Path) -> Result<(), String> {
+    audit_snapshot_file(path, |_| ()).map_err(|error| error.to_string())
+}
+
+/// Like [`verify_snapshot_file`], but only wrong or unreadable content is damage. `handle_violation` is called if the
+/// content has the right hash and breaks an invariant.
+fn audit_snapshot_file(path: &Path, handle_violation: impl Fn(&SnapshotError)) -> mesa_storage::Result<()> {
+    match mesa_auditor::verify_snapshot(DirectReader::open(path)?) {
+        Ok(_) => Ok(()),
+        Err(SnapshotError::Io(error)) => Err(StorageError::from_read_error(path, error)),
+        Err(error) => {
+            if error.is_invariant_violation() {
+                handle_violation(&error);
+            }
+            Err(StorageError::Corrupt { path: path.to_owned(), reason: error.to_string() })
+        }
+    }
+}
+
+/// `halt` is called if the state that validators voted for breaks an invariant. Any other rejected snapshot shows only
+/// that the store's copy is wrong, which no vote depends on.
+pub fn build_store_hooks(
+    settings: &NodeSettings<'_>,
+    supervisor: Supervisor,
+    halt: impl Fn(String) + Send + Sync + 'static,
+) -> StoreHooks {
+    let verify_snapshot = move |path: &Path| {
+        audit_snapshot_file(path, |error| {
+            halt(format!("the full scan of {} failed: {error}", path.display()))
+        })
+    };
+    let incidents = IncidentLog::new(settings);
+    let handle_event = move |event| match event {
+        StorageEvent::SnapshotPublished { height, duration } => {
+            tracing::info!(height, ?duration, "snapshot published")
+        }
+        StorageEvent::SnapshotRejected { height, reason } => {
+            let difference = format!("the full scan at height {height} failed: {reason}");
+            incidents.record_mismatch(&Mismatch {
+                subject: "a snapshot".into(),
+                difference,
+                ..Mismatch::default()
+            })
+        }
+        StorageEvent::SnapshotUnverified { height, error } => {
+            tracing::warn!(height, %error, "a snapshot is not published, because it cannot be verified")
+        }
+        StorageEvent::WrongReceipts { height } => incidents.record_mismatch(&Mismatch {
+            subject: "stored receipts".into(),
+            difference: format!("those of block {height} do not have its receipts_hash"),
+            ..Mismatch::default()
+        }),
+        StorageEvent::Failed(error) => {
+            supervisor.report_fatal_error(anyhow!(error).context("storage failed"))
+        }
+    };
+    StoreHooks { verify_snapshot: Box::new(verify_snapshot), handle_event: Box::new(handle_event) }
+}
