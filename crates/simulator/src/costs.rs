@@ -34,6 +34,8 @@ pub struct Costs {
     pub commit: Duration,
     /// How many processes share one core for all their threads. `None` gives each thread its own core.
     pub processes_per_core: Option<usize>,
+    /// The percentage by which work takes longer on the slowest core. The cores are spread evenly up to it.
+    pub speed_spread_percent: u32,
 }
 
 /// The time per byte of a block's payload.
@@ -73,22 +75,24 @@ impl Costs {
         rerun: Duration::from_micros(6_400),
         commit: Duration::from_micros(300),
         processes_per_core: None,
+        speed_spread_percent: 0,
     };
 
-    /// Three validators with BLS keys on one core, at 1,000 transactions a second.
+    /// Three validators with BLS keys on one core. `journal/overlay.md` fits it to 3,000 real validators.
     pub const SHARED_CORE: Self = Self {
         signature: Duration::from_micros(57),
         aggregate: Duration::from_micros(1_700),
         aggregate_per_signer: Duration::ZERO,
-        frame: Duration::from_micros(80),
-        byte: Duration::from_nanos(8),
+        frame: Duration::from_micros(135),
+        byte: Duration::from_nanos(16),
         min_execution: Duration::from_millis(5),
         max_execution: Duration::from_millis(5),
         max_fsync: Duration::from_millis(3),
-        payload: PayloadCosts::with_weight(1),
+        payload: PayloadCosts { execution: Duration::from_nanos(55), ..PayloadCosts::with_weight(1) },
         rerun: Duration::from_micros(6_400),
         commit: Duration::ZERO,
         processes_per_core: Some(3),
+        speed_spread_percent: 70,
     };
 
     /// Multiplies every CPU cost by `factor`.
@@ -133,6 +137,7 @@ pub(crate) enum Thread {
 /// Each core runs its work in the order of submission.
 pub(crate) struct Cores {
     processes_per_core: Option<usize>,
+    speed_spread_percent: u32,
     busy_until: Vec<Duration>,
     pub total_cost: Duration,
 }
@@ -141,6 +146,7 @@ impl Cores {
     pub fn new(costs: &Costs, process_count: usize) -> Self {
         Self {
             processes_per_core: costs.processes_per_core,
+            speed_spread_percent: costs.speed_spread_percent,
             busy_until: vec![Duration::ZERO; process_count * THREADS_PER_PROCESS],
             total_cost: Duration::ZERO,
         }
@@ -166,6 +172,8 @@ impl Cores {
             Some(process_count) => process / process_count,
             None => process * THREADS_PER_PROCESS + thread_index,
         };
+        let percentile = (((core as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * 100) >> 32;
+        let cost = cost + cost * (self.speed_spread_percent * percentile as u32) / 10_000;
         self.total_cost += cost;
         self.busy_until[core] = self.busy_until[core].max(now) + cost;
         self.busy_until[core]

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, Violation, get_percentile};
+use mesa_types::block::LATEST_RULES_VERSION;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
 const VALIDATORS_PER_HOST: usize = 3;
 const TRANSACTION_BYTES: u32 = 150;
+/// The resolution of the longest gap between confirmations.
+const SAMPLES_PER_SLOT: u32 = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,6 +26,18 @@ pub struct Arguments {
     /// partitioned in halves, then healed.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=50))]
     loss_percent: Option<u32>,
+    /// The number of those four phases that run.
+    #[arg(long, default_value_t = 4, requires = "loss_percent")]
+    fault_phases: usize,
+    /// Finalized reads per second, each at a random validator.
+    #[arg(long, default_value_t = 0)]
+    read_rate: u32,
+    /// Replaces the default slot duration.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    slot_duration_ms: Option<u64>,
+    /// The chain's rules version.
+    #[arg(long, default_value_t = LATEST_RULES_VERSION, value_parser = clap::value_parser!(u8).range(1..=i64::from(LATEST_RULES_VERSION)))]
+    rules_version: u8,
     /// Multiplies every CPU cost.
     #[arg(long, default_value_t = 1.0)]
     cpu_slowdown: f64,
@@ -36,21 +51,28 @@ fn measure_phase(
     name: &str,
     slot_count: u32,
 ) -> Result<(), Violation> {
-    let processes = simulation.list_honest_processes();
-    let get_height = |simulation: &Simulation| {
-        let statuses = processes.iter().filter_map(|index| simulation.get_status(*index));
-        statuses.map(|status| status.confirmed_height).min().unwrap_or(0)
-    };
-    let (start, start_height) = (simulation.get_report(), get_height(simulation));
-    simulation.run_for(scenario.slot_duration * slot_count)?;
-    let (end, block_count) = (simulation.get_report(), get_height(simulation) - start_height);
+    let count_blocks = |simulation: &Simulation| simulation.list_confirmed_headers().len();
+    let (start, start_count) = (simulation.get_report(), count_blocks(simulation));
+    let (step, mut gap, mut max_gap) =
+        (scenario.slot_duration / SAMPLES_PER_SLOT, Duration::ZERO, Duration::ZERO);
+    for _ in 0..slot_count * SAMPLES_PER_SLOT {
+        let previous_count = count_blocks(simulation);
+        simulation.run_for(step)?;
+        max_gap = max_gap.max(gap + step);
+        gap = if count_blocks(simulation) > previous_count { Duration::ZERO } else { gap + step };
+    }
+    let (end, block_count) = (simulation.get_report(), count_blocks(simulation) - start_count);
     let divisor = f64::from(slot_count) * simulation.list_honest_processes().len() as f64;
-    let delays = simulation.take_confirmation_delays();
-    let [p50, p99] = [50, 99]
-        .map(|percent| if delays.is_empty() { 0 } else { get_percentile(&delays, percent).as_millis() });
+    let format_percentiles = |times: Vec<Duration>| match times.is_empty() {
+        true => "none".to_owned(),
+        false => [50, 99].map(|percent| get_percentile(&times, percent).as_millis().to_string()).join(" / "),
+    };
     println!(
-        "{name:<12} {block_count:>3} blocks, proposal to confirmation p50 {p50} ms, p99 {p99} ms; per validator and slot: \
-         {:.1} frames and {:.1} kB sent, {:.1} ms of CPU",
+        "{name:<12} {block_count:>3} blocks, longest gap {} ms; p50 / p99 ms: clients {}, from the proposal {}; per \
+         validator and slot: {:.1} frames and {:.1} kB sent, {:.1} ms of CPU",
+        max_gap.as_millis(),
+        format_percentiles(simulation.take_latencies()),
+        format_percentiles(simulation.take_confirmation_delays()),
         (end.packet_count - start.packet_count) as f64 / divisor,
         (end.sent_byte_count - start.sent_byte_count) as f64 / divisor / 1e3,
         (end.cpu_time - start.cpu_time).as_secs_f64() * 1e3 / divisor,
@@ -58,15 +80,36 @@ fn measure_phase(
     Ok(())
 }
 
+fn build_scenario(arguments: &Arguments) -> Scenario {
+    let defaults = Scenario::new_large(arguments.seed, arguments.validator_count.into());
+    let slot_duration = arguments.slot_duration_ms.map_or(defaults.slot_duration, Duration::from_millis);
+    Scenario {
+        slot_duration,
+        window_timeout: slot_duration * 10,
+        costs: Costs::SHARED_CORE.scale_costs(arguments.cpu_slowdown),
+        padded_block_bytes: (slot_duration * arguments.rate * TRANSACTION_BYTES).as_secs() as usize,
+        has_padding_backlog: true,
+        has_clients: true,
+        client_wallet_count: 20,
+        read_interval: Duration::from_secs(1)
+            .checked_div(arguments.read_rate)
+            .unwrap_or(Duration::from_secs(1 << 20)),
+        rules_versions: defaults
+            .list_validators()
+            .into_iter()
+            .map(|index| (index, arguments.rules_version))
+            .collect(),
+        ..defaults
+    }
+}
+
 pub fn measure_network(arguments: Arguments) -> Result<(), Violation> {
-    let Arguments { validator_count, slots, rate, loss_percent, cpu_slowdown, seed } = arguments;
-    let mut scenario = Scenario::new_large(seed, validator_count.into());
-    scenario.costs = Costs::SHARED_CORE.scale_costs(cpu_slowdown);
-    scenario.padded_block_bytes = (scenario.slot_duration * rate * TRANSACTION_BYTES).as_secs() as usize;
+    let Arguments { validator_count, slots, loss_percent, seed, .. } = arguments;
+    let scenario = build_scenario(&arguments);
     println!("{validator_count} validators, {slots} slots of {:?} per phase", scenario.slot_duration);
     let simulation = &mut Simulation::new(scenario.clone());
     simulation.run_for(Default::default())?;
-    measure_phase(simulation, &scenario, "start", 5)?;
+    measure_phase(simulation, &scenario, "start", 10)?;
     measure_phase(simulation, &scenario, "no faults", slots)?;
     let Some(loss_percent) = loss_percent else { return Ok(()) };
     let (validators, mut random) =
@@ -80,7 +123,7 @@ pub fn measure_network(arguments: Arguments) -> Result<(), Violation> {
         ("partition", Fault::Disconnect(validators[..validators.len() / 2].to_vec())),
         ("healed", Fault::HealNetwork),
     ];
-    phases.into_iter().try_for_each(|(name, fault)| {
+    phases.into_iter().take(arguments.fault_phases).try_for_each(|(name, fault)| {
         simulation.inject_fault(fault)?;
         measure_phase(simulation, &scenario, name, slots)
     })

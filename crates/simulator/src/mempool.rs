@@ -11,7 +11,7 @@ use mesa_types::{PayloadBuilder, Slot, WalletId};
 
 use crate::checkers::Violation;
 use crate::ledger::{LedgerState, has_valid_signatures};
-use crate::scenario::Fault;
+use crate::scenario::{Fault, Scenario};
 use crate::simulation::{LocalEvent, Simulation};
 
 pub(crate) const OUTBOX_CAPACITY: usize = 2_000;
@@ -68,15 +68,20 @@ impl Simulation {
     pub(crate) fn build_block(&mut self, index: usize, template: &BlockTemplate) {
         let process = &self.processes[index];
         let is_censoring = process.behaviors.iter().any(|behavior| behavior.is_censoring());
-        let max_payload_bytes = if is_censoring { 0 } else { template.max_payload_bytes };
+        let Scenario { padded_block_bytes, has_padding_backlog, slot_duration, .. } = self.scenario;
+        let parent_total = self.padding_totals.get(&template.parent_id).copied().unwrap_or(0);
+        let offered_bytes = (padded_block_bytes as f64 * self.now.div_duration_f64(slot_duration)) as usize;
+        let padded_bytes =
+            if has_padding_backlog { offered_bytes - parent_total } else { padded_block_bytes };
+        let is_backlogged = has_padding_backlog && padded_bytes > template.max_payload_bytes;
+        let max_payload_bytes = if is_censoring || is_backlogged { 0 } else { template.max_payload_bytes };
         let running = self.get_running(index);
         let packed =
             running.mempool.pack_block(&BlockTemplate { max_payload_bytes, ..template.clone() }, |parts| {
                 parts.iter().map(|frames| verify_entries(frames)).collect()
             });
         let payload = running.router.record_packed(packed).get_payload().clone();
-        let padding_limit =
-            self.scenario.padded_block_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
+        let padding_limit = padded_bytes.min(template.max_payload_bytes).saturating_sub(payload.len());
         let mut padding = PayloadBuilder::default();
         while padding.get_byte_count() + size_of::<u16>() + PADDING_ENTRY.len() <= padding_limit {
             padding.push(&PADDING_ENTRY);
@@ -86,7 +91,12 @@ impl Simulation {
         let duration =
             self.scenario.packing_duration + self.scenario.costs.payload.packing * payload.len() as u32;
         let block = template.build_block(&self.protocol.get_chain_id(), payload.into());
-        let event = Event::Input(Input::PayloadReady(block.expect("the mempool packs a valid payload")));
+        let block = block.expect("the mempool packs a valid payload");
+        if has_padding_backlog {
+            let total = parent_total + padded_bytes.min(template.max_payload_bytes);
+            self.padding_totals.insert(block.get_id(), total);
+        }
+        let event = Event::Input(Input::PayloadReady(block));
         self.schedule_local(index, self.now + duration, LocalEvent::Post(Box::new(event)));
     }
 

@@ -127,6 +127,13 @@ impl Simulation {
         latencies
     }
 
+    /// Removes and sorts the latencies of the confirmed transactions.
+    pub fn take_latencies(&mut self) -> Vec<Duration> {
+        let latencies = self.list_latencies(Duration::ZERO);
+        self.clients.latencies.clear();
+        latencies
+    }
+
     /// Returns the latency of every successful read barrier.
     pub fn list_read_latencies(&self) -> &[Duration] {
         &self.checkers.reads.latencies
