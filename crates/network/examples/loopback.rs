@@ -69,6 +69,7 @@ fn start_node(
         ..Default::default()
     };
     let config = DisseminationConfig {
+        grid: None,
         committee,
         own_id,
         key: SigningKey::from_seed([index; 32]),

@@ -1,6 +1,13 @@
 //! The settings that follow from the number of validators.
 
-use mesa_consensus::MAX_FULL_MESH_VALIDATORS;
+use mesa_consensus::{MAX_FULL_MESH_VALIDATORS, Protocol};
+
+use crate::Grid;
+
+/// Arranges the genesis validators, and appends the rows of later sets as extra columns.
+pub fn build_grid(protocol: &Protocol) -> Grid {
+    Grid::new(protocol.get_set(0).members.len()).with_validator_count(protocol.get_latest_set().members.len())
+}
 
 /// The genesis defaults of a network that uses the overlay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

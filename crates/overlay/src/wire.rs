@@ -12,7 +12,7 @@ use mesa_consensus::{
 };
 use mesa_types::{ChainId, QuorumSignature, Signature, SigningDomain, ValidatorId, Vote};
 
-/// The first byte of a frame.
+/// The first byte of a frame. Shards begin with 2, so a later version must not.
 pub const FRAME_VERSION: u8 = 1;
 
 /// A statement whose signatures are aggregated.

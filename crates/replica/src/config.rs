@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::{Config, MAX_FULL_MESH_VALIDATORS, Protocol};
-use mesa_overlay::Grid;
+use mesa_overlay::{Grid, build_grid};
 use mesa_types::{Hash, ValidatorId};
 
 /// How consensus messages, proposals and transactions travel. Repair and state sync always go directly.
@@ -21,7 +21,15 @@ impl Topology {
     pub fn from_protocol(protocol: &Protocol) -> Self {
         match Self::from_validator_count(protocol.get_set(0).members.len()) {
             Self::Mesh => Self::Mesh,
-            Self::Overlay(_) => Self::Overlay(Grid::from_protocol(protocol)),
+            Self::Overlay(_) => Self::Overlay(build_grid(protocol)),
+        }
+    }
+
+    /// Returns the grid of an overlay.
+    pub fn get_grid(self) -> Option<Grid> {
+        match self {
+            Self::Mesh => None,
+            Self::Overlay(grid) => Some(grid),
         }
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mesa_consensus::{Input, LeaderView, Message, Proposal, Protocol, window};
 use mesa_mempool::{Destination, Layout, PackedBlock, is_lane_frame};
 use mesa_network::Channel;
-use mesa_network::dissemination::OutgoingProposal;
+use mesa_network::dissemination::{OutgoingProposal, is_shard_frame};
 use mesa_overlay::{Action, Event as OverlayEvent, RecentLeaders};
 use mesa_types::{Block, BlockId, ChainId, SetProof, Slot, ValidatorId};
 use parking_lot::{Mutex, RwLock};
@@ -53,9 +53,9 @@ pub enum Route {
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
     /// The transport sends `frame` to every peer.
     Broadcast { channel: Channel, frame: Bytes },
-    /// The disseminator of a mesh sends our proposal.
+    /// The disseminator sends our proposal.
     Disseminate(OutgoingProposal),
-    /// The disseminator of a mesh receives `frame`. Its proposals go to [`Router::route_disseminated`].
+    /// The disseminator receives `frame`. Its proposals go to [`Router::route_disseminated`].
     ShardFrame { from: ValidatorId, frame: Bytes },
     /// The overlay handles the event. Its actions go to [`Router::route_overlay_action`].
     Overlay(OverlayEvent),
@@ -104,13 +104,8 @@ impl Router {
 
     /// Follows the core's latest view.
     pub fn route_view(&self, view: &LeaderView) -> Option<Route> {
-        match self.topology {
-            Topology::Mesh => {
-                self.leaders.write().record_view(view);
-                None
-            }
-            Topology::Overlay(_) => Some(Route::Overlay(OverlayEvent::ViewChanged(view.clone()))),
-        }
+        self.leaders.write().record_view(view);
+        self.topology.get_grid().map(|_| Route::Overlay(OverlayEvent::ViewChanged(view.clone())))
     }
 
     /// Follows an [`Effect::SetAdopted`](crate::Effect::SetAdopted).
@@ -120,7 +115,7 @@ impl Router {
             .then(|| Route::Overlay(OverlayEvent::SetAdopted(proof.clone())))
     }
 
-    /// Whether a mesh collects the shards of `leader` for `slot`.
+    /// Whether the disseminator collects the shards of `leader` for `slot`.
     pub fn is_plausible_leader(&self, leader: ValidatorId, slot: Slot) -> bool {
         self.leaders.read().is_plausible(leader, slot)
     }
@@ -206,6 +201,7 @@ impl Router {
             (Channel::Repair, _) => self.route_proposal(from, frame),
             (Channel::Sync, _) if is_receipt_frame(&frame) => Some(Route::ReceiptFrame { from, frame }),
             (Channel::Sync, _) => Some(Route::SyncFrame { from, frame }),
+            (Channel::Shard, _) if is_shard_frame(&frame) => Some(Route::ShardFrame { from, frame }),
             (_, Topology::Overlay(_)) => Some(Route::Overlay(OverlayEvent::Frame { from, frame })),
             (Channel::Shard, Topology::Mesh) => Some(Route::ShardFrame { from, frame }),
             (Channel::Transaction, Topology::Mesh) => {
@@ -223,7 +219,7 @@ impl Router {
 
     /// Addresses a proposal that the disseminator has received from the scheduled `leader`.
     pub fn route_disseminated(&self, leader: ValidatorId, bytes: Bytes) -> Option<Route> {
-        if is_lane_frame(&bytes) {
+        if is_lane_frame(&bytes) && self.topology.get_grid().is_none() {
             Some(Route::CompactProposal { leader, bytes })
         } else {
             self.route_proposal(leader, bytes)
@@ -235,13 +231,19 @@ impl Router {
         let proposal = Proposal::decode(&self.chain_id, bytes)
             .inspect_err(|error| tracing::debug!(%from, %error, "proposal discarded"))
             .ok()?;
-        Some(Route::PeerInputs { from, inputs: vec![Input::Proposal { from, proposal }] })
+        let arrival = Route::Overlay(OverlayEvent::BlockReceived(proposal.block.get_id()));
+        let delivery = Route::PeerInputs { from, inputs: vec![Input::Proposal { from, proposal }] };
+        Some(match self.topology {
+            Topology::Mesh => delivery,
+            Topology::Overlay(_) => Route::Sequence(vec![delivery, arrival]),
+        })
     }
 
     /// Addresses an action of the overlay.
     pub fn route_overlay_action(action: Action) -> Route {
         match action {
             Action::Send { to, channel, frame } => Route::Send { to, channel, frame },
+            Action::SendShards(proposal) => Route::Disseminate(proposal),
             Action::ReceiveTransactions { origin, payload } => Route::Transactions { origin, payload },
             Action::DeliverCertificate { message, .. } => Route::LocalInput(Input::Certificate(message)),
             Action::DeliverMessage { from, message } => {

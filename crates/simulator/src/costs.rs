@@ -20,6 +20,8 @@ pub struct Costs {
     pub frame: Duration,
     /// Sending or receiving one byte.
     pub byte: Duration,
+    /// Encoding or decoding one byte of a sharded proposal.
+    pub coded_byte: Duration,
     /// The least time in which both executors run a block.
     pub min_execution: Duration,
     /// The most. The time is uniformly distributed.
@@ -68,6 +70,7 @@ impl Costs {
         aggregate_per_signer: Duration::from_micros(10),
         frame: Duration::from_micros(27),
         byte: Duration::from_nanos(1),
+        coded_byte: Duration::ZERO,
         min_execution: Duration::ZERO,
         max_execution: Duration::from_millis(6),
         max_fsync: Duration::from_millis(3),
@@ -85,6 +88,7 @@ impl Costs {
         aggregate_per_signer: Duration::ZERO,
         frame: Duration::from_micros(135),
         byte: Duration::from_nanos(16),
+        coded_byte: Duration::from_nanos(8),
         min_execution: Duration::from_millis(5),
         max_execution: Duration::from_millis(5),
         max_fsync: Duration::from_millis(3),
@@ -103,6 +107,7 @@ impl Costs {
             aggregate_per_signer: self.aggregate_per_signer.mul_f64(factor),
             frame: self.frame.mul_f64(factor),
             byte: self.byte.mul_f64(factor),
+            coded_byte: self.coded_byte.mul_f64(factor),
             min_execution: self.min_execution.mul_f64(factor),
             max_execution: self.max_execution.mul_f64(factor),
             payload: PayloadCosts {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mesa_network::DisseminationOptions;
 use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, Violation, get_percentile};
 use mesa_types::block::LATEST_RULES_VERSION;
 use rand::{Rng, SeedableRng};
@@ -35,6 +36,12 @@ pub struct Arguments {
     /// Replaces the default slot duration.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     slot_duration_ms: Option<u64>,
+    /// The number of shards of a long block. 0 selects the default.
+    #[arg(long, default_value_t = 0)]
+    relay_count: usize,
+    /// The total length of those shards as a percentage of the block's.
+    #[arg(long, default_value_t = DisseminationOptions::default().expansion_percent)]
+    expansion_percent: usize,
     /// The chain's rules version.
     #[arg(long, default_value_t = LATEST_RULES_VERSION, value_parser = clap::value_parser!(u8).range(1..=i64::from(LATEST_RULES_VERSION)))]
     rules_version: u8,
@@ -89,6 +96,11 @@ fn build_scenario(arguments: &Arguments) -> Scenario {
         costs: Costs::SHARED_CORE.scale_costs(arguments.cpu_slowdown),
         padded_block_bytes: (slot_duration * arguments.rate * TRANSACTION_BYTES).as_secs() as usize,
         has_padding_backlog: true,
+        dissemination: DisseminationOptions {
+            relay_count: arguments.relay_count,
+            expansion_percent: arguments.expansion_percent,
+            ..Default::default()
+        },
         has_clients: true,
         client_wallet_count: 20,
         read_interval: Duration::from_secs(1)

@@ -9,7 +9,7 @@ use mesa_replica::{Event, ReceiptEvent, Replica, Router};
 
 use crate::checkers::Violation;
 use crate::costs::Thread;
-use crate::process::{Dissemination, OverlayThread, Running};
+use crate::process::{OverlayThread, Running};
 use crate::simulation::{LocalEvent, Simulation};
 
 fn is_due(deadline: Option<Duration>, reading: Duration) -> bool {
@@ -108,8 +108,8 @@ impl Simulation {
     pub(crate) fn post_overlay_event(&mut self, index: usize, event: mesa_overlay::Event) {
         let (process, now) = (&mut self.processes[index], self.now);
         let reading = process.read_clock(now);
-        let Some(Dissemination::Overlay(thread)) =
-            process.running.as_mut().map(|running| &mut running.dissemination)
+        let Some(thread) =
+            process.running.as_mut().and_then(|running| running.dissemination.overlay.as_mut())
         else {
             unreachable!("process {index} routed an event to an overlay that it lacks")
         };
@@ -129,9 +129,7 @@ impl Simulation {
 
     /// Follows the overlay's actions once its verifications are paid for, and returns whether any ran now.
     fn run_overlay_thread(&mut self, index: usize, reading: Duration) -> Result<bool, Violation> {
-        let Dissemination::Overlay(OverlayThread { overlay, .. }) =
-            &mut self.get_running(index).dissemination
-        else {
+        let Some(OverlayThread { overlay, .. }) = &mut self.get_running(index).dissemination.overlay else {
             return Ok(false);
         };
         if is_due(overlay.get_next_deadline(), reading) {

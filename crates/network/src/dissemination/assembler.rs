@@ -10,8 +10,9 @@ use mesa_types::{Hash, Signature, SigningDomain, Slot, ValidatorId};
 
 use super::coding::{DecodeJob, get_shard_length};
 use super::encoder::{get_proposal_limit, get_shard_limit};
+use super::routes::ShardRoutes;
 use super::wire::{FramePrefix, ShardHeader};
-use super::{ReceivedProposal, merkle};
+use super::{Grid, ReceivedProposal, merkle};
 
 /// Two versions prove an equivocation. If a third is certified, consensus repairs it.
 const MAX_VERSIONS_PER_SLOT: usize = 2;
@@ -25,7 +26,7 @@ const IDENTIFYING_PREFIX_BYTES: usize = 256;
 /// What to do about a frame.
 #[derive(Debug, Default)]
 pub struct Reception {
-    /// Send the frame to every peer except this one, the leader.
+    /// Pass the frame on, except to this validator, the leader.
     pub relay_except: Option<ValidatorId>,
     /// A proposal that arrived whole.
     pub proposal: Option<ReceivedProposal>,
@@ -85,7 +86,7 @@ type VersionMap = BTreeMap<(Slot, [u8; 32]), Version>;
 /// Collects the frames of the shard channel. Each version of a proposal completes once.
 pub struct ShardAssembler {
     committee: Arc<Committee>,
-    own_id: ValidatorId,
+    routes: ShardRoutes,
     is_plausible: Box<dyn Fn(ValidatorId, Slot) -> bool + Send>,
     leaders: BTreeMap<ValidatorId, VersionMap>,
     max_block_bytes: usize,
@@ -103,11 +104,12 @@ impl ShardAssembler {
         max_block_bytes: usize,
         is_plausible: impl Fn(ValidatorId, Slot) -> bool + Send + 'static,
     ) -> Self {
+        let routes = ShardRoutes { own_id, grid: None };
         Self {
             max_block_bytes,
-            shard_limit: get_shard_limit(&committee, max_block_bytes),
+            shard_limit: get_shard_limit(routes.count_relays(&committee), max_block_bytes),
             committee,
-            own_id,
+            routes,
             is_plausible: Box::new(is_plausible),
             leaders: BTreeMap::new(),
             muted_until: BTreeMap::new(),
@@ -115,9 +117,17 @@ impl ShardAssembler {
         }
     }
 
+    /// Relays along the rows and columns of `grid`, if there is one.
+    pub fn with_grid(self, grid: Option<Grid>) -> Self {
+        let routes = ShardRoutes { grid, ..self.routes };
+        let shard_limit = get_shard_limit(routes.count_relays(&self.committee), self.max_block_bytes);
+        Self { routes, shard_limit, ..self }
+    }
+
     /// Adopts the next validator set. Its keys include those of the previous set, whose shards stay acceptable.
     pub(super) fn set_committee(&mut self, committee: Arc<Committee>) {
-        let get_limit = |committee| get_shard_limit(committee, self.max_block_bytes);
+        let get_limit =
+            |committee| get_shard_limit(self.routes.count_relays(committee), self.max_block_bytes);
         self.shard_limit = get_limit(&self.committee).max(get_limit(&committee));
         self.committee = committee;
     }
@@ -213,7 +223,7 @@ impl ShardAssembler {
         let recorded_signature =
             self.find_or_insert_version(leader, slot, digest, Some(signature))?.signature;
         // An honest leader has one version per slot, so relaying a second one would only double a faulty leader's effect.
-        let is_relay_due = sender == leader && !self.has_relayed(leader, slot);
+        let is_relay_due = self.routes.is_relay(sender, header, index) && !self.has_relayed(leader, slot);
         // A header with a verified signature on record is authentic. A relayed frame must also verify at its receivers.
         if is_relay_due && recorded_signature != Some(signature) {
             self.verify_header(leader, &digest, &signature)?;
@@ -293,7 +303,8 @@ impl ShardAssembler {
     }
 
     fn check_admission(&self, leader: ValidatorId, slot: Slot) -> Result<(), ShardError> {
-        let is_peer = leader != self.own_id && leader.to_index() < self.committee.get_validator_count();
+        let is_peer =
+            leader != self.routes.own_id && leader.to_index() < self.committee.get_validator_count();
         if !is_peer || !(self.is_plausible)(leader, slot) {
             return Err(ShardError::Implausible { leader, slot });
         }

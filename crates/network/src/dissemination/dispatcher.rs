@@ -40,12 +40,10 @@ impl ShardDispatcher {
         let DisseminationConfig { committee, own_id, max_block_bytes, .. } = config;
         Self {
             planners: RwLock::new(SetPlanners::new(config.clone())),
-            assembler: Mutex::new(ShardAssembler::new(
-                committee.clone(),
-                *own_id,
-                *max_block_bytes,
-                is_plausible,
-            )),
+            assembler: Mutex::new(
+                ShardAssembler::new(committee.clone(), *own_id, *max_block_bytes, is_plausible)
+                    .with_grid(config.grid),
+            ),
         }
     }
 
@@ -77,7 +75,7 @@ impl ShardDispatcher {
     ) -> Result<(), ShardError> {
         let reception = self.assembler.lock().receive_frame(now, sender, frame)?;
         if let Some(leader) = reception.relay_except {
-            let peers = self.planners.read().list_recipients().into_iter().filter(|peer| *peer != leader);
+            let peers = self.planners.read().list_shard_recipients(leader).into_iter();
             peers.for_each(|peer| run_action(ShardAction::Send { to: peer, frame: frame.clone() }));
         }
         let delivery = reception.proposal.map(ShardAction::Deliver);

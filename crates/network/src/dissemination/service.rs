@@ -14,8 +14,9 @@ use mesa_types::{Slot, ValidatorId};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::routes::ShardRoutes;
 use super::{
-    DecodeJob, DisseminationOptions, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardAction,
+    DecodeJob, DisseminationOptions, Grid, OutgoingProposal, ProposalDecoder, ProposalEncoder, ShardAction,
     ShardDispatcher,
 };
 use crate::{Channel, NetworkHandle};
@@ -41,12 +42,20 @@ pub struct DisseminationConfig {
     pub committee: Arc<Committee>,
     /// This validator.
     pub own_id: ValidatorId,
+    /// The arrangement of a network that is too large for a mesh.
+    pub grid: Option<Grid>,
     /// Its key.
     pub key: SigningKey,
     /// The genesis limit of a block's payload. It bounds the length of a shard.
     pub max_block_bytes: usize,
     /// Tuning.
     pub options: DisseminationOptions,
+}
+
+impl DisseminationConfig {
+    pub(super) fn get_routes(&self) -> ShardRoutes {
+        ShardRoutes { own_id: self.own_id, grid: self.grid }
+    }
 }
 
 /// Totals since the start.

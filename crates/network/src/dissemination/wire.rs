@@ -38,6 +38,11 @@ pub enum FramePrefix {
     Shard { header: ShardHeader, signature: Signature, index: u16, proof: Vec<Hash> },
 }
 
+/// Whether `frame` of the shard channel is a shard. In a grid, all other frames there are the overlay's.
+pub fn is_shard_frame(frame: &[u8]) -> bool {
+    frame.first() == Some(&2)
+}
+
 impl FramePrefix {
     pub fn encode_frame(&self, body: &[u8]) -> Bytes {
         let prefix = borsh::to_vec(self).expect("writing to a Vec cannot fail");
@@ -81,6 +86,7 @@ mod tests {
             hex::encode(&frame),
             format!("02010002000000000000000300000009000400{root}{signature}070001000000{proof}6162")
         );
+        assert!(is_shard_frame(&frame) && !is_shard_frame(&direct.encode_frame(b"ab")));
         assert_eq!(FramePrefix::decode_frame(&frame), Some((shard, Bytes::from_static(b"ab"))));
     }
 }

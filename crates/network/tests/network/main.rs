@@ -1,6 +1,7 @@
 //! Tests of the transport and of dissemination, separately and together.
 
 mod dissemination;
+mod grid_shards;
 mod transport;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ fn direct_and_sharded_proposals_arrive_over_sockets_with_a_third_down() {
         let transport = Transport::new(config, listener).unwrap();
         let (sender, proposals) = crossbeam_channel::unbounded();
         let config = DisseminationConfig {
+            grid: None,
             committee: committee.clone(),
             own_id,
             key,

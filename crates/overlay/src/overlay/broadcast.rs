@@ -1,5 +1,7 @@
-//! Gets proposals and requests to everyone in two hops: along the origin's row, then down each column. A long block
-//! takes a third hop within the column, because a relay's copies for a whole column would take longer than a slot.
+//! Gets requests and short proposals to everyone in two hops: along the origin's row, then down each column.
+//!
+//! A long proposal goes as shards instead. Before rules version 5, or if most relays are down, it goes whole and takes a
+//! third hop within the column, because a relay's copies for a whole column would take longer than a slot.
 //!
 //! A column whose relay is disconnected is reached through another row. A validator that a faulty relay has
 //! left out learns of the block from an ACK or a certificate, and requests it from that message's sender.
@@ -9,7 +11,8 @@ use std::time::Duration;
 
 use mesa_consensus::{Message, Proposal};
 use mesa_network::Channel;
-use mesa_types::{BlockId, Slot, ValidatorId};
+use mesa_network::dissemination::{MAX_PROPOSAL_PREFIX_BYTES, OutgoingProposal};
+use mesa_types::{Block, BlockId, Slot, ValidatorId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -29,6 +32,8 @@ const MAX_PENDING_PULLS: usize = 256;
 const MAX_COLUMN_BYTES: usize = 1 << 20;
 /// Every build that supports this rules version reads [`Relay::Group`].
 const FIRST_GROUP_RULES_VERSION: u8 = 3;
+/// Every build that supports this rules version relays shards in a grid.
+const FIRST_SHARD_RULES_VERSION: u8 = 5;
 
 /// What we have done for one broadcast, so that repeating it amplifies nothing.
 #[derive(Default)]
@@ -74,9 +79,27 @@ impl Broadcasts {
 }
 
 impl Overlay {
-    pub(super) fn broadcast_proposal(&mut self, proposal: &Proposal) {
+    pub(super) fn broadcast_proposal(&mut self, proposal: Proposal) {
         self.broadcasts.record_block(proposal.block.get_id());
-        self.start_broadcast(&Broadcast::Proposal(proposal.encode()), self.compute_group_size(proposal));
+        let (bytes, group_size) = (proposal.encode(), self.compute_group_size(&proposal));
+        if group_size > 1 && self.can_send_shards(&proposal.block, bytes.len()) {
+            let slot = proposal.block.get_header().slot;
+            self.deliveries.push_back(Action::SendShards(OutgoingProposal {
+                slot,
+                bytes,
+                next_leader: None,
+            }));
+        } else {
+            self.start_broadcast(&Broadcast::Proposal(bytes), group_size);
+        }
+    }
+
+    fn can_send_shards(&self, block: &Block, proposal_length: usize) -> bool {
+        let relays = self.grid.list_shard_relays(self.config.own_id, block.get_header().slot);
+        let connected_count = relays.iter().filter(|relay| (self.links.is_connected)(**relay)).count();
+        block.get_header().rules_version >= FIRST_SHARD_RULES_VERSION
+            && 2 * connected_count > relays.len()
+            && proposal_length <= block.get_payload().len() + MAX_PROPOSAL_PREFIX_BYTES
     }
 
     /// Returns the number of our column's members that one copy of `proposal` serves.

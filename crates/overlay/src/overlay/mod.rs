@@ -17,11 +17,12 @@ use mesa_consensus::{
 };
 use mesa_crypto::{Committee, SigningKey};
 use mesa_network::Channel;
-use mesa_types::{SetProof, ValidatorId};
+use mesa_network::dissemination::OutgoingProposal;
+use mesa_types::{BlockId, SetProof, ValidatorId};
 
 use crate::links::Links;
 use crate::wire::{Item, Topic, decode_frame};
-use crate::{Grid, RecentLeaders};
+use crate::{Grid, RecentLeaders, build_grid};
 
 /// What one validator's overlay needs.
 pub struct OverlayConfig {
@@ -55,6 +56,8 @@ pub enum Event {
     Disseminate(Proposal),
     /// The core's output of this name.
     ViewChanged(LeaderView),
+    /// The block has arrived as shards or as a repair, so it need not be requested.
+    BlockReceived(BlockId),
     /// The core has verified and adopted the next validator set. It must not be dropped.
     SetAdopted(Arc<SetProof>),
     /// The mempool forwards `payload` to `leader`.
@@ -69,6 +72,8 @@ pub enum Event {
 pub enum Action {
     /// Send `frame` to `to`, which is a neighbor unless confirmations have stalled.
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
+    /// Send this proposal of ours as shards.
+    SendShards(OutgoingProposal),
     /// Pass `message` to the core. It may be dropped if `from` sends too much.
     DeliverMessage { from: ValidatorId, message: Message },
     /// Pass `proposal` to the core, on the same terms.
@@ -129,7 +134,7 @@ impl Overlay {
         is_connected: impl Fn(ValidatorId) -> bool + Send + 'static,
         now: Duration,
     ) -> Self {
-        let grid = Grid::from_protocol(&config.protocol);
+        let grid = build_grid(&config.protocol);
         Self {
             authenticators: SetAuthenticators::new(&config.protocol, config.authenticator.as_ref())
                 .expect("the core accepted the keys of every set"),
@@ -162,7 +167,8 @@ impl Overlay {
             Event::Broadcast(messages) => {
                 messages.into_iter().for_each(|message| self.broadcast_message(message))
             }
-            Event::Disseminate(proposal) => self.broadcast_proposal(&proposal),
+            Event::Disseminate(proposal) => self.broadcast_proposal(proposal),
+            Event::BlockReceived(block_id) => self.broadcasts.record_block(block_id),
             Event::ViewChanged(view) => self.leaders.record_view(&view),
             Event::SetAdopted(proof) => self.adopt_set(&proof),
             Event::ForwardTransactions { leader, payload } => self.forward_transactions(leader, payload),
@@ -204,7 +210,7 @@ impl Overlay {
         self.authenticators.append_set(&proof.set);
         Protocol::append_proof(&mut self.config.protocol, proof);
         self.leaders.adopt_set(proof);
-        self.grid = Grid::from_protocol(&self.config.protocol);
+        self.grid = build_grid(&self.config.protocol);
         self.links.row_peers = self.grid.list_row_peers(self.config.own_id).into();
         self.links.column_peers = self.grid.list_column_peers(self.config.own_id).into();
         // The open read round's bitmap has the previous length.

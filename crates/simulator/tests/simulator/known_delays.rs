@@ -1,13 +1,13 @@
 //! Faults that delay confirmations beyond the target of 150 ms, in virtual time.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use mesa_mempool::LaneFault;
-use mesa_simulator::{BehaviorKind, Costs, Fault, Scenario, Simulation, StallScope, from_millis};
+use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, StallScope, from_millis};
 
 use crate::byzantine_latency::RUN_DURATION_MS;
 use crate::censorship::{build_scenario, list_skipped_leaders};
+use crate::overlay::FAST_SHARED_CORE;
 
 fn add_floods(mut scenario: Scenario) -> Scenario {
     let kind = BehaviorKind::Lane(LaneFault::Flood(1 << 10));
@@ -83,14 +83,7 @@ fn known_issue_a_dead_leader_repeats_a_stall_that_preceded_a_change() {
 #[should_panic(expected = "the overloaded overlay confirms")]
 fn known_issue_an_overloaded_overlay_loses_more_throughput_than_cpu() {
     let count_blocks = |cpu_slowdown| {
-        // Equal cores, which a slowdown of 4 just saturates.
-        let costs = Costs {
-            frame: Duration::from_micros(80),
-            byte: Duration::from_nanos(8),
-            speed_spread_percent: 0,
-            ..Costs::SHARED_CORE
-        };
-        let costs = costs.scale_costs(cpu_slowdown);
+        let costs = FAST_SHARED_CORE.scale_costs(cpu_slowdown);
         let scenario = Scenario { costs, ..Scenario::new_large(1, 100) };
         let (duration, mut simulation) = (scenario.slot_duration * 100, Simulation::new(scenario));
         simulation.run_for(duration).unwrap();

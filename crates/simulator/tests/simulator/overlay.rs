@@ -1,12 +1,24 @@
 //! Networks above the mesh limit, with three validators per core and the cost of BLS.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use mesa_consensus::{RecoveryPhase, Status};
 use mesa_overlay::{Grid, Overlay};
-use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, from_millis, get_percentile};
+use mesa_simulator::{
+    BehaviorKind, Costs, Fault, PayloadCosts, Scenario, Simulation, from_millis, get_percentile,
+};
 use mesa_types::{Hash, ValidatorId};
 use rayon::prelude::*;
+
+/// Equal cores, on which 100 validators have CPU time for 10,000 transactions a second.
+pub const FAST_SHARED_CORE: Costs = Costs {
+    frame: Duration::from_micros(80),
+    byte: Duration::from_nanos(8),
+    payload: PayloadCosts::with_weight(1),
+    speed_spread_percent: 0,
+    ..Costs::SHARED_CORE
+};
 
 struct Network {
     simulation: Simulation,
@@ -96,31 +108,46 @@ fn fault_free_network_finalizes_with_a_constant_number_of_frames() {
     });
 }
 
+fn build_long_block_scenario(
+    validator_count: usize,
+    padded_block_bytes: usize,
+    rules_version: u8,
+) -> Scenario {
+    Scenario {
+        padded_block_bytes,
+        costs: FAST_SHARED_CORE,
+        rules_versions: (0..validator_count).map(|index| (index, rules_version)).collect(),
+        ..Scenario::new_large(1, validator_count)
+    }
+}
+
 #[test]
-fn long_blocks_pass_through_groups_despite_faulty_relays() {
+fn long_blocks_pass_through_groups_or_as_shards_despite_faulty_relays() {
     let faults = [Fault::Kill(choose_faulty(100, 10)), Fault::Silence(choose_faulty(100, 33))];
-    faults.into_par_iter().for_each(|fault| {
+    let cases = faults.into_par_iter().flat_map(|fault| [(fault.clone(), 4), (fault, 5)]);
+    cases.for_each(|(fault, rules_version)| {
         let is_silent = matches!(fault, Fault::Silence(_));
         let faults = vec![(Default::default(), fault)];
         let mut network =
-            Network::start(Scenario { padded_block_bytes: 220_000, faults, ..Scenario::new_large(1, 100) });
+            Network::start(Scenario { faults, ..build_long_block_scenario(100, 220_000, rules_version) });
         network.run_until(1_500, |network| network.get_confirmed_height() >= 4);
         let has_pulled = network.iter_overlays().any(|overlay| overlay.get_counters().pull_count > 0);
-        assert_eq!(has_pulled, is_silent);
+        assert_eq!(has_pulled, is_silent, "rules version {rules_version}");
+        // A build without rules version 5 cannot read a shard in an overlay.
+        assert_eq!(network.simulation.get_report().relayed_shard_count > 0, rules_version == 5);
     });
+}
+
+fn measure_median_delay(scenario: Scenario) -> Duration {
+    let mut network = Network::start(scenario);
+    network.run_until(40, |network| network.get_confirmed_height() >= 3);
+    get_percentile(&network.simulation.take_confirmation_delays(), 50)
 }
 
 #[test]
 fn groups_confirm_long_blocks_sooner_than_whole_columns() {
-    let [whole_delay, grouped_delay] = [2, 3].map(|rules_version| {
-        let mut network = Network::start(Scenario {
-            padded_block_bytes: 200_000,
-            rules_versions: (0..300).map(|index| (index, rules_version)).collect(),
-            ..Scenario::new_large(1, 300)
-        });
-        network.run_until(40, |network| network.get_confirmed_height() >= 3);
-        get_percentile(&network.simulation.take_confirmation_delays(), 50)
-    });
+    let [whole_delay, grouped_delay] = [2, 3]
+        .map(|rules_version| measure_median_delay(build_long_block_scenario(300, 200_000, rules_version)));
     assert!(grouped_delay < whole_delay * 9 / 10, "{grouped_delay:?} with groups, {whole_delay:?} without");
 }
 

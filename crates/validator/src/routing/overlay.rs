@@ -7,6 +7,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{Authenticator, Protocol};
 use mesa_overlay::{Event, Grid, Overlay, OverlayConfig};
 use mesa_replica::OverlayQuota;
+use mesa_types::ValidatorId;
 
 use super::PeerSender;
 use crate::identity::Identity;
@@ -39,15 +40,23 @@ pub(super) struct OverlayHandle {
 }
 
 impl OverlayHandle {
-    pub fn start(config: OverlayConfig, peer_sender: PeerSender) -> std::io::Result<Self> {
-        let quota = Arc::new(OverlayQuota::new(Grid::from_protocol(&config.protocol), config.own_id));
+    /// Returns the handle, and its queue for [`Self::start_thread`].
+    pub fn new(grid: Grid, own_id: ValidatorId) -> (Self, Receiver<Event>) {
         let (event_sender, events) = crossbeam_channel::unbounded();
+        (Self { events: event_sender, quota: Arc::new(OverlayQuota::new(grid, own_id)) }, events)
+    }
+
+    pub fn start_thread(
+        self,
+        config: OverlayConfig,
+        events: Receiver<Event>,
+        peer_sender: PeerSender,
+    ) -> std::io::Result<()> {
         let connections = peer_sender.network.clone();
         let overlay = Overlay::new(config, move |peer| connections.is_connected(peer), Duration::ZERO);
         let service =
-            OverlayService { overlay, start: Instant::now(), events, quota: quota.clone(), peer_sender };
-        std::thread::Builder::new().name("overlay".into()).spawn(|| service.run_event_loop())?;
-        Ok(Self { events: event_sender, quota })
+            OverlayService { overlay, start: Instant::now(), events, quota: self.quota, peer_sender };
+        std::thread::Builder::new().name("overlay".into()).spawn(|| service.run_event_loop()).map(drop)
     }
 
     pub fn post_event(&self, event: Event) {

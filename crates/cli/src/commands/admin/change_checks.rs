@@ -16,7 +16,7 @@ pub fn check_connectivity(genesis_count: usize, next: &ValidatorSet) -> anyhow::
     if genesis_count <= MAX_FULL_MESH_VALIDATORS {
         return Ok(());
     }
-    let grid = Grid::from_counts(genesis_count, next.members.len());
+    let grid = Grid::new(genesis_count).with_validator_count(next.members.len());
     let mut unreached = list_members(next);
     let first = unreached.remove(0);
     let mut frontier = vec![first];

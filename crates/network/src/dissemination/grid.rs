@@ -1,6 +1,5 @@
 //! The arrangement of validators in rows and columns.
 
-use mesa_consensus::Protocol;
 use mesa_types::ValidatorId;
 
 /// The column count is a multiple of this. Hosts that run 2, 3 or 6 consecutive ids then line up, so
@@ -25,14 +24,9 @@ impl Grid {
         Self { validator_count, row_count: validator_count / column_count, column_count }
     }
 
-    /// Arranges the genesis validators, and appends the rows of later sets as extra columns, so that no validator moves.
-    pub fn from_protocol(protocol: &Protocol) -> Self {
-        Self::from_counts(protocol.get_set(0).members.len(), protocol.get_latest_set().members.len())
-    }
-
-    /// Arranges `genesis_count` validators, and appends the further ones of `validator_count` as extra columns.
-    pub fn from_counts(genesis_count: usize, validator_count: usize) -> Self {
-        Self { validator_count, ..Self::new(genesis_count) }
+    /// Appends validators as extra columns until there are `validator_count`, so that no validator moves.
+    pub fn with_validator_count(self, validator_count: usize) -> Self {
+        Self { validator_count, ..self }
     }
 
     /// Returns the number of validators.
@@ -106,7 +100,7 @@ impl Grid {
 
     /// Returns the column at `rank` in the permutation of the columns that `seed` selects. Consecutive
     /// ranks are far apart, so they are on different hosts.
-    pub(crate) fn get_ranked_column(&self, seed: u64, rank: usize) -> usize {
+    pub fn get_ranked_column(&self, seed: u64, rank: usize) -> usize {
         let count = self.column_count;
         let is_coprime = |stride: &usize| {
             (2..=*stride).all(|factor| !stride.is_multiple_of(factor) || !count.is_multiple_of(factor))
