@@ -326,6 +326,20 @@ fn a_validator_runs_while_its_log_cannot_be_written() {
     wait_for_state(&mut cluster, "ready");
 }
 
+/// Lists the threads whose nice value is above the main thread's.
+fn list_lowered_threads(process_id: u32) -> Vec<String> {
+    const NICE_FIELD_INDEX: usize = 16;
+    let read_thread = |directory: std::path::PathBuf| {
+        let record = std::fs::read_to_string(directory.join("stat")).ok()?;
+        let (name, fields) = record.split_once('(').unwrap().1.rsplit_once(") ").unwrap();
+        Some((name.to_owned(), fields.split(' ').nth(NICE_FIELD_INDEX).unwrap().parse::<i32>().unwrap()))
+    };
+    let (_, main_nice_value) = read_thread(format!("/proc/{process_id}").into()).unwrap();
+    let tasks = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+    let threads = tasks.filter_map(|task| read_thread(task.unwrap().path()));
+    threads.filter(|(_, nice_value)| *nice_value > main_nice_value).map(|(name, _)| name).collect()
+}
+
 #[test]
 fn signature_checks_run_in_the_idle_class_only_if_configured() {
     /// The policy's index among the fields of `/proc/PID/stat` that follow the name.
@@ -344,6 +358,13 @@ fn signature_checks_run_in_the_idle_class_only_if_configured() {
         })
     };
     assert!(!has_idle_thread(cluster.get_process_id(0).unwrap()));
+    let lowered_names = list_lowered_threads(cluster.get_process_id(0).unwrap());
+    for prefix in ["worker", "guard", "executor", "auditor", "consensus", "mempool", "log-writer", "net"] {
+        assert!(
+            !lowered_names.iter().any(|name| name.starts_with(prefix)),
+            "{prefix} is in {lowered_names:?}"
+        );
+    }
     let mut config = cluster.get_config(0).clone();
     config.tuning.uses_idle_scheduling = true;
     config.save(&cluster.get_directory().get_config_path(0)).unwrap();

@@ -77,7 +77,7 @@ impl Guard {
         for _ in 0..VERIFIER_THREAD_COUNT {
             let (requests, verifier) = (request_receiver.clone(), verifier.clone());
             let run_requests = move || requests.iter().for_each(|request| verifier.run_request(request));
-            // These threads check signatures too. Started by a worker, they inherit the pool's lower priority.
+            // These threads check signatures too. Started by a worker, they inherit the pool's scheduling class.
             rayon::scope(|_| guard.spawn_thread("guard-verify", run_requests))?;
         }
         guard.spawn_thread("guard", move || pipeline.run_commands(&command_receiver, &is_stopping))?;

@@ -2,22 +2,15 @@
 
 use crossbeam_channel::{Receiver, Sender};
 
-/// The nice value of the worker pool. Its long jobs then yield to consensus, packing and network threads.
-const WORKER_NICE_VALUE: i32 = 10;
-
 /// Starts the global pool on which both executors check signatures and hash.
+///
+/// Every vote waits for these threads, so they keep the normal priority (`journal/thread-wake-ups.md`).
 pub fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuildError> {
-    let builder = rayon::ThreadPoolBuilder::new().num_threads(core_count).start_handler(lower_priority);
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(core_count);
     builder.thread_name(|index| format!("worker-{index}")).build_global()
 }
 
-fn lower_priority(_thread_index: usize) {
-    if let Err(error) = rustix::process::nice(WORKER_NICE_VALUE) {
-        tracing::warn!(%error, "cannot lower a worker's priority");
-    }
-}
-
-/// Moves the workers to `SCHED_IDLE`. Unlike a nice value, that lets a waking thread take a worker's core at once
+/// Moves the workers to `SCHED_IDLE`. That lets a waking thread take a worker's core at once
 /// (`journal/top-rate.md`). Any other busy process can then starve the workers, so the host must be the validator's own.
 #[allow(unsafe_code, reason = "neither the standard library nor rustix has sched_setscheduler")]
 pub fn move_workers_to_idle_class() {
