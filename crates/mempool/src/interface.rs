@@ -31,9 +31,11 @@ pub struct MempoolConfig {
     pub max_block_bytes: usize,
     /// The genesis interval between blocks.
     pub slot_duration: Duration,
-    /// Packing stops when the cost bounds sum to this. It should leave a margin below `block_cost_limit` for the
-    /// removal of older orders.
+    /// Packing stops when the cost bounds sum to this, if the block follows its parent without a delay.
     pub block_cost_target: u64,
+    /// The same for a block after any delay. It should leave a margin below `block_cost_limit` for the removal of older
+    /// orders.
+    pub max_block_cost_target: u64,
     /// The minimum time between two batches.
     pub forward_interval: Duration,
     /// A lane that carries fewer bytes per block goes to the next leaders only. `None` selects the default.
@@ -41,6 +43,15 @@ pub struct MempoolConfig {
 }
 
 impl MempoolConfig {
+    /// Returns the cost target of a block that is built `elapsed` after its parent. A leader handover or a skipped window
+    /// then lowers the capacity per second only once the target reaches its maximum.
+    pub(crate) fn compute_cost_target(&self, elapsed: Duration) -> u64 {
+        /// The slot of a loaded network (rule P5).
+        const MIN_FULL_BLOCK_INTERVAL: Duration = Duration::from_millis(16);
+        let factor = elapsed.div_duration_f64(self.slot_duration.max(MIN_FULL_BLOCK_INTERVAL)).max(1.0);
+        self.max_block_cost_target.min((self.block_cost_target as f64 * factor) as u64)
+    }
+
     /// Returns the length of a full block of transfers, whose cost bound is about twice their length.
     pub(crate) fn estimate_full_block_bytes(&self) -> usize {
         self.max_block_bytes.min(self.block_cost_target as usize / 2)

@@ -42,6 +42,7 @@ impl Simulation {
             max_block_bytes: self.scenario.max_block_bytes as usize,
             slot_duration: self.scenario.slot_duration,
             block_cost_target,
+            max_block_cost_target: block_cost_target * 3 / 2,
             forward_interval,
             min_broadcast_bytes: Some(self.scenario.min_broadcast_bytes),
         };

@@ -155,6 +155,8 @@ pub(crate) fn create_mempool(
         max_block_bytes: identity.genesis.max_block_bytes as usize,
         slot_duration: Duration::from_millis(identity.genesis.slot_duration_ms),
         block_cost_target: tuning.block_cost_target.min(state.get_global().block_cost_limit / 2),
+        max_block_cost_target: (tuning.block_cost_target.saturating_mul(2))
+            .min(state.get_global().block_cost_limit / 4 * 3),
         forward_interval: Duration::from_millis(tuning.forward_interval_ms),
         min_broadcast_bytes: tuning.min_broadcast_bytes,
     };

@@ -195,3 +195,24 @@ fn cancels_and_quotes_precede_takers_wherever_nonce_order_allows() {
         assert_eq!(network.ledger.codes, [Code::Applied; 10]);
     }
 }
+
+#[test]
+fn a_block_grows_with_the_time_since_its_parent() {
+    let count_entries = |timestamp_ms| {
+        let mut network = Network::new(4, LANE_VERSION);
+        for wallet in 0..300 {
+            let transactions = (0..16).map(|nonce| build_transaction(wallet, nonce));
+            network.inject_batch([0, 1, 3][wallet as usize % 3], transactions);
+        }
+        network.timestamp_ms = timestamp_ms;
+        network.run_slot().get_entry_count()
+    };
+    let base_count = count_entries(16);
+    for (elapsed_ms, expected_percent) in [(0, 100), (24, 150), (32, 200), (1_000, 200)] {
+        let (entry_count, expected_count) = (count_entries(elapsed_ms), base_count * expected_percent / 100);
+        assert!(
+            entry_count.abs_diff(expected_count) <= 2 && entry_count > 1_000,
+            "entry_count is {entry_count} after {elapsed_ms} ms, expected {expected_count}"
+        );
+    }
+}

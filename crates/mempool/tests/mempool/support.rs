@@ -30,6 +30,7 @@ pub struct Network {
     /// The number of blocks that stay unconfirmed.
     pub unconfirmed_block_count: usize,
     pub next_slot: Slot,
+    pub timestamp_ms: u64,
     pub max_payload_bytes: usize,
     /// Whether a frame from the first validator to the second is lost, unless it is urgent.
     pub is_lost: fn(usize, usize) -> bool,
@@ -104,6 +105,7 @@ impl Network {
                 max_block_bytes: MAX_BLOCK_BYTES,
                 slot_duration: SLOT_DURATION,
                 block_cost_target: BLOCK_COST_TARGET,
+                max_block_cost_target: 2 * BLOCK_COST_TARGET,
                 forward_interval: Duration::ZERO,
                 min_broadcast_bytes: Some(0),
             };
@@ -115,6 +117,7 @@ impl Network {
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_block_count: 2,
             next_slot: Slot(4),
+            timestamp_ms: 0,
             max_payload_bytes: MAX_BLOCK_BYTES,
             is_lost: |_, _| false,
             sent_frames: Vec::new(),
@@ -265,7 +268,7 @@ impl Network {
             height: self.next_slot.0,
             parent_id: self.get_tip_id(),
             confirmed_id: self.confirmed_id,
-            timestamp_ms: 0,
+            timestamp_ms: self.timestamp_ms,
             max_payload_bytes: self.max_payload_bytes,
             pending_ancestors: self.unconfirmed_blocks.iter().cloned().collect(),
         };
