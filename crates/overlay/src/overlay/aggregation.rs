@@ -19,8 +19,8 @@ use crate::wire::{Item, Topic};
 const PROMPT_STAKE_PERCENT: u128 = 85;
 /// The open statements that one neighbor, or all other validators together, may have introduced.
 const MAX_COLLECTIONS_PER_SENDER: usize = 16;
-/// A collection is dropped this many slots after it was created or our own share was last sent.
-pub(super) const COLLECTION_LIFETIME_SLOTS: u32 = 24;
+/// A collection is dropped this many rounds after it was created or our own share was last sent.
+pub(super) const COLLECTION_LIFETIME_ROUNDS: u32 = 24;
 /// A suspect is forgotten after this many slots, because an honest relay is blamed for what it passes on.
 const SUSPICION_SLOTS: u32 = 2_000;
 const MAX_DEFERRED_SHARES: usize = 256;
@@ -95,7 +95,7 @@ impl Overlay {
             rows: PartSet::default(),
             sent_stake: 0,
             flush_at: None,
-            expires_at: self.now + self.config.slot_duration * COLLECTION_LIFETIME_SLOTS,
+            expires_at: self.now + self.round.get_duration() * COLLECTION_LIFETIME_ROUNDS,
             retry: None,
             creator,
         }))
@@ -173,8 +173,8 @@ impl Overlay {
             PROMPT_STAKE_PERCENT.. if get_percent(collection.sent_stake) < PROMPT_STAKE_PERCENT => {
                 Duration::ZERO
             }
-            50.. => self.config.slot_duration / 6,
-            _ => self.config.slot_duration / 2,
+            50.. => self.round.get_duration() / 6,
+            _ => self.round.get_duration() / 2,
         };
         collection.flush_at = Some(collection.flush_at.unwrap_or(Duration::MAX).min(self.now + delay));
     }

@@ -69,6 +69,10 @@ pub(super) struct Broadcasts {
 }
 
 impl Broadcasts {
+    pub fn has_block(&self, block_id: BlockId) -> bool {
+        self.known_blocks.contains(&block_id)
+    }
+
     pub fn record_block(&mut self, block_id: BlockId) {
         if !self.known_blocks.contains(&block_id) {
             self.known_blocks.truncate(MAX_KNOWN_BLOCKS - 1);
@@ -245,7 +249,7 @@ impl Overlay {
         let is_pending =
             || pulls.iter().any(|(_, pulled_peer, pulled_id)| *pulled_peer == peer || *pulled_id == block_id);
         if !known_blocks.contains(&block_id) && !is_pending() && pulls.len() < MAX_PENDING_PULLS {
-            pulls.push_back((self.now + self.config.slot_duration / 3, peer, block_id));
+            pulls.push_back((self.now + self.round.get_duration() / 3, peer, block_id));
         }
     }
 

@@ -127,6 +127,11 @@ impl Overlay {
         if !self.certificates.is_new(certificate) {
             return;
         }
+        if let BlockCertificate::Acks(ack, _) = &**certificate
+            && self.broadcasts.has_block(ack.block_id)
+        {
+            self.round.record_certificate(ack.slot, self.now);
+        }
         self.postpone_retries(certificate);
         if let BlockCertificate::Votes(confirmation) = &**certificate {
             self.certificates.highest_confirmation = certificate.clone();

@@ -1,4 +1,4 @@
-//! The signer's side. A share goes to a few aggregators, and further each slot until a certificate arrives.
+//! The signer's side. A share goes to a few aggregators, and further each round until a certificate arrives.
 //!
 //! | Round | The share goes to | The known row aggregates go to |
 //! | --- | --- | --- |
@@ -18,7 +18,7 @@ use mesa_types::ValidatorId;
 use rand::Rng;
 
 use super::Overlay;
-use super::aggregation::COLLECTION_LIFETIME_SLOTS;
+use super::aggregation::COLLECTION_LIFETIME_ROUNDS;
 use crate::wire::{Item, Topic};
 
 /// The number of aggregating columns in round 0, and the factor by which each round raises it.
@@ -76,13 +76,16 @@ impl Overlay {
     pub(super) fn submit_share(&mut self, topic: Topic, share: SignatureShare) {
         match topic {
             Topic::Ack(ack) => self.broadcasts.record_block(ack.block_id),
-            Topic::Vote(vote) => self.record_result(&vote, false),
+            Topic::Vote(vote) => {
+                self.round.record_vote(vote.slot, self.now);
+                self.record_result(&vote, false);
+            }
             Topic::Timeout(_) | Topic::Veto(_) => {}
         }
         if self.is_settled(&topic) {
             return;
         }
-        let (now, lifetime) = (self.now, self.config.slot_duration * COLLECTION_LIFETIME_SLOTS);
+        let (now, lifetime) = (self.now, self.round.get_duration() * COLLECTION_LIFETIME_ROUNDS);
         let Some(collection) = self.open_collection(self.config.own_id, topic) else { return };
         if collection.retry.as_ref().is_none_or(|retry| retry.round >= SPREAD_ROUND_COUNT) {
             collection.retry = Some(Retry { share, round: 0, due_at: now });
@@ -102,7 +105,7 @@ impl Overlay {
                 Topic::Timeout(_) | Topic::Veto(_) => false,
             };
             if let Some(retry) = collection.retry.as_mut().filter(|retry| is_same_kind && retry.round > 0) {
-                retry.due_at = self.now + self.config.slot_duration * 3 / 2;
+                retry.due_at = self.now + self.round.get_duration() * 3 / 2;
             }
         }
     }
@@ -113,16 +116,21 @@ impl Overlay {
             if let Some(retry) = collection.retry.as_mut().filter(|retry| retry.due_at <= self.now) {
                 due_rounds.push((*topic, retry.share, retry.round));
                 retry.round += 1;
-                retry.due_at = self.now + self.config.slot_duration;
+                retry.due_at = self.now + self.round.get_duration();
             }
         }
         due_rounds.into_iter().for_each(|(topic, share, round)| self.run_round(topic, share, round));
     }
 
     fn run_round(&mut self, topic: Topic, share: SignatureShare, round: u32) {
-        let round_count = if self.is_dissent(&topic) { SPREAD_ROUND_COUNT } else { ROUND_COUNT };
+        let is_dissent = self.is_dissent(&topic);
+        let round_count = if is_dissent { SPREAD_ROUND_COUNT } else { ROUND_COUNT };
         let is_abandoned = round >= WHOLE_ROW_ROUND && self.is_superseded(&topic);
         let Some(collection) = self.collections.get_mut(&topic) else { return };
+        // Dissent must reach everyone before its block is finalized, whatever the load.
+        if let Some(retry) = collection.retry.as_mut().filter(|_| is_dissent) {
+            retry.due_at = self.now + self.config.slot_duration;
+        }
         if round + 1 >= round_count || is_abandoned {
             collection.retry = None;
         }

@@ -4,6 +4,7 @@ mod aggregation;
 mod broadcast;
 mod certificates;
 mod escalation;
+mod round_duration;
 mod routing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -105,6 +106,7 @@ pub struct Overlay {
     grid: Grid,
     now: Duration,
     deadline: Option<Duration>,
+    round: round_duration::RoundDuration,
     counters: OverlayCounters,
     links: Links,
     leaders: RecentLeaders,
@@ -141,6 +143,7 @@ impl Overlay {
             grid,
             now,
             deadline: None,
+            round: round_duration::RoundDuration::new(config.slot_duration),
             counters: OverlayCounters::default(),
             links: Links::new(&grid, config.own_id, config.seed, Box::new(is_connected)),
             leaders: RecentLeaders::new(config.protocol.clone(), broadcast::MAX_WINDOW_DISTANCE),

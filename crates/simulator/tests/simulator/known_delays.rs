@@ -7,7 +7,6 @@ use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, StallScope, from
 
 use crate::byzantine_latency::RUN_DURATION_MS;
 use crate::censorship::{build_scenario, list_skipped_leaders};
-use crate::overlay::FAST_SHARED_CORE;
 
 fn add_floods(mut scenario: Scenario) -> Scenario {
     let kind = BehaviorKind::Lane(LaneFault::Flood(1 << 10));
@@ -77,22 +76,4 @@ fn known_issue_a_dead_leader_repeats_a_stall_that_preceded_a_change() {
             if simulation.list_confirmed_headers().len() > block_count { 0 } else { idle_seconds + 1 };
         assert!(idle_seconds < 30, "a dead leader stops confirmations for {idle_seconds} s after the stall");
     }
-}
-
-#[test]
-#[should_panic(expected = "the overloaded overlay confirms")]
-fn known_issue_an_overloaded_overlay_loses_more_throughput_than_cpu() {
-    let count_blocks = |cpu_slowdown| {
-        let costs = FAST_SHARED_CORE.scale_costs(cpu_slowdown);
-        let scenario = Scenario { costs, ..Scenario::new_large(1, 100) };
-        let (duration, mut simulation) = (scenario.slot_duration * 100, Simulation::new(scenario));
-        simulation.run_for(duration).unwrap();
-        simulation.list_confirmed_headers().len()
-    };
-    let (control_count, block_count) = rayon::join(|| count_blocks(4.0), || count_blocks(8.0));
-    assert!(control_count >= 50, "control_count is {control_count}, expected at least 50");
-    assert!(
-        3 * block_count >= control_count,
-        "the overloaded overlay confirms {block_count} blocks, against {control_count} with twice the CPU"
-    );
 }

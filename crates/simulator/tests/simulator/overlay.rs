@@ -335,3 +335,39 @@ fn a_disjoint_set_obtains_its_entry_proof_and_runs_on_the_extra_columns() {
     assert_eq!(simulation.list_honest_processes(), Vec::from_iter(12..18));
     simulation.check_liveness().unwrap();
 }
+
+#[test]
+fn an_overloaded_overlay_loses_throughput_in_proportion_to_cpu() {
+    let count_blocks = |cpu_slowdown| {
+        let costs = FAST_SHARED_CORE.scale_costs(cpu_slowdown);
+        let scenario = Scenario { costs, ..Scenario::new_large(1, 100) };
+        let (duration, mut simulation) = (scenario.slot_duration * 100, Simulation::new(scenario));
+        simulation.run_for(duration).unwrap();
+        simulation.list_confirmed_headers().len()
+    };
+    let (control_count, block_count) = rayon::join(|| count_blocks(4.0), || count_blocks(8.0));
+    assert!(control_count >= 50, "control_count is {control_count}, expected at least 50");
+    assert!(
+        3 * block_count >= control_count,
+        "the overloaded overlay confirms {block_count} blocks, against {control_count} with twice the CPU"
+    );
+}
+
+#[test]
+fn shards_confirm_long_blocks_sooner_than_groups() {
+    let measure_delay = |rules_version| {
+        let (slot_duration, window_timeout) = (from_millis(320), from_millis(3_200));
+        let scenario = build_long_block_scenario(500, 240_000, rules_version);
+        measure_median_delay(Scenario {
+            slot_duration,
+            window_timeout,
+            costs: Costs::SHARED_CORE,
+            ..scenario
+        })
+    };
+    let (grouped_delay, sharded_delay) = rayon::join(|| measure_delay(4), || measure_delay(5));
+    assert!(
+        sharded_delay < grouped_delay * 9 / 10,
+        "{sharded_delay:?} with shards, {grouped_delay:?} with groups"
+    );
+}
