@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
 use mesa_node::NodeSettings;
 use mesa_node::store::load_newest_snapshot;
-use mesa_storage::{DataDirectory, Snapshot, StoredSnapshot};
+use mesa_storage::{DataDirectory, PackedSnapshot, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::{ExecutedBlock, GenesisValidators};
 
@@ -29,7 +29,7 @@ impl Execution {
         settings: &NodeSettings<'_>,
         directory: &DataDirectory,
         max_height: u64,
-    ) -> anyhow::Result<(Self, Snapshot, Option<StoredSnapshot>)> {
+    ) -> anyhow::Result<(Self, PackedSnapshot, Option<StoredSnapshot>)> {
         let ((execution, snapshot), stored) =
             load_newest_snapshot(settings, directory, max_height, |snapshot, snapshot_path| {
                 let config = GuardConfig {

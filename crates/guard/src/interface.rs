@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use mesa_auditor::{Auditor, BlockResult as AuditResult};
 use mesa_executor::Strategy;
-use mesa_types::state::StateTables;
 use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, GenesisValidators, Hash};
 
 /// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
@@ -34,7 +33,7 @@ pub struct BaseState<'a> {
     /// The same as `genesis.json`, which the auditor parses by itself.
     pub genesis_json: &'a [u8],
     /// The state, which the primary executor copies.
-    pub tables: &'a StateTables,
+    pub tables: &'a dyn mesa_ledger::StateSource,
     /// The result that commits to the state.
     pub result: BlockResult,
     /// The same state as a snapshot file, which the auditor reads and verifies by itself.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mesa_types::state::{Account, Hold, TableCommitment, TableDelta};
 use mesa_types::{AccountId, Slot, WalletId};
 
-use crate::merkle::MerkleTree;
+use crate::record_tree::RecordTree;
 use crate::table::Table;
 use crate::undo::{Journal, list_indexes};
 use crate::vacancy::VacancySet;
@@ -14,7 +14,7 @@ type HoldKey = (AccountId, AccountId, u64);
 
 pub(crate) struct Holds {
     table: Table<Hold>,
-    tree: MerkleTree,
+    tree: RecordTree,
     by_key: BTreeMap<HoldKey, u32>,
     by_expiry: BTreeSet<(Slot, u32)>,
     /// The number of live holds of each source account that has any.
@@ -27,7 +27,7 @@ pub(crate) struct Holds {
 
 impl Holds {
     pub(crate) fn new(records: &[Hold], accounts: &[Account]) -> Self {
-        let mut table = Table::from_records(records);
+        let table = Table::from_records(records);
         let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
         let mut vacancies = VacancySet::default();
         (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
@@ -37,7 +37,7 @@ impl Holds {
             *count_by_wallet.entry(accounts[hold.from.to_index()].wallet).or_default() += 1;
         }
         Self {
-            tree: MerkleTree::build_tree(&mut table),
+            tree: RecordTree::build_tree(&table),
             table,
             by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
             by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
@@ -111,7 +111,7 @@ impl Holds {
     pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let delta = journal.compute_delta(|index| self.table.read(index));
-        self.tree.update_table(&mut self.table, &list_indexes(&delta));
+        self.tree.update_table(&self.table, &list_indexes(&delta));
         (delta, journal)
     }
 
@@ -123,7 +123,7 @@ impl Holds {
         (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update_table(&mut self.table, &journal.list_written());
+        self.tree.update_table(&self.table, &journal.list_written());
     }
 }
 

@@ -1,23 +1,23 @@
 //! A table of 32-byte records that are their own Merkle leaves, with a journal of its writes.
 
-use bytemuck::Pod;
+use mesa_memory::Record;
 use mesa_types::merkle::MerklePath;
 use mesa_types::state::{TableCommitment, TableDelta};
 
-use crate::merkle::MerkleTree;
+use crate::record_tree::RecordTree;
 use crate::table::Table;
 use crate::undo::{Journal, list_indexes};
 
 pub(crate) struct LeafTable<R> {
     table: Table<R>,
-    tree: MerkleTree,
+    tree: RecordTree,
     journal: Journal<R>,
 }
 
-impl<R: Pod + PartialEq + Sync> LeafTable<R> {
+impl<R: Record> LeafTable<R> {
     pub(crate) fn new(records: &[R]) -> Self {
-        let mut table = Table::from_records(records);
-        Self { tree: MerkleTree::build_tree(&mut table), table, journal: Journal::new(records.len()) }
+        let table = Table::from_records(records);
+        Self { tree: RecordTree::build_tree(&table), table, journal: Journal::new(records.len()) }
     }
 
     pub(crate) fn as_table(&self) -> &Table<R> {
@@ -30,7 +30,7 @@ impl<R: Pod + PartialEq + Sync> LeafTable<R> {
 
     /// Returns the siblings of the record at `index`, as of the last commit.
     pub(crate) fn get_path(&self, index: u32) -> MerklePath {
-        self.tree.get_path(index, |index| bytemuck::cast(self.table.read(index)))
+        self.tree.get_path(&self.table, index)
     }
 
     /// Writes `record` at `index`, or appends it if that is `None`. Returns its index.
@@ -45,7 +45,7 @@ impl<R: Pod + PartialEq + Sync> LeafTable<R> {
     pub(crate) fn commit_changes(&mut self) -> (TableDelta<R>, Journal<R>) {
         let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
         let delta = journal.compute_delta(|index| self.table.read(index));
-        self.tree.update_table(&mut self.table, &list_indexes(&delta));
+        self.tree.update_table(&self.table, &list_indexes(&delta));
         (delta, journal)
     }
 
@@ -54,6 +54,6 @@ impl<R: Pod + PartialEq + Sync> LeafTable<R> {
         journal.priors.iter().rev().for_each(|(index, prior)| self.table.write(*index, prior));
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
-        self.tree.update_table(&mut self.table, &journal.list_written());
+        self.tree.update_table(&self.table, &journal.list_written());
     }
 }

@@ -17,6 +17,7 @@ mod merkle;
 mod order_queues;
 mod programs;
 mod receipt_proof;
+mod record_tree;
 mod state;
 mod table;
 mod trade_sequences;
@@ -28,6 +29,7 @@ pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;
 pub use memory::{prefetch_bytes, prefetch_following_bytes, prefetch_for_write};
+pub use mesa_memory::StateSource;
 pub use programs::{ExecutionOutput, check_approval};
 pub use receipt_proof::{compute_proven_result_hash, compute_subtree_roots, select_subtrees};
 pub use state::{InvalidState, State, TableLengths};

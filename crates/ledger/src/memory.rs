@@ -1,5 +1,5 @@
 //! Memory that threads share, and prefetching. This module holds all of the crate's `unsafe` code.
-#![allow(unsafe_code, reason = "prefetch and a plain view of atomics have no safe interface")]
+#![allow(unsafe_code, reason = "prefetch has no safe interface")]
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,22 +7,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytemuck::Pod;
 use mesa_memory::MappedVec;
 
-/// The size of four Merkle siblings, which are read together.
-const ALIGNMENT_WORDS: usize = 16;
-
 /// A buffer that threads can write through a shared reference.
 ///
 /// Accesses are relaxed atomics, which compile to plain loads and stores. Ordering comes from the scheduler.
 /// A scheduler bug therefore yields a wrong value, which the auditor detects, and never undefined behavior.
-#[derive(Default)]
 pub(crate) struct SharedBuffer {
     words: MappedVec<AtomicU64>,
 }
 
 impl SharedBuffer {
-    /// Makes `byte_count` bytes, rounded up to the alignment, addressable. New bytes are zero.
+    pub(crate) fn new(words: MappedVec<u64>) -> Self {
+        Self { words: words.into_atomic() }
+    }
+
+    /// Makes `byte_count` bytes addressable. New bytes are zero.
     pub(crate) fn reserve_bytes(&mut self, byte_count: usize) {
-        self.words.grow_zeroed(byte_count.div_ceil(8).next_multiple_of(ALIGNMENT_WORDS));
+        self.words.grow_zeroed(byte_count.div_ceil(8));
     }
 
     #[inline]
@@ -50,19 +50,6 @@ impl SharedBuffer {
         }
     }
 
-    /// Returns the whole buffer as plain memory.
-    pub(crate) fn as_mut_slice<R: Pod>(&mut self) -> &mut [R] {
-        let (start, word_count) = (self.words.as_mut_ptr().cast::<u64>(), self.words.len());
-        // SAFETY: `AtomicU64` has the representation of `u64`, and `&mut self` excludes every other access.
-        bytemuck::cast_slice_mut(unsafe { std::slice::from_raw_parts_mut(start, word_count) })
-    }
-
-    /// Replaces the word at `byte_offset` of element `index`.
-    #[inline]
-    pub(crate) fn write_word<R>(&self, index: usize, byte_offset: usize, word: u64) {
-        self.get_words::<R>(index)[byte_offset / 8].store(word, Relaxed);
-    }
-
     /// Returns the address of element `index`, which may be out of range.
     #[inline]
     pub(crate) fn get_address<R>(&self, index: usize) -> *const R {
@@ -73,8 +60,8 @@ impl SharedBuffer {
     #[inline]
     pub(crate) fn prefetch_element<R>(&self, index: usize) {
         let address = self.get_address::<R>(index).cast::<i8>();
-        prefetch_line(address);
-        if size_of::<R>() > 64 {
+        prefetch_aligned(address.cast::<R>());
+        if !size_of::<R>().is_power_of_two() && !size_of::<R>().is_multiple_of(64) {
             prefetch_line(address.wrapping_add(size_of::<R>() - 1));
         }
     }

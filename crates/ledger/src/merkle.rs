@@ -5,14 +5,12 @@ use std::ops::Range;
 use bytemuck::Pod;
 use mesa_memory::MappedVec;
 use mesa_types::Hash;
-use mesa_types::merkle::{ARITY, DEPTH, MerklePath};
-use mesa_types::state::{TableCommitment, TableDelta};
+use mesa_types::merkle::{ARITY, DEPTH};
+use mesa_types::state::TableCommitment;
 use rayon::prelude::*;
 
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::memory::prefetch_aligned;
-use crate::table::Table;
-use crate::undo::list_indexes;
 
 /// The number of leaves whose lower levels are hashed together, while their nodes are in the cache and the TLB.
 const PART_LEAF_COUNT: usize = 512;
@@ -40,12 +38,7 @@ impl<'a> Window<'a> {
     }
 
     #[inline]
-    pub(crate) fn get_node(&self, index: u32) -> &Hash {
-        &self.nodes[index as usize - self.first_index]
-    }
-
-    #[inline]
-    fn set_node(&mut self, index: u32, node: Hash) {
+    pub(crate) fn set_node(&mut self, index: u32, node: Hash) {
         self.nodes[index as usize - self.first_index] = node;
     }
 
@@ -62,30 +55,22 @@ impl<'a> Window<'a> {
     }
 }
 
-/// The interior nodes over leaves that the caller stores, padded with `ZERO` to a multiple of [`ARITY`].
-#[derive(Default)]
-pub(crate) struct MerkleTree {
-    /// `levels[0]` holds the leaves' parents and `levels[DEPTH - 1]` the root.
-    levels: [MappedVec<Hash>; DEPTH],
+/// The `HEIGHT` levels of nodes over leaves that the caller stores, padded with `ZERO` to a multiple of [`ARITY`].
+pub(crate) struct MerkleTree<const HEIGHT: usize> {
+    /// `levels[0]` holds the leaves' parents and `levels[HEIGHT - 1]` the root.
+    levels: [MappedVec<Hash>; HEIGHT],
     commitment: TableCommitment,
 }
 
-impl MerkleTree {
-    /// Builds the tree whose leaves are the records of `table`.
-    pub(crate) fn build_tree<R: Pod + Sync>(table: &mut Table<R>) -> Self {
-        let (mut tree, indexes) = (Self::default(), Vec::from_iter((0..table.len()).step_by(ARITY)));
-        tree.update_table(table, &indexes);
-        tree
+impl<const HEIGHT: usize> Default for MerkleTree<HEIGHT> {
+    fn default() -> Self {
+        Self { levels: [const { MappedVec::new() }; _], commitment: TableCommitment::default() }
     }
+}
 
+impl<const HEIGHT: usize> MerkleTree<HEIGHT> {
     pub(crate) fn get_commitment(&self) -> TableCommitment {
         self.commitment
-    }
-
-    /// Rehashes the ancestors of the sorted `changed` records of `table`.
-    pub(crate) fn update_table<R: Pod + Sync>(&mut self, table: &mut Table<R>, changed: &[u32]) {
-        let length = table.len();
-        self.update_parts(table.as_leaves(), length, changed, |part, _| (part.to_vec(), ()));
     }
 
     /// Calls `refresh_leaves` with consecutive parts of the sorted `candidates` and their leaves, possibly from
@@ -104,7 +89,7 @@ impl MerkleTree {
             nodes.grow_zeroed(count_nodes(level).next_multiple_of(ARITY));
         }
         let split_level =
-            (1..DEPTH).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
+            (1..HEIGHT).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
         let update_subtrees = |(part, mut windows): (&[u32], Vec<Window<'_>>)| {
             let (changed, result) = refresh_leaves(part, &mut windows[0]);
             (update_levels(&mut windows, changed), result)
@@ -123,8 +108,8 @@ impl MerkleTree {
             } else {
                 Vec::from_iter(parts).into_par_iter().map(update_subtrees).unzip()
             };
-        update_levels(&mut self.open_windows(leaves, split_level..DEPTH + 1), subtree_roots.concat());
-        self.commitment.root = self.levels[DEPTH - 1][0];
+        update_levels(&mut self.open_windows(leaves, split_level..HEIGHT + 1), subtree_roots.concat());
+        self.commitment.root = self.levels[HEIGHT - 1][0];
         results
     }
 
@@ -134,12 +119,9 @@ impl MerkleTree {
         all_levels.take(levels.end).skip(levels.start).map(Window::new).collect()
     }
 
-    /// Returns the path of the existing leaf at `index`.
-    pub(crate) fn get_path(&self, index: u32, get_leaf: impl Fn(u32) -> Hash) -> MerklePath {
-        MerklePath::collect_siblings(index, |level, node_index| match level {
-            0 => get_leaf(node_index as u32),
-            _ => self.levels[level - 1][node_index],
-        })
+    /// Returns an existing node or its sibling. `level` is 1 for the leaves' parents.
+    pub(crate) fn get_node(&self, level: usize, index: usize) -> Hash {
+        self.levels[level - 1][index]
     }
 }
 
@@ -169,7 +151,7 @@ fn update_levels(windows: &mut [Window<'_>], mut indexes: Vec<u32>) -> Vec<u32> 
 }
 
 /// Replaces the sorted `indexes` with their distinct parents. `Vec::dedup` would mispredict a branch on many of them.
-fn replace_with_parents(indexes: &mut Vec<u32>) {
+pub(crate) fn replace_with_parents(indexes: &mut Vec<u32>) {
     let (mut length, mut previous_parent) = (0, u32::MAX);
     let slice = &mut indexes[..];
     for position in 0..slice.len() {
@@ -194,17 +176,12 @@ fn split_by_subtree(mut indexes: &[u32], level: usize) -> impl Iterator<Item = &
 #[derive(Default)]
 pub(crate) struct HashedTree {
     leaves: MappedVec<Hash>,
-    tree: MerkleTree,
+    tree: MerkleTree<DEPTH>,
 }
 
 impl HashedTree {
     pub(crate) fn get_commitment(&self) -> TableCommitment {
         self.tree.get_commitment()
-    }
-
-    /// Returns the path of the existing leaf at `index`.
-    pub(crate) fn get_path(&self, index: u32) -> MerklePath {
-        self.tree.get_path(index, |index| self.leaves.get(index as usize).copied().unwrap_or_default())
     }
 
     /// Rehashes the records at the sorted `changed` indexes. An index from `length` on was truncated.
@@ -220,24 +197,6 @@ impl HashedTree {
                 leaves,
             );
         });
-    }
-
-    /// Rehashes the records that `find_changes` returns for each part of the sorted `candidates`, and returns them.
-    pub(crate) fn commit_records<R: Pod + Send>(
-        &mut self,
-        length: u32,
-        candidates: &[u32],
-        find_changes: impl Fn(&[u32]) -> TableDelta<R> + Sync,
-    ) -> Vec<TableDelta<R>> {
-        self.leaves.grow_zeroed((length as usize).next_multiple_of(ARITY));
-        self.tree.update_parts(&mut self.leaves, length, candidates, |part, window| {
-            let delta = find_changes(part);
-            let (changed, mut records) = (list_indexes(&delta), delta.0.iter().map(|(_, record)| *record));
-            write_leaves(window, &changed, |batch, leaves| {
-                hash_records(records.by_ref().take(batch.len()), leaves)
-            });
-            (changed, delta)
-        })
     }
 
     /// Replaces the leaves at the sorted `changed` indexes with those that `compute_leaves` writes.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mesa_memory::StateSource;
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
 use mesa_types::state::{
     Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof, StateCommitment,
@@ -21,7 +22,8 @@ use crate::entry::WriteSet;
 use crate::fault::{FaultTrigger, LedgerFault};
 use crate::holds::Holds;
 use crate::leaf_table::LeafTable;
-use crate::merkle::{HashedTree, MerkleTree};
+use crate::merkle::HashedTree;
+use crate::record_tree::RecordTree;
 use crate::table::Table;
 use crate::trade_sequences::TradeSequences;
 use crate::undo::{Checkpoint, Journal, list_indexes};
@@ -81,9 +83,9 @@ pub struct State {
     // The scheduler keeps these mutexes uncontended.
     pub(crate) holds: Mutex<Holds>,
     pub(crate) books: Vec<Mutex<Book>>,
-    wallet_tree: HashedTree,
-    account_tree: MerkleTree,
-    asset_tree: MerkleTree,
+    wallet_tree: RecordTree,
+    account_tree: RecordTree,
+    asset_tree: RecordTree,
     market_tree: HashedTree,
     /// Present between `begin_block` and `commit_block`.
     pub(crate) checkpoint: Option<BlockCheckpoint>,
@@ -92,26 +94,19 @@ pub struct State {
 }
 
 impl State {
-    /// Copies, indexes and hashes `tables` on the global rayon pool.
-    pub fn new(tables: &StateTables, genesis: GenesisValidators) -> Result<Self, InvalidState> {
-        validate_references(tables)?;
-        let (wallets, mut accounts) =
-            rayon::join(|| Table::from_records(&tables.wallets), || Table::from_records(&tables.accounts));
-        let mut assets = Table::from_records(&tables.assets);
-        let mut wallet_tree = HashedTree::default();
-        let (account_tree, ()) = rayon::join(
-            || MerkleTree::build_tree(&mut accounts),
-            || {
-                wallet_tree.update_tree(wallets.len(), &Vec::from_iter(0..wallets.len()), |index| {
-                    wallets.read(index)
-                })
-            },
-        );
+    /// Copies, indexes and hashes `source` on the global rayon pool.
+    pub fn new(source: &dyn StateSource, genesis: GenesisValidators) -> Result<Self, InvalidState> {
+        let ((wallets, accounts), tables) = (source.copy_packed_tables(), source.get_other_tables());
+        validate_references(tables, accounts.get_length())?;
+        let (wallets, accounts, assets) =
+            (Table::new(wallets), Table::new(accounts), Table::from_records(&tables.assets));
+        let (account_tree, wallet_tree) =
+            rayon::join(|| RecordTree::build_tree(&accounts), || RecordTree::build_tree(&wallets));
         let books = (tables.markets.par_iter().enumerate())
             .map(|(index, market)| Mutex::new(Book::new(MarketId(index as u32), market)));
         let mut state = Self {
             global: tables.global,
-            asset_tree: MerkleTree::build_tree(&mut assets),
+            asset_tree: RecordTree::build_tree(&assets),
             wallets,
             accounts,
             assets,
@@ -183,10 +178,9 @@ impl State {
     /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
     pub fn prove_account(&self, account_id: AccountId, result: BlockResult) -> Option<AccountProof> {
         let account = self.accounts.get(account_id.0)?;
-        let path =
-            self.account_tree.get_path(account_id.0, |index| bytemuck::cast(self.accounts.read(index)));
+        let path = self.account_tree.get_path(&self.accounts, account_id.0);
         let wallet = self.wallets.read(account.wallet.0);
-        let owner = Some(Box::new((wallet, self.wallet_tree.get_path(account.wallet.0))));
+        let owner = Some(Box::new((wallet, self.wallet_tree.get_path(&self.wallets, account.wallet.0))));
         let prove_policy = |index| PolicyProof {
             policy: self.policies.as_table().read(index),
             path: self.policies.get_path(index),
@@ -265,36 +259,25 @@ impl State {
 
         let commit_wallets = || {
             let (table, saved) = (&self.wallets, &checkpoint.wallets);
-            let find_changes = |part: &[u32]| {
-                saved.find_changes(part, |index| table.prefetch_record(index), |index| table.read(index))
-            };
-            concatenate_deltas(self.wallet_tree.commit_records(
-                table.len(),
-                &saved.list_candidates(table),
-                find_changes,
-            ))
+            concatenate_deltas(self.wallet_tree.update_parts(table, &saved.list_candidates(table), |part| {
+                let delta = saved.find_changes(table, part);
+                (list_indexes(&delta), delta)
+            }))
         };
         let commit_accounts = || {
-            let (length, saved) = (self.accounts.len(), &checkpoint.accounts);
-            let candidates = saved.list_candidates(&self.accounts);
-            concatenate_deltas(self.account_tree.update_parts(
-                self.accounts.as_leaves(),
-                length,
-                &candidates,
-                |part, leaves| {
-                    let read_account = |index| bytemuck::cast(*leaves.get_node(index));
-                    let delta =
-                        saved.find_changes(part, |index| leaves.prefetch_siblings(index), read_account);
-                    let mut changed = list_indexes(&delta);
-                    if let Some(&last_index) = changed.last()
-                        && part.last() == candidates.last()
-                        && self.fault.try_fire(LedgerFault::WrongMerkleNode)
-                    {
-                        changed.retain(|index| index / 4 != last_index / 4);
-                    }
-                    (changed, delta)
-                },
-            ))
+            let (table, saved) = (&self.accounts, &checkpoint.accounts);
+            let candidates = saved.list_candidates(table);
+            concatenate_deltas(self.account_tree.update_parts(table, &candidates, |part| {
+                let delta = saved.find_changes(table, part);
+                let mut changed = list_indexes(&delta);
+                if let Some(&last_index) = changed.last()
+                    && part.last() == candidates.last()
+                    && self.fault.try_fire(LedgerFault::WrongMerkleNode)
+                {
+                    changed.retain(|index| index / 4 != last_index / 4);
+                }
+                (changed, delta)
+            }))
         };
         let commit_book = |book: &mut &mut Book| {
             let is_new = book.id.to_index() >= checkpoint.market_count;
@@ -312,8 +295,8 @@ impl State {
         };
 
         let candidates = checkpoint.assets.list_candidates(&self.assets);
-        let assets = checkpoint.assets.find_changes(&candidates, |_| {}, |index| self.assets.read(index));
-        self.asset_tree.update_table(&mut self.assets, &list_indexes(&assets));
+        let assets = checkpoint.assets.find_changes(&self.assets, &candidates);
+        self.asset_tree.update_table(&self.assets, &list_indexes(&assets));
         let (holds, hold_undo) = self.holds.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
@@ -369,11 +352,11 @@ impl State {
         self.trade_sequences.get_mut().roll_back(&undo.trade_sequences);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
-        self.wallet_tree.update_tree(self.wallets.len(), &changed, |index| self.wallets.read(index));
+        self.wallet_tree.update_table(&self.wallets, &changed);
         let changed = accounts.restore_records(&mut self.accounts);
-        self.account_tree.update_table(&mut self.accounts, &changed);
+        self.account_tree.update_table(&self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
-        self.asset_tree.update_table(&mut self.assets, &changed);
+        self.asset_tree.update_table(&self.assets, &changed);
         for (id, book_undo) in &undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);
         }
@@ -400,14 +383,14 @@ fn concatenate_deltas<R: Copy>(parts: Vec<TableDelta<R>>) -> TableDelta<R> {
 }
 
 /// Checks the indexes that execution uses without an existence check.
-fn validate_references(tables: &StateTables) -> Result<(), InvalidState> {
+fn validate_references(tables: &StateTables, account_count: usize) -> Result<(), InvalidState> {
     let check_index = |field, actual: u32, length: usize| {
         if (actual as usize) < length { Ok(()) } else { Err(InvalidState { field, actual, length }) }
     };
-    check_index("treasury", tables.global.treasury.0, tables.accounts.len())?;
+    check_index("treasury", tables.global.treasury.0, account_count)?;
     for hold in tables.holds.iter().filter(|hold| hold.amount != 0) {
-        check_index("a hold's source account", hold.from.0, tables.accounts.len())?;
-        check_index("a hold's destination account", hold.to.0, tables.accounts.len())?;
+        check_index("a hold's source account", hold.from.0, account_count)?;
+        check_index("a hold's destination account", hold.to.0, account_count)?;
     }
     for market in &tables.markets {
         for order in market.orders.iter().filter(|order| order.quantity != 0) {

@@ -1,44 +1,37 @@
 //! A dense table of fixed-size records.
 
-use std::marker::PhantomData;
-
-use bytemuck::Pod;
-use mesa_types::Hash;
+use mesa_memory::{PackedRecords, Record, WideRecords};
+use mesa_types::merkle::ARITY;
 use mesa_types::state::TableDelta;
-use rayon::prelude::*;
 
 use crate::memory::{SharedBuffer, prefetch_for_write};
 
-const LOAD_CHUNK_RECORDS: usize = 1 << 16;
-
-/// Records that workers read and write concurrently. Memory past the length is zero.
-#[derive(Default)]
+/// Records that workers read and write concurrently. Those past the length are zero, up to a multiple of [`ARITY`].
 pub(crate) struct Table<R> {
+    /// The packed form of each record.
     buffer: SharedBuffer,
+    wide: WideRecords<R>,
     length: u32,
-    record_type: PhantomData<R>,
 }
 
-impl<R: Pod + Sync> Table<R> {
+impl<R: Record> Table<R> {
+    pub(crate) fn new(records: PackedRecords<R>) -> Self {
+        let length = records.get_length() as u32;
+        let mut table = Self { buffer: SharedBuffer::new(records.words), wide: records.wide, length };
+        table.reserve_records();
+        table
+    }
+
     pub(crate) fn from_records(records: &[R]) -> Self {
-        let mut buffer = SharedBuffer::default();
-        buffer.reserve_bytes(size_of_val(records));
-        records.par_chunks(LOAD_CHUNK_RECORDS).enumerate().for_each(|(chunk_index, chunk)| {
-            for (index, record) in (chunk_index * LOAD_CHUNK_RECORDS..).zip(chunk) {
-                buffer.write(index, record);
-            }
-        });
-        Self { buffer, length: records.len() as u32, record_type: PhantomData }
+        Self::new(PackedRecords::from_records(records))
+    }
+
+    fn reserve_records(&mut self) {
+        self.buffer.reserve_bytes((self.length as usize).next_multiple_of(ARITY) * size_of::<R::Packed>());
     }
 
     pub(crate) fn len(&self) -> u32 {
         self.length
-    }
-
-    /// Returns records of 32 bytes as Merkle leaves, with the padding and the truncated records.
-    pub(crate) fn as_leaves(&mut self) -> &mut [Hash] {
-        const { assert!(size_of::<R>() == size_of::<Hash>()) };
-        self.buffer.as_mut_slice()
     }
 
     /// Returns the record at `index` if it exists.
@@ -50,35 +43,40 @@ impl<R: Pod + Sync> Table<R> {
     /// Returns the record at `index`, which exists or was truncated.
     #[inline]
     pub(crate) fn read(&self, index: u32) -> R {
-        self.buffer.read(index as usize)
+        self.wide.decode_record(index, self.buffer.read(index as usize))
     }
 
     #[inline]
     pub(crate) fn write(&self, index: u32, record: &R) {
-        self.buffer.write(index as usize, record);
+        self.buffer
+            .write(index as usize, &self.wide.encode_record(index, record, self.buffer.read(index as usize)));
     }
 
     #[inline]
     pub(crate) fn prefetch_record(&self, index: u32) {
-        self.buffer.prefetch_element::<R>(index as usize);
+        self.buffer.prefetch_element::<R::Packed>(index as usize);
+    }
+
+    /// Starts loading the record at `index` and its siblings in the Merkle tree.
+    #[inline]
+    pub(crate) fn prefetch_siblings(&self, index: u32) {
+        self.buffer.prefetch_element::<[R::Packed; ARITY]>(index as usize / ARITY);
     }
 
     #[inline]
     pub(crate) fn prefetch_write(&self, index: u32) {
-        prefetch_for_write(self.buffer.get_address::<R>(index as usize), size_of::<R>());
-    }
-
-    /// Replaces the `u64` field at `byte_offset` of a record.
-    #[inline]
-    pub(crate) fn write_field(&self, index: u32, byte_offset: usize, value: u64) {
-        self.buffer.write_word::<R>(index as usize, byte_offset, value);
+        let address = self.buffer.get_address::<R::Packed>(index as usize);
+        prefetch_for_write(address, 1);
+        if !size_of::<R::Packed>().is_power_of_two() {
+            prefetch_for_write(address.wrapping_byte_add(size_of::<R::Packed>() - 1), 1);
+        }
     }
 
     /// Appends `record` and returns its index.
     pub(crate) fn push(&mut self, record: &R) -> u32 {
         let index = self.length;
         self.length += 1;
-        self.buffer.reserve_bytes(self.length as usize * size_of::<R>());
+        self.reserve_records();
         self.write(index, record);
         index
     }

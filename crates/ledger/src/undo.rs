@@ -1,6 +1,6 @@
 //! The prior values from which a block is rolled back.
 
-use bytemuck::Pod;
+use mesa_memory::Record;
 use mesa_types::state::TableDelta;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -22,7 +22,7 @@ pub(crate) struct Checkpoint<R> {
     priors: Vec<R>,
 }
 
-impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
+impl<R: Record> Checkpoint<R> {
     /// Copies the existing records among the sorted `indexes`, on the current rayon pool if `is_parallel`.
     pub(crate) fn new(table: &Table<R>, mut indexes: Vec<u32>, is_parallel: bool) -> Self {
         indexes.truncate(indexes.partition_point(|index| *index < table.len()));
@@ -72,18 +72,13 @@ impl<R: Pod + PartialEq + Send + Sync> Checkpoint<R> {
     }
 
     /// Returns the changed and the appended records among `part`, a slice of [`Self::list_candidates`].
-    pub(crate) fn find_changes(
-        &self,
-        part: &[u32],
-        prefetch_record: impl Fn(u32),
-        read_record: impl Fn(u32) -> R,
-    ) -> TableDelta<R> {
+    pub(crate) fn find_changes(&self, table: &Table<R>, part: &[u32]) -> TableDelta<R> {
         let priors = &self.priors[self.indexes.partition_point(|index| Some(index) < part.first())..];
         let mut changes = Vec::with_capacity(part.len());
-        part.iter().take(PREFETCH_DISTANCE).for_each(|index| prefetch_record(*index));
+        part.iter().take(PREFETCH_DISTANCE).for_each(|index| table.prefetch_siblings(*index));
         for (position, index) in part.iter().enumerate() {
-            part.get(position + PREFETCH_DISTANCE).inspect(|upcoming| prefetch_record(**upcoming));
-            let record = read_record(*index);
+            part.get(position + PREFETCH_DISTANCE).inspect(|upcoming| table.prefetch_siblings(**upcoming));
+            let record = table.read(*index);
             if priors.get(position).is_none_or(|prior| *prior != record) {
                 changes.push((*index, record));
             }

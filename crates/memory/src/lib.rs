@@ -1,14 +1,18 @@
-//! [`MappedVec`], the storage of every table that grows with the state (`journal/table-growth.md`).
+//! [`MappedVec`], the storage of every table that grows with the state (`journal/table-growth.md`), and the packed form of
+//! its records.
 #![allow(unsafe_code, reason = "mremap has no safe interface")]
 
+mod packed;
 mod prefault;
 mod region;
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::AtomicU64;
 
 use bytemuck::Zeroable;
 
+pub use crate::packed::{PackedRecords, PackedTables, Record, StateSource, WideRecords};
 use crate::region::{ALIGNMENT_BYTES, Region};
 
 /// A vector on huge pages whose growth takes microseconds at any length. It starts at a multiple of 128 bytes.
@@ -57,6 +61,14 @@ impl<T> MappedVec<T> {
                 drop(element);
             }
         }
+    }
+}
+
+impl MappedVec<u64> {
+    /// Converts the elements in place, so that threads can share them.
+    pub fn into_atomic(mut self) -> MappedVec<AtomicU64> {
+        let region = std::mem::replace(&mut self.region, Region::EMPTY);
+        MappedVec { region, length: std::mem::take(&mut self.length), element_type: PhantomData }
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{anyhow, ensure};
 use mesa_auditor::SnapshotError;
 use mesa_served_check::Mismatch;
 use mesa_storage::{
-    DataDirectory, DirectReader, GenesisSnapshot, Snapshot, SnapshotHeader, StorageError, StorageEvent,
+    DataDirectory, DirectReader, GenesisSnapshot, PackedSnapshot, SnapshotHeader, StorageError, StorageEvent,
     StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
@@ -27,11 +27,11 @@ pub fn load_newest_snapshot<T>(
     settings: &NodeSettings<'_>,
     directory: &DataDirectory,
     max_height: u64,
-    load: impl Fn(Snapshot, &Path) -> anyhow::Result<T>,
+    load: impl Fn(PackedSnapshot, &Path) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
     for stored in directory.list_snapshots()?.into_iter().filter(|stored| stored.header.height <= max_height)
     {
-        let damage = match Snapshot::read(&stored.path).map(|snapshot| load(snapshot, &stored.path)) {
+        let damage = match PackedSnapshot::read(&stored.path).map(|snapshot| load(snapshot, &stored.path)) {
             Ok(Ok(loaded)) => return Ok((loaded, Some(stored))),
             Ok(Err(error)) => match audit_snapshot_file(&stored.path, |_| ()) {
                 Err(damage) if damage.is_damage() => damage,
@@ -45,7 +45,7 @@ pub fn load_newest_snapshot<T>(
         directory.quarantine_snapshot(stored.header.height)?;
     }
     let path = settings.genesis_snapshot_file;
-    let snapshot = Snapshot::read(path)?;
+    let snapshot = PackedSnapshot::read(path)?;
     ensure!(
         snapshot.header == SnapshotHeader::from_genesis(settings.genesis),
         "{} does not belong to {}",

@@ -46,7 +46,7 @@ pub use mesa_types::block_time::BlockTimeRule;
 pub use records::*;
 pub use set_proofs::{read_set_proofs, write_set_proofs};
 pub use snapshot::download::DownloadFile;
-pub use snapshot::file::{Snapshot, SnapshotHeader};
+pub use snapshot::file::{PackedSnapshot, Snapshot, SnapshotHeader};
 pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;

@@ -22,8 +22,8 @@ use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::time_descents::TimeDescents;
 use crate::workers::{Shared, Task, wait_for_queue};
 use crate::{
-    ChainPosition, DataDirectory, HeightSet, LogReader, ReadLevel, Snapshot, SnapshotSidecar, StateView,
-    StorageHealth, StoreConfig, StoreHooks, StoredBlock,
+    ChainPosition, DataDirectory, HeightSet, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar,
+    StateView, StorageHealth, StoreConfig, StoreHooks, StoredBlock,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -54,11 +54,12 @@ impl ChainStore {
     pub fn open(
         directory: &DataDirectory,
         log: LogReader,
-        snapshot: Snapshot,
+        snapshot: impl Into<PackedSnapshot>,
         sidecar: Option<&SnapshotSidecar>,
         config: StoreConfig,
         hooks: StoreHooks,
     ) -> Result<Arc<Self>> {
+        let snapshot: PackedSnapshot = snapshot.into();
         let (first_height, write_rate) = (snapshot.header.height + 1, config.snapshot_bytes_per_second);
         let (store, BackgroundQueues { captures, history, maintenance_requests }) =
             Self::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
@@ -79,12 +80,12 @@ impl ChainStore {
     pub(crate) fn start_block_threads(
         directory: &DataDirectory,
         log: LogReader,
-        snapshot: Snapshot,
+        snapshot: impl Into<PackedSnapshot>,
         sidecar: Option<&SnapshotSidecar>,
         config: StoreConfig,
         hooks: StoreHooks,
     ) -> Result<(Self, BackgroundQueues)> {
-        let Snapshot { header, tables } = snapshot;
+        let PackedSnapshot { header, tables } = snapshot.into();
         directory.check_chain_id(&directory.get_snapshot_path(header.height), header.chain_id)?;
         let timestamp_ms =
             sidecar.and_then(|sidecar| sidecar.ancestors.last()).map_or(0, |last| last.header.timestamp_ms);
@@ -99,8 +100,8 @@ impl ChainStore {
         let (history, history_queue) = bounded(QUEUE_BLOCKS);
         let (capture_sender, captures) = bounded(1);
         let changes = ChangeIndexes {
-            wallets: ChangeIndex::new(tables.wallets.len(), header.height),
-            accounts: ChangeIndex::new(tables.accounts.len(), header.height),
+            wallets: ChangeIndex::new(tables.wallets.get_length(), header.height),
+            accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
         };
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
         stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mesa_guard::{BaseState, Guard, GuardConfig};
 use mesa_node::read_genesis;
 use mesa_replica::Event;
-use mesa_storage::Snapshot;
+use mesa_storage::PackedSnapshot;
 use mesa_types::GenesisValidators;
 
 use crate::Config;
@@ -21,7 +21,7 @@ impl Execution {
     /// Loads `snapshot` into the primary executor, and the file at `snapshot_path` into the auditor.
     pub fn start(
         config: &Config,
-        snapshot: &Snapshot,
+        snapshot: &PackedSnapshot,
         snapshot_path: &Path,
         inbox: Inbox,
     ) -> anyhow::Result<Self> {

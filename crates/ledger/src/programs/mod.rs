@@ -350,11 +350,8 @@ impl Context<'_> {
         if body.has_trade_nonce(self.rules_version) {
             self.state.trade_sequences.lock().update_sequence(wallet, |sequence| sequence.nonce += 1);
         } else {
-            self.state.wallets.write_field(
-                wallet.0,
-                std::mem::offset_of!(Wallet, nonce),
-                body.envelope.nonce + 1,
-            );
+            let wallets = &self.state.wallets;
+            wallets.write(wallet.0, &Wallet { nonce: body.envelope.nonce + 1, ..wallets.read(wallet.0) });
         }
     }
 

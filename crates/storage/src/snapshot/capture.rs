@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytemuck::Pod;
+use mesa_memory::Record;
 use mesa_types::Governance;
 use mesa_types::state::{Global, Market};
 
@@ -85,7 +85,7 @@ impl SnapshotCapture {
     }
 }
 
-fn copy_table<R: Pod>(table: &Table<R>, record_count: u32, writer: &mut PacedWriter<'_>) -> Result<()> {
+fn copy_table<R: Record>(table: &Table<R>, record_count: u32, writer: &mut PacedWriter<'_>) -> Result<()> {
     writer.append_bytes(&record_count.to_le_bytes())?;
     std::iter::from_fn(|| table.copy_next_chunk())
         .try_for_each(|chunk| writer.append_bytes(bytemuck::cast_slice(&chunk)))

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
+use mesa_memory::{PackedRecords, PackedTables, Record};
 use mesa_types::state::{
     Account, Asset, Global, Hold, Market, MarketTables, Order, Policy, Seat, StateTables, TradeSequence,
     Wallet,
@@ -22,9 +23,6 @@ pub(super) const EXTENDED_VERSION: u32 = 2;
 pub(super) const TRADE_SEQUENCE_VERSION: u32 = 3;
 const HEADER_BYTES: usize = 188;
 pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
-/// Page faults dominate the time to read a large table, so it is read in parts of at least this size in parallel.
-const MIN_PART_BYTES: usize = 32 << 20;
-const MAX_PART_COUNT: usize = 4;
 
 /// The block after which a snapshot was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,15 +105,46 @@ pub struct Snapshot {
     pub tables: StateTables,
 }
 
+/// The state after one block, in the form that a node keeps in memory.
+pub struct PackedSnapshot {
+    /// The block.
+    pub header: SnapshotHeader,
+    /// The state.
+    pub tables: PackedTables,
+}
+
+impl PackedSnapshot {
+    /// Like [`Snapshot::read`]. It packs the records as it reads them, on the global rayon pool.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut reader = SnapshotReader::open(path)?;
+        let (header, global) = (reader.read_header()?, reader.read_records::<Global>(1)?[0]);
+        let (wallets, accounts) = (reader.read_packed_table()?, reader.read_packed_table()?);
+        let others = StateTables { global, ..Snapshot::read_later_tables(reader, path)? };
+        Ok(Self { header, tables: PackedTables { wallets, accounts, others } })
+    }
+}
+
+impl From<Snapshot> for PackedSnapshot {
+    fn from(Snapshot { header, tables }: Snapshot) -> Self {
+        Self { header, tables: tables.into() }
+    }
+}
+
 impl Snapshot {
     /// Reads the file at `path`. The caller must recompute `state_hash` before it trusts the tables.
     pub fn read(path: &Path) -> Result<Self> {
         let mut reader = SnapshotReader::open(path)?;
-        let header = reader.read_header()?;
+        let (header, global) = (reader.read_header()?, reader.read_records::<Global>(1)?[0]);
+        let (wallets, accounts) = (reader.read_table()?, reader.read_table()?);
+        Ok(Self {
+            header,
+            tables: StateTables { global, wallets, accounts, ..Self::read_later_tables(reader, path)? },
+        })
+    }
+
+    /// Reads what follows the accounts.
+    fn read_later_tables(mut reader: SnapshotReader, path: &Path) -> Result<StateTables> {
         let mut tables = StateTables {
-            global: reader.read_records::<Global>(1)?[0],
-            wallets: reader.read_table()?,
-            accounts: reader.read_table()?,
             assets: reader.read_table()?,
             holds: reader.read_table()?,
             ..StateTables::default()
@@ -141,7 +170,7 @@ impl Snapshot {
             tables.trade_sequences = reader.read_table()?;
         }
         reader.check_end()?;
-        Ok(Self { header, tables })
+        Ok(tables)
     }
 
     /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
@@ -280,29 +309,29 @@ impl SnapshotReader {
         self.read_records(record_count as usize)
     }
 
-    fn read_records<R: Pod>(&mut self, record_count: usize) -> Result<Vec<R>> {
-        let (file, start) = (&self.file, self.offset);
-        let byte_count = record_count * size_of::<R>();
+    fn read_packed_table<R: Record>(&mut self) -> Result<PackedRecords<R>> {
+        let record_count = self.read_records::<u32>(1)?[0] as usize;
+        let start = self.advance_offset(record_count * size_of::<R>())?;
+        PackedRecords::load(record_count, |first_index, records| {
+            self.file
+                .read_into(bytemuck::cast_slice_mut(records), start + (first_index * size_of::<R>()) as u64)
+        })
+    }
+
+    /// Skips `byte_count` bytes, and returns their offset.
+    fn advance_offset(&mut self, byte_count: usize) -> Result<u64> {
         self.offset += byte_count as u64;
         if self.offset > self.length {
             let reason = format!("the file has {} bytes, expected at least {}", self.length, self.offset);
-            return Err(StorageError::from_corruption(&file.path, reason));
+            return Err(StorageError::from_corruption(&self.file.path, reason));
         }
+        Ok(self.offset - byte_count as u64)
+    }
+
+    fn read_records<R: Pod>(&mut self, record_count: usize) -> Result<Vec<R>> {
+        let start = self.advance_offset(record_count * size_of::<R>())?;
         let mut records: Vec<R> = bytemuck::zeroed_vec(record_count);
-        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut records);
-        if byte_count <= MIN_PART_BYTES {
-            file.read_into(bytes, start)?;
-            return Ok(records);
-        }
-        let part_bytes = byte_count.div_ceil(MAX_PART_COUNT).max(MIN_PART_BYTES);
-        std::thread::scope(|scope| {
-            let threads: Vec<_> = bytes
-                .chunks_mut(part_bytes)
-                .zip((start..).step_by(part_bytes))
-                .map(|(part, offset)| scope.spawn(move || file.read_into(part, offset)))
-                .collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a read does not panic"))
-        })?;
+        self.file.read_into(bytemuck::cast_slice_mut(&mut records), start)?;
         Ok(records)
     }
 }

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use mesa_types::state::TableDelta;
 
 const MIN_ELEMENT_COUNT: usize = 1 << 20;
+/// The unfinalized blocks change about 100,000 records, so few reads share an element with one of those.
+const MAX_ELEMENT_COUNT: usize = 1 << 23;
 
 /// Holds the low 16 bits of a height per record. Records share an element once the table outgrows the index.
 pub(crate) struct ChangeIndex {
@@ -16,7 +18,7 @@ pub(crate) struct ChangeIndex {
 impl ChangeIndex {
     /// Builds the index of a table that has `record_count` records after the block at `height`.
     pub fn new(record_count: usize, height: u64) -> Self {
-        let element_count = MIN_ELEMENT_COUNT.max(record_count + record_count / 4);
+        let element_count = (record_count + record_count / 4).clamp(MIN_ELEMENT_COUNT, MAX_ELEMENT_COUNT);
         Self {
             heights: (0..element_count).map(|_| AtomicU16::new(height as u16)).collect(),
             newest_height: height.into(),

@@ -29,7 +29,7 @@ impl<I: RecordIndex<Record: Debug>> IndexReader<'_, I> {
         key: impl Debug,
         has_key: impl FnOnce(&I::Record) -> bool,
     ) -> Result<I::Record> {
-        let record = get_record(&self.table.records, self.deltas.iter().copied(), index);
+        let record = get_record(self.table, self.deltas.iter().copied(), index);
         record.filter(has_key).ok_or_else(|| StorageError::Inconsistent {
             reason: format!(
                 "at height {}, the index lists record {index} under {key:?}, but it is {record:?}",
@@ -200,7 +200,7 @@ impl StateView<'_> {
         indexes.dedup();
         let deltas: Vec<_> = self.iter_deltas().filter_map(select_delta).collect();
         for index in indexes {
-            state.update_record(index, get_record(&table.records, deltas.iter().copied(), index));
+            state.update_record(index, get_record(table, deltas.iter().copied(), index));
         }
         state.height = height;
         IndexReader { state, table, deltas }

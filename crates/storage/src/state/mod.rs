@@ -12,9 +12,8 @@ pub(crate) mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_types::state::{
-    Account, Asset, Global, Hold, Market, Order, Policy, Seat, StateTables, TradeSequence, Wallet,
-};
+use mesa_memory::PackedTables;
+use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, TradeSequence, Wallet};
 use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -39,8 +38,8 @@ impl Book {
             seat_index: TableIndex::new(height, &seats),
             order_index: TableIndex::new(height, &orders),
             client_order_index: TableIndex::new(height, &orders),
-            seats: Table::new(seats),
-            orders: Table::new(orders),
+            seats: Table::new(&seats),
+            orders: Table::new(&orders),
         })
     }
 }
@@ -66,22 +65,22 @@ pub(crate) struct BaseState {
 }
 
 impl BaseState {
-    pub fn new(height: u64, tables: StateTables) -> Self {
-        let markets = SharedVector::new(tables.markets.iter().map(|tables| tables.market).collect());
+    pub fn new(height: u64, PackedTables { wallets, accounts, others: tables }: PackedTables) -> Self {
+        let markets = SharedVector::new(&Vec::from_iter(tables.markets.iter().map(|tables| tables.market)));
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
         let sequence_wallets = tables.trade_sequences.iter().map(|sequence| sequence.wallet);
         Self {
             height: height.into(),
             global: tables.global.into(),
             governance: tables.governance.into(),
-            policies: Table::new(tables.policies),
+            policies: Table::new(&tables.policies),
             trade_sequence_indexes: RwLock::new(sequence_wallets.zip(0..).collect()),
-            trade_sequences: Table::new(tables.trade_sequences),
-            wallets: Table::new(tables.wallets),
-            accounts: Table::new(tables.accounts),
-            assets: Table::new(tables.assets),
+            trade_sequences: Table::new(&tables.trade_sequences),
+            wallets: Table::from_packed(wallets),
+            accounts: Table::from_packed(accounts),
+            assets: Table::new(&tables.assets),
             hold_index: TableIndex::new(height, &tables.holds),
-            holds: Table::new(tables.holds),
+            holds: Table::new(&tables.holds),
             markets,
             books: RwLock::new(books.collect()),
         }
@@ -119,7 +118,7 @@ impl BaseState {
             self.governance.write().clone_from(&delta.governance);
         }
         self.policies.apply_delta(&delta.policies);
-        for (index, sequence) in delta.trade_sequences.list_from(self.trade_sequences.records.get_length()) {
+        for (index, sequence) in delta.trade_sequences.list_from(self.trade_sequences.get_length()) {
             self.trade_sequence_indexes.write().insert(sequence.wallet, *index);
         }
         self.trade_sequences.apply_delta(&delta.trade_sequences);

@@ -16,7 +16,7 @@ const SEGMENT_COUNT: usize = 23;
 ///
 /// A record is not read or written atomically, so a reader must avoid the records that the writer is changing.
 pub(crate) struct SharedVector<R> {
-    initial_words: Vec<AtomicU64>,
+    initial_words: MappedVec<AtomicU64>,
     segments: [OnceLock<MappedVec<AtomicU64>>; SEGMENT_COUNT],
     length: AtomicUsize,
     record_type: PhantomData<R>,
@@ -25,12 +25,16 @@ pub(crate) struct SharedVector<R> {
 impl<R: Pod> SharedVector<R> {
     const RECORD_WORDS: usize = size_of::<R>() / 8;
 
-    /// Takes over the allocation of `records`.
-    pub fn new(records: Vec<R>) -> Self {
+    pub fn new(records: &[R]) -> Self {
+        Self::from_words(MappedVec::from_slice(bytemuck::cast_slice(records)))
+    }
+
+    /// Takes over the allocation of `words`.
+    pub fn from_words(words: MappedVec<u64>) -> Self {
         const { assert!(align_of::<R>() == 8) };
         Self {
-            length: records.len().into(),
-            initial_words: bytemuck::cast_vec::<R, u64>(records).into_iter().map(AtomicU64::new).collect(),
+            length: (words.len() / Self::RECORD_WORDS).into(),
+            initial_words: words.into_atomic(),
             segments: [const { OnceLock::new() }; _],
             record_type: PhantomData,
         }
@@ -90,9 +94,9 @@ mod tests {
 
     #[test]
     fn loading_and_growth_move_no_record() {
-        let records: Vec<[u64; 3]> = (0..1000).map(|value| [value; 3]).collect();
-        let loaded_address = records.as_ptr().addr();
-        let vector = SharedVector::new(records);
+        let words = MappedVec::from(Vec::from_iter((0..1000).flat_map(|value| [value; 3])));
+        let loaded_address = words.as_ptr().addr();
+        let vector = SharedVector::<[u64; 3]>::from_words(words);
         let get_address = |index| vector.get_words(index).as_ptr().addr();
         let mut addresses: Vec<_> = (0..1000).map(get_address).collect();
         assert_eq!(addresses[0], loaded_address);

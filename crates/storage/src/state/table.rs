@@ -1,6 +1,6 @@
 //! A table that can be copied as of an earlier block while it keeps changing.
 
-use bytemuck::Pod;
+use mesa_memory::{PackedRecords, Record, WideRecords};
 use mesa_types::state::TableDelta;
 use parking_lot::Mutex;
 
@@ -18,15 +18,30 @@ struct Capture<R> {
     saved_bitmap: Vec<u64>,
 }
 
-pub(crate) struct Table<R> {
-    pub records: SharedVector<R>,
+/// A record is not read or written atomically, so a reader must avoid the records that the writer is changing.
+pub(crate) struct Table<R: Record> {
+    packed: SharedVector<R::Packed>,
+    wide: WideRecords<R>,
     /// Only the thread that applies deltas and the thread that copies take this lock.
     capture: Mutex<Option<Capture<R>>>,
 }
 
-impl<R: Pod> Table<R> {
-    pub fn new(records: Vec<R>) -> Self {
-        Self { records: SharedVector::new(records), capture: Mutex::new(None) }
+impl<R: Record> Table<R> {
+    pub fn new(records: &[R]) -> Self {
+        Self::from_packed(PackedRecords::from_records(records))
+    }
+
+    pub fn from_packed(PackedRecords { words, wide }: PackedRecords<R>) -> Self {
+        Self { packed: SharedVector::from_words(words), wide, capture: Mutex::new(None) }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.packed.get_length()
+    }
+
+    #[inline]
+    pub fn get_record(&self, index: usize) -> Option<R> {
+        Some(self.wide.decode_record(index as u32, self.packed.get_record(index)?))
     }
 
     pub fn apply_delta(&self, delta: &TableDelta<R>) {
@@ -37,20 +52,21 @@ impl<R: Pod> Table<R> {
                 let (word, bit) = (&mut capture.saved_bitmap[index / 64], 1 << (index % 64));
                 if *word & bit == 0 {
                     *word |= bit;
-                    let original = self.records.get_record(index).map(|record| (index as u32, record));
+                    let original = self.get_record(index).map(|record| (index as u32, record));
                     capture.originals[index / CHUNK_RECORDS].extend(original);
                 }
             }
         }
         for (index, record) in &delta.0 {
-            self.records.set_record(*index as usize, record);
+            let previous = self.packed.get_record(*index as usize).unwrap_or(bytemuck::Zeroable::zeroed());
+            self.packed.set_record(*index as usize, &self.wide.encode_record(*index, record, previous));
         }
     }
 
     /// Fixes the content that `copy_next_chunk` returns, and returns its record count. The thread that applies deltas
     /// calls it.
     pub fn start_capture(&self) -> u32 {
-        let length = self.records.get_length();
+        let length = self.get_length();
         *self.capture.lock() = Some(Capture {
             length,
             next_chunk: 0,
@@ -68,7 +84,7 @@ impl<R: Pod> Table<R> {
         let start = capture.next_chunk * CHUNK_RECORDS;
         // A record that is being overwritten has a saved original, which replaces what is read here.
         let mut chunk: Vec<_> = (start..capture.length.min(start + CHUNK_RECORDS))
-            .map(|index| self.records.get_record(index).expect("a table never shrinks"))
+            .map(|index| self.get_record(index).expect("a table never shrinks"))
             .collect();
         for (index, record) in std::mem::take(&mut capture.originals[capture.next_chunk]) {
             chunk[index as usize - start] = record;
@@ -80,25 +96,28 @@ impl<R: Pod> Table<R> {
 
 #[cfg(test)]
 mod tests {
+    use mesa_types::state::Account;
+
     use super::*;
 
     #[test]
     fn capture_ignores_later_updates_and_appends() {
-        let original: Vec<u64> = (0..3 * CHUNK_RECORDS as u64 + 5).collect();
-        let table = Table::new(original.clone());
+        let build_account = |balance| Account { balance, held: balance % 2, ..Account::default() };
+        let original = Vec::from_iter((0..3 * CHUNK_RECORDS as u64 + 5).map(build_account));
+        let table = Table::new(&original);
         assert_eq!(table.start_capture() as usize, original.len());
         let mut copied = Vec::new();
         for value in 1_000_000.. {
-            let length = table.records.get_length() as u32;
+            let length = table.get_length() as u32;
             let indexes = (0..length).step_by(7).chain([length]);
-            table.apply_delta(&TableDelta(indexes.map(|index| (index, value)).collect()));
+            table.apply_delta(&TableDelta(indexes.map(|index| (index, build_account(value))).collect()));
             let Some(chunk) = table.copy_next_chunk() else { break };
             copied.extend(chunk);
         }
         assert_eq!(copied, original);
         assert_eq!(
-            (table.records.get_record(7), table.records.get_length()),
-            (Some(1_000_004), original.len() + 5)
+            (table.get_record(7), table.get_length()),
+            (Some(build_account(1_000_004)), original.len() + 5)
         );
     }
 }

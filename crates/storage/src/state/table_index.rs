@@ -3,7 +3,7 @@
 //! Makers rewrite the same order records in every block. Applying a block therefore only marks the changed records, and
 //! a reader pays once for each record that changed since the preceding read (`journal/table-growth.md`).
 
-use bytemuck::Pod;
+use mesa_memory::Record;
 use mesa_types::state::TableDelta;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -16,7 +16,7 @@ const MAX_MARKED_RECORDS: usize = 8192;
 
 /// A secondary index. Vacant records are passed to it too.
 pub(crate) trait RecordIndex: Default {
-    type Record: Pod + PartialEq;
+    type Record: Record;
 
     fn insert_record(&mut self, index: u32, record: &Self::Record);
     fn remove_record(&mut self, index: u32, record: &Self::Record);
@@ -81,8 +81,8 @@ impl<I: RecordIndex> LevelIndex<I> {
         let mut index = I::default();
         (0..).zip(records).for_each(|(position, record)| index.insert_record(position, record));
         Self {
-            state: IndexState { index, height, records: SharedVector::new(records.to_vec()) }.into(),
-            marked: MarkedRecords { indexes: Vec::new(), bitmap: SharedVector::new(Vec::new()) }.into(),
+            state: IndexState { index, height, records: SharedVector::new(records) }.into(),
+            marked: MarkedRecords { indexes: Vec::new(), bitmap: SharedVector::new(&[]) }.into(),
         }
     }
 }
@@ -110,7 +110,7 @@ impl<I: RecordIndex> TableIndex<I> {
                 drop(marked);
                 if state.height < height {
                     for index in indexes {
-                        state.update_record(index, table.records.get_record(index as usize));
+                        state.update_record(index, table.get_record(index as usize));
                     }
                     state.height = height;
                 }
@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_reader_is_left_a_bounded_number_of_records_to_update() {
-        let (table, index) = (Table::new(Vec::new()), TableIndex::<HoldIndex>::new(0, &[]));
+        let (table, index) = (Table::new(&[]), TableIndex::<HoldIndex>::new(0, &[]));
         let hold = Hold { to: AccountId(1), amount: 1, ..Hold::default() };
         for height in 1..=100 {
             let indexes = (height - 1) * 1000..height * 1000;

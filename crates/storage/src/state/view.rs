@@ -2,14 +2,14 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bytemuck::Pod;
+use mesa_memory::Record;
 use mesa_types::state::{
     Account, Asset, Global, Market, MarketDelta, Policy, TableDelta, TradeSequence, Wallet,
 };
 use mesa_types::{AccountId, AssetId, Governance, MarketId, SequenceId, StateDelta, WalletId};
 
 use super::pins::HeightPin;
-use super::shared_vector::SharedVector;
+use super::table::Table;
 use crate::chain::Chain;
 use crate::workers::Shared;
 use crate::{ChainPosition, ReadLevel};
@@ -71,23 +71,23 @@ impl<'a> StateView<'a> {
     /// Returns the policy of `wallet`, if it has one.
     pub fn get_policy(&self, wallet: &Wallet) -> Option<Policy> {
         let index = wallet.get_policy_index()?;
-        get_record(&self.shared.base.policies.records, self.iter_deltas().map(|delta| &delta.policies), index)
+        get_record(&self.shared.base.policies, self.iter_deltas().map(|delta| &delta.policies), index)
     }
 
     /// Returns the length of the wallet table.
     pub fn get_wallet_count(&self) -> usize {
-        count_records(&self.shared.base.wallets.records, self.iter_deltas().map(|delta| &delta.wallets))
+        count_records(&self.shared.base.wallets, self.iter_deltas().map(|delta| &delta.wallets))
     }
 
     /// Returns the length of the account table.
     pub fn get_account_count(&self) -> usize {
-        count_records(&self.shared.base.accounts.records, self.iter_deltas().map(|delta| &delta.accounts))
+        count_records(&self.shared.base.accounts, self.iter_deltas().map(|delta| &delta.accounts))
     }
 
     /// Returns a wallet.
     pub fn get_wallet(&self, id: WalletId) -> Option<Wallet> {
         let deltas = self.iter_deltas_from(self.shared.changes.wallets.get_last_change_bound(id.0));
-        get_record(&self.shared.base.wallets.records, deltas.map(|delta| &delta.wallets), id.0)
+        get_record(&self.shared.base.wallets, deltas.map(|delta| &delta.wallets), id.0)
     }
 
     /// Returns the trade sequence of `wallet`, or the one that would be opened.
@@ -109,7 +109,7 @@ impl<'a> StateView<'a> {
 
     fn get_trade_sequence_at(&self, index: u32) -> Option<TradeSequence> {
         let deltas = self.iter_deltas().map(|delta| &delta.trade_sequences);
-        get_record(&self.shared.base.trade_sequences.records, deltas, index)
+        get_record(&self.shared.base.trade_sequences, deltas, index)
     }
 
     /// Returns the next nonce of `sequence`, if its wallet exists.
@@ -121,7 +121,7 @@ impl<'a> StateView<'a> {
     /// Returns an account.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
         let deltas = self.iter_deltas_from(self.shared.changes.accounts.get_last_change_bound(id.0));
-        get_record(&self.shared.base.accounts.records, deltas.map(|delta| &delta.accounts), id.0)
+        get_record(&self.shared.base.accounts, deltas.map(|delta| &delta.accounts), id.0)
     }
 
     /// Returns the accounts of `wallet`, oldest first.
@@ -136,7 +136,7 @@ impl<'a> StateView<'a> {
 
     /// Returns an asset.
     pub fn get_asset(&self, id: AssetId) -> Option<Asset> {
-        get_record(&self.shared.base.assets.records, self.iter_deltas().map(|delta| &delta.assets), id.0)
+        get_record(&self.shared.base.assets, self.iter_deltas().map(|delta| &delta.assets), id.0)
     }
 
     /// Returns the assets by id.
@@ -174,18 +174,15 @@ pub(super) fn find_market_delta(delta: &StateDelta, id: MarketId) -> Option<&Mar
 }
 
 /// Returns the record at `index` of `base` under `deltas`, which are ordered newest first.
-pub(super) fn get_record<'a, R: Pod>(
-    base: &SharedVector<R>,
+pub(super) fn get_record<'a, R: Record>(
+    base: &Table<R>,
     mut deltas: impl Iterator<Item = &'a TableDelta<R>>,
     index: u32,
 ) -> Option<R> {
     deltas.find_map(|delta| delta.get(index)).copied().or_else(|| base.get_record(index as usize))
 }
 
-fn count_records<'a, R: Pod>(
-    base: &SharedVector<R>,
-    deltas: impl Iterator<Item = &'a TableDelta<R>>,
-) -> usize {
+fn count_records<'a, R: Record>(base: &Table<R>, deltas: impl Iterator<Item = &'a TableDelta<R>>) -> usize {
     let lengths = deltas.filter_map(|delta| delta.0.last()).map(|entry| entry.0 as usize + 1);
     lengths.fold(base.get_length(), usize::max)
 }

@@ -31,10 +31,16 @@ fn a_file_round_trips_and_every_other_length_is_an_error() {
 fn a_table_that_is_read_in_parallel_round_trips() {
     let (directory, mut snapshot) = (tempfile::tempdir().unwrap(), ChainModel::new(0, 0).build_snapshot(0));
     snapshot.tables.accounts =
-        (0..1_100_000).map(|balance| Account { balance, ..Account::default() }).collect();
+        (0..100_000).map(|balance| Account { balance, held: balance % 2, ..Account::default() }).collect();
     let path = directory.path().join("state.snapshot");
     snapshot.write(&path).unwrap();
-    assert!(Snapshot::read(&path) == Ok(snapshot));
+    let accounts = PackedSnapshot::read(&path).unwrap().tables.accounts;
+    let packed = (0..).zip(accounts.words.as_chunks().0);
+    assert!(
+        packed
+            .map(|(index, packed)| accounts.wide.decode_record(index, *packed))
+            .eq(snapshot.tables.accounts)
+    );
 }
 
 #[test]
