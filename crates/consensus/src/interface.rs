@@ -11,6 +11,7 @@ use mesa_types::{
 
 use crate::clock::ClockFault;
 use crate::message::{Message, Proposal};
+use crate::peer_status::PeerStatus;
 use crate::safety_state::{HaltReason, SafetyState};
 use crate::window::Window;
 
@@ -102,6 +103,8 @@ pub enum Output {
     Finalized(DecidedBlock),
     /// The window or the newest block changed.
     ViewChanged(LeaderView),
+    /// A validator's silence, health or site changed. The list is indexed by validator.
+    PeersChanged(Arc<[PeerStatus]>),
     /// Every read barrier up to `request` may read the state after the preceding [`Output::Finalized`].
     ReadReady { request: u64, timing: ReadTiming },
     /// Every unanswered read barrier up to `request` timed out.

@@ -21,6 +21,7 @@ mod interface;
 mod lockout;
 mod message;
 mod pacing;
+mod peer_status;
 mod protocol;
 mod rules;
 mod safety_state;
@@ -53,6 +54,7 @@ pub use message::{
     DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, RestartReply,
     SignedHistory,
 };
+pub use peer_status::{Delays, Heartbeat, PeerStatus};
 pub use protocol::{Protocol, TOWER_DEPTH};
 #[cfg(feature = "fault-injection")]
 pub use rules::SafetyRule;

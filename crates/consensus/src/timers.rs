@@ -23,10 +23,12 @@ pub enum Timer {
     InjectedDelay,
     /// Sends entry proofs that no broadcast carried (W1).
     Rebroadcast,
+    /// Measures our own delays and peers' silence, and sends heartbeats and pings (N1 to N3).
+    PeerStatus,
 }
 
 impl Timer {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Recovery,
         Self::Veto,
         Self::Window,
@@ -36,6 +38,7 @@ impl Timer {
         Self::Announcement,
         Self::InjectedDelay,
         Self::Rebroadcast,
+        Self::PeerStatus,
     ];
 }
 

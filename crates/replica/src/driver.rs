@@ -188,6 +188,7 @@ impl Replica {
                 self.evidence.set_current_slot(view.next_slot);
                 Effect::ViewChanged(view)
             }
+            Output::PeersChanged(statuses) => Effect::PeersChanged(statuses),
             Output::ReadReady { request, timing } => {
                 self.effects.push_back(Effect::RecordReadTiming(timing));
                 release_reads(request, self.finalized_height, published)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, ReadTiming};
+use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, PeerStatus, ReadTiming};
 use mesa_guard::GuardEvent;
 use mesa_types::{Block, BlockId, SetProof, ValidatorId};
 
@@ -36,6 +36,8 @@ pub enum Effect {
     BlockStored(Block),
     /// Tell the router and the mempool that the window or the newest block changed.
     ViewChanged(LeaderView),
+    /// A validator's silence, health or site changed. The list is indexed by validator.
+    PeersChanged(Arc<[PeerStatus]>),
     /// Append the batch to the log and fsync it. Answer with [`Input::Durable`] if it has a sequence.
     AppendLog(LogBatch),
     /// Have the guard run a block.

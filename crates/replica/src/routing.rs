@@ -186,7 +186,8 @@ impl Router {
         match self.topology {
             _ if messages.is_empty() => Route::Sequence(Vec::new()),
             Topology::Mesh => {
-                Route::Broadcast { channel: Channel::Consensus, frame: Message::encode_list(&messages) }
+                let build_route = |frame| Route::Broadcast { channel: Channel::Consensus, frame };
+                Route::Sequence(Message::encode_frames(messages).map(build_route).collect())
             }
             Topology::Overlay(_) => Route::Overlay(OverlayEvent::Broadcast(messages)),
         }
@@ -301,5 +302,11 @@ mod tests {
         send_outbound(Outbound::DeferredBroadcast(build_message(2)));
         let frames = send_outbound(Outbound::Broadcast(vec![build_message(3)]));
         assert_eq!(frames, [Message::encode_list(&[2, 3].map(build_message))]);
+
+        // Release ff3b092f cannot decode a heartbeat, so no other message shares its frame.
+        let heartbeat = Message::Heartbeat(Default::default());
+        send_outbound(Outbound::DeferredBroadcast(heartbeat.clone()));
+        let frames = send_outbound(Outbound::Broadcast(vec![build_message(4)]));
+        assert_eq!(frames, [build_message(4), heartbeat].map(|message| Message::encode_list(&[message])));
     }
 }

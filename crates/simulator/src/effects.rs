@@ -94,7 +94,7 @@ impl Simulation {
             Effect::SetAdopted(proof) => self.adopt_set(index, &proof)?,
             Effect::CompareSnapshots => self.start_replay_sample(index),
             Effect::VerifyConflict(evidence) => self.check_conflict(index, &evidence)?,
-            Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
+            Effect::PeersChanged(_) | Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
         }
         Ok(())
     }

@@ -90,6 +90,11 @@ impl Simulation {
         self.processes[process].running.as_ref().map(|running| running.replica.get_core().get_status())
     }
 
+    /// Returns what a running process knows about `peer`.
+    pub fn get_peer_status(&self, process: usize, peer: ValidatorId) -> Option<mesa_consensus::PeerStatus> {
+        Some(self.processes[process].running.as_ref()?.replica.get_core().get_peer_status(peer))
+    }
+
     /// Returns the overlay of a running process, if the scenario uses one.
     pub fn get_overlay(&self, process: usize) -> Option<&Overlay> {
         self.processes[process].running.as_ref()?.get_overlay()

@@ -79,6 +79,7 @@ impl Core {
             self.extend_confirmed_chain();
             self.halt_if_unsupported();
             self.run_step(Timer::Recovery, Self::advance_recovery);
+            self.run_step(Timer::PeerStatus, Self::advance_peer_status);
             self.advance_execution();
             self.sign_acks();
             self.sign_votes();

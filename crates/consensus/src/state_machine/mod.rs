@@ -13,6 +13,7 @@ mod halting;
 mod leader;
 mod misbehavior;
 mod output_queue;
+mod peer_status;
 mod peers;
 mod read_barrier;
 mod recovery;
@@ -74,6 +75,7 @@ pub struct Core {
     disputes: halting::Disputes,
     execution: execution::Execution,
     leader: leader::Leader,
+    monitor: peer_status::PeerMonitor,
     orphans: blocks::Orphans,
     outputs: output_queue::OutputQueue,
     pacing: Pacing,
@@ -124,6 +126,7 @@ impl Core {
             disputes: Default::default(),
             execution: execution::Execution::new(tree.get_base(), &state),
             leader: leader::Leader::new(&state),
+            monitor: Default::default(),
             orphans: Default::default(),
             outputs: Default::default(),
             peers: peers::Peers::new(&config),
@@ -311,6 +314,8 @@ impl Core {
             Message::RootReplies(replies) => self.handle_root_replies(from, &replies),
             Message::SetRequest { number } => self.serve_set_proof(from, number),
             Message::SetProof(proof) => self.handle_set_proof(from, &proof),
+            Message::Ping { nonce } => self.serve_ping(from, nonce),
+            Message::Heartbeat(_) | Message::Pong { .. } => {}
         }
     }
 

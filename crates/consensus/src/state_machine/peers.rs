@@ -142,6 +142,7 @@ impl Core {
 
     /// Applies a peer's message, if its budget admits it.
     pub(super) fn handle_peer_message(&mut self, from: ValidatorId, message: Message) {
+        self.monitor.record_message(from, &message, self.now);
         if matches!(message, Message::SetProof(_)) {
             return self.handle_message(from, message);
         }
