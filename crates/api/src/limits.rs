@@ -10,6 +10,8 @@ pub const MAX_BATCH_CALLS: usize = 100;
 pub const MAX_BATCH_TRANSACTIONS: usize = 2048;
 /// The maximum number of ids in one request, and of items in one page.
 pub const MAX_PAGE_ITEMS: usize = 1000;
+/// A page of `getPostings` takes no further receipt once it has this many rows.
+pub const MAX_PAGE_POSTINGS: usize = 20_000;
 /// `getRawBlocks` adds no block to a response that has reached this many bytes before base64.
 pub const RAW_BLOCKS_TARGET_BYTES: usize = 4 << 20;
 /// A response takes no further receipt once its receipts hold this many events.

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use crate::encoding::Base64;
 use crate::{
     AccountBalance, AccountInfo, AccountProofInfo, Amount, AssetInfo, BlockSummary, Book, Commitment,
-    GenesisInfo, HoldInfo, HoldState, MarketInfo, Page, RawBlock, ReceiptProofInfo, SeatInfo, Status,
-    SubmitResult, Topic, TransactionKey, TransactionRecord, TransactionStatus, WalletInfo,
+    GenesisInfo, HoldInfo, HoldState, MarketInfo, Page, Posting, RawBlock, ReceiptProofInfo, SeatInfo,
+    Status, SubmitResult, Topic, TransactionKey, TransactionRecord, TransactionStatus, WalletInfo,
 };
 
 /// The parameters of a method.
@@ -275,6 +275,24 @@ define_read_methods! {
         /// The page size. The default is 100 and the maximum 1,000.
         pub limit: Option<u32>,
     } -> Page<TransactionRecord>;
+
+    /// Returns the changes of balances above a height, oldest first. A page may be empty although another follows.
+    "getPostings": GetPostings {
+        /// The last height that the caller has read.
+        pub after_height: u64,
+        /// The chain that `afterHeight` belongs to. A successor chain requires it for a height above 0.
+        pub after_chain_id: Option<mesa_types::ChainId>,
+        /// The highest height to include.
+        pub max_height: Option<u64>,
+        /// Selects the wallets that have this guardian when the server reads the block.
+        pub guardian: Option<WalletId>,
+        /// Selects the accounts in this asset.
+        pub asset: Option<AssetId>,
+        /// The `nextCursor` of the previous page.
+        pub cursor: Option<String>,
+        /// The page ends with the receipt that reaches this many rows. The default and the maximum are 20,000.
+        pub limit: Option<u32>,
+    } -> Page<Posting>;
 
     /// Returns the transactions that carry a payment reference, newest first.
     "findTransactions": FindTransactions {

@@ -3,7 +3,9 @@
 use mesa_types::{AccountId, BlockId, MarketId, Side, Slot, TransactionId, WalletId};
 
 use crate::encoding::{Decimal, IdPrefix};
-use crate::{BlockSummary, Book, Context, MarketSeat, OrderUpdate, RpcError, TransactionRecord};
+use crate::{
+    BlockSummary, Book, Context, MarketSeat, OrderUpdate, Posting, PostingFilter, RpcError, TransactionRecord,
+};
 
 define_objects! {
     /// The streamed transactions that one confirmed block ended.
@@ -135,6 +137,8 @@ define_unions! {
         Fills { wallet: WalletId },
         /// A snapshot of the seats of `wallet`, unless the subscription resumes, and then every event of its orders.
         Orders { wallet: WalletId },
+        /// Every change of the selected balances.
+        Postings(PostingFilter),
     }
 
     /// The content of a notification.
@@ -156,6 +160,8 @@ define_unions! {
         OrdersSnapshot { seats: Vec<MarketSeat> },
         /// For `orders`: the events in execution order.
         Orders { events: Vec<OrderUpdate> },
+        /// For `postings`.
+        Postings { postings: Vec<Posting> },
     }
 }
 

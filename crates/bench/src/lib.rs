@@ -19,6 +19,7 @@ mod routing;
 mod run;
 mod schedule;
 mod sites;
+mod subscribers;
 mod trace;
 mod workload;
 
@@ -30,5 +31,6 @@ pub use operation::Operation;
 pub use report::{Report, merge_reports};
 pub use routing::Shard;
 pub use run::{Benchmark, CheckMode, Target, run_benchmark};
+pub use subscribers::{NotificationReport, SubscriptionSettings};
 pub use trace::{read_trace, write_json_lines};
 pub use workload::{Workload, WorkloadName};

@@ -37,6 +37,8 @@ pub struct Report {
     pub breakdown: Option<Breakdown>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heavy_client: Option<HeavyClientReport>,
+    #[serde(flatten)]
+    pub notifications: Option<crate::NotificationReport>,
     pub busiest_wallet: Option<WalletReport>,
     pub refusal_ms: Option<Percentiles>,
     pub worst_second_p99_ms: f64,
@@ -165,6 +167,7 @@ impl Report {
                 .then(|| measurements.emulation_lag.compute_percentiles()),
             breakdown: Breakdown::from_counters(&measurements.counters),
             heavy_client: None,
+            notifications: None,
             busiest_wallet: measurements.busiest_wallet.as_ref().map(|busiest| WalletReport {
                 wallet: busiest.wallet,
                 submitted: busiest.submitted,
@@ -246,6 +249,8 @@ pub fn merge_reports(reports: &[Report]) -> anyhow::Result<Report> {
     Ok(Report {
         check: checks.and_then(|checks| checks.into_iter().reduce(CheckReport::merge_reports)),
         heavy_client: reports.iter().find_map(|report| report.heavy_client),
+        notifications: (reports.iter().filter_map(|report| report.notifications))
+            .max_by(|left, right| left.notification_ms.p99.total_cmp(&right.notification_ms.p99)),
         violations: reports.iter().flat_map(|report| report.violations.clone()).collect(),
         ..Report::new(first.workload.clone(), measurements, None)
     })
@@ -290,6 +295,9 @@ impl fmt::Display for Report {
             write_row("mean at the origin, ms", &all.format_stages())?;
             write_row("  slowest 1%", &slowest.format_stages())?;
             write_row("  their causes", &slowest.format_causes())?;
+        }
+        if let Some(notifications) = self.notifications {
+            write_row("notification ms", &notifications.notification_ms.to_string())?;
         }
         if let Some(client) = self.heavy_client {
             let HeavyClientReport {

@@ -24,6 +24,7 @@ use crate::report::FaultReport;
 use crate::routing::{Purpose, select_index};
 use crate::schedule::{Schedule, SigningContext};
 use crate::sites::SiteNetwork;
+use crate::subscribers::Subscribers;
 use crate::{HeavyClient, Operation, Report, Shard, write_json_lines};
 
 /// The senders connect this long before the first transaction is due.
@@ -92,6 +93,8 @@ pub struct Benchmark {
     pub settings: LoadSettings,
     /// Runs beside the workload, against the first validator.
     pub heavy_client: Option<HeavyClient>,
+    /// The subscriptions beside the workload.
+    pub subscriptions: crate::SubscriptionSettings,
     /// When the history is checked.
     pub check_mode: CheckMode,
     /// Receives the history.
@@ -109,6 +112,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         start_time,
         settings,
         heavy_client,
+        subscriptions,
         check_mode,
         history_path,
     } = benchmark;
@@ -146,6 +150,9 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         run_step("Preparing the heavy client", || client.prepare_load(&addresses[0], layout))
     };
     let heavy_client = heavy_client.map(prepare_client).transpose()?;
+    let subscribe = || Subscribers::start(subscriptions, &addresses[..home_count], genesis.chain_id, layout);
+    let subscribers =
+        (subscriptions.subscription_count > 0).then(|| run_step("Subscribing", subscribe)).transpose()?;
     let timeouts = settings.get_timeouts(genesis.genesis.slot_duration_ms);
     let load_context = Arc::new(LoadContext {
         settings,
@@ -160,6 +167,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         finalized_slot: 0.into(),
     });
     let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
+    let timing = (load_context.start_time, settings.warmup_seconds);
     let finish_heavy_client = heavy_client.map(|client| client.start_load(time_range));
     let result = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
         run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, &mut running)
@@ -178,6 +186,9 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     }
     let mut report = Report::new(description, measurements, shard);
     (report.faults, report.heavy_client) = (faults, heavy_client);
+    let timeout = Duration::from_micros(timeouts.transaction_us);
+    report.notifications =
+        subscribers.map(|subscribers| subscribers.finish(&record.senders, timing, timeout, &mut violations));
     let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));
     if let Some(path) = &history_path {
         let header = HistoryHeader { history_version: HISTORY_VERSION, chain_id: genesis.chain_id, layout };

@@ -85,6 +85,8 @@ enum Command {
     History(commands::history::Arguments),
     /// Export a reconciled account statement as CSV.
     Statement(commands::statement::Arguments),
+    /// Export the postings of many wallets, once or continuously.
+    Export(commands::export::Arguments),
     /// Look up transactions by id or payment reference.
     Transaction(commands::transaction::Arguments),
     /// Drive interrupted transactions to a proven end: applied, or never.
@@ -133,6 +135,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Payout(arguments) => commands::payout::run_command(arguments, output),
         Command::History(arguments) => commands::history::run_command(arguments, output),
         Command::Statement(arguments) => commands::statement::run_command(arguments, output),
+        Command::Export(arguments) => commands::export::run_command(arguments, output),
         Command::Transaction(arguments) => commands::transaction::run_command(arguments, output),
         Command::Resolve(arguments) => commands::resolve::run_command(arguments, output),
         Command::Wallet(arguments) => commands::wallet::run_command(arguments, output),

@@ -14,7 +14,7 @@ pub enum OutputFormat {
 }
 
 /// JSON requires escapes only for some of the characters that a terminal interprets.
-fn escape_json(json: &str) -> String {
+pub fn escape_json(json: &str) -> String {
     let mut escaped = String::with_capacity(json.len());
     for character in json.chars() {
         match is_terminal_control(character) {

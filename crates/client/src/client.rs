@@ -18,6 +18,7 @@ use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
 use crate::predecessor::OldArchives;
+use crate::subscription::sockets::SocketPool;
 use crate::validator_sets::KnownSets;
 use crate::{ClientError, Connection};
 
@@ -91,6 +92,7 @@ struct Shared {
     sets: KnownSets,
     old_archives: OldArchives,
     endpoints: Endpoints,
+    subscription_sockets: SocketPool,
     /// The latest confirmed slot that was read, and when.
     slot_reading: Mutex<Option<(Instant, Slot)>>,
     /// Held during a read of the slot. It keeps the latest failure, with its time, for the callers that waited.
@@ -130,10 +132,23 @@ impl Client {
         let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
         // The others may lack the trusted set.
         endpoints.close_other_connections(index);
-        let (slot_reading, slot_read_lock, old_archives) = Default::default();
-        let shared =
-            Shared { options, genesis, chain, sets, old_archives, endpoints, slot_reading, slot_read_lock };
+        let (slot_reading, slot_read_lock, old_archives, subscription_sockets) = Default::default();
+        let shared = Shared {
+            options,
+            genesis,
+            chain,
+            sets,
+            old_archives,
+            endpoints,
+            subscription_sockets,
+            slot_reading,
+            slot_read_lock,
+        };
         Ok(Self(Arc::new(shared)))
+    }
+
+    pub(crate) fn get_subscription_sockets(&self) -> &SocketPool {
+        &self.0.subscription_sockets
     }
 
     pub(crate) fn get_chain(&self) -> SelectedChain {

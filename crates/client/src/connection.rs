@@ -78,6 +78,16 @@ pub(crate) struct ReadParams<'a, M> {
     pub options: ReadOptions,
 }
 
+/// Refuses a `request` for which the server would close the connection, which other calls share.
+pub(crate) fn check_request_length(method: &str, request: &str) -> Result<(), ClientError> {
+    if request.len() > MAX_REQUEST_BYTES {
+        let message =
+            format!("the {method} request has {} bytes, expected at most {MAX_REQUEST_BYTES}", request.len());
+        return Err(ClientError::InvalidInput(message));
+    }
+    Ok(())
+}
+
 /// Decodes a JSON-RPC response.
 pub(crate) fn decode_response<T: DeserializeOwned>(text: &str) -> Result<Response<T>, ClientError> {
     decode_result(text)
@@ -226,14 +236,7 @@ impl Connection {
     ) -> Result<Utf8Bytes, ClientError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let request = Request::encode(id, method, params);
-        // The server would close the connection, which other calls share.
-        if request.len() > MAX_REQUEST_BYTES {
-            let message = format!(
-                "the {method} request has {} bytes, expected at most {MAX_REQUEST_BYTES}",
-                request.len()
-            );
-            return Err(ClientError::InvalidInput(message));
-        }
+        check_request_length(method, &request)?;
         let (sender, response) = oneshot::channel();
         self.calls.lock().as_mut().map_err(|error| error.clone())?.insert(id, sender);
         let _guard = CallGuard(&self.calls, id);
@@ -252,7 +255,7 @@ impl Connection {
 }
 
 /// Writes requests until the socket fails or every clone is dropped, and returns the cause.
-async fn write_requests(mut writer: SocketWriter, mut queue: mpsc::Receiver<String>) -> String {
+pub(crate) async fn write_requests(mut writer: SocketWriter, mut queue: mpsc::Receiver<String>) -> String {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, QUEUED_REQUEST_LIMIT).await > 0 {
         let mut messages = futures_util::stream::iter(batch.drain(..).map(|text| Ok(Message::text(text))));

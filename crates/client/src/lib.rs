@@ -58,5 +58,6 @@ pub use socket::connect_websocket;
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;
+pub use subscription::postings::{PostingBatch, PostingFeed};
 pub use validator_change::{build_approval, check_change};
 pub use wallet::{Resolution, Revocation, Wallet, add_salt};

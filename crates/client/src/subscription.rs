@@ -1,25 +1,23 @@
 //! A subscription that resumes on another validator without gaps or repeats.
 
+pub(crate) mod postings;
+pub(crate) mod sockets;
+
 use std::sync::Arc;
 
-use futures_util::SinkExt;
-use mesa_api::methods::{GetGenesis, Subscribe};
-use mesa_api::{
-    Commitment, Context, Method, Notification, Response, ServerMessage, Topic, requires_cursor_chain,
-};
+use mesa_api::methods::Subscribe;
+use mesa_api::{Commitment, Context, Notification, Topic, requires_cursor_chain};
 use mesa_types::ChainId;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
-use tokio_tungstenite::tungstenite::Message;
+use tokio::time::{Instant, timeout, timeout_at};
 
+use self::sockets::Channel;
 use crate::checks::{check_notification, require, require_equal};
-use crate::connection::{Request, decode_response};
 use crate::failover::{RETRY_DELAY, compute_deadline};
-use crate::socket::{SocketReader, SocketWriter, open_socket};
 use crate::{Client, ClientError, Cursor};
 
-/// The notifications of one topic, in block order. It has its own socket.
+/// The notifications of one topic, in block order. Up to 64 subscriptions of a client share one socket.
 pub struct Subscription {
     chain_id: ChainId,
     cursor: Option<u64>,
@@ -37,24 +35,7 @@ struct NotificationReceiver {
     /// The validator that sent the last notification.
     endpoint_index: usize,
     /// One entry per validator. Several are open only while that one is unresponsive, and all are at the cursor.
-    sockets: Vec<Mutex<Option<OpenSocket>>>,
-}
-
-struct OpenSocket {
-    writer: SocketWriter,
-    reader: SocketReader,
-}
-
-impl OpenSocket {
-    async fn call_method<M: Method>(
-        &mut self,
-        address: &str,
-        method: &M,
-    ) -> Result<Response<M::Output>, ClientError> {
-        let sent = self.writer.send(Message::text(Request::encode(0, M::NAME, method))).await;
-        sent.map_err(|error| ClientError::from_transport(address, error))?;
-        decode_response(&self.reader.read_text().await?)
-    }
+    sockets: Vec<Mutex<Option<Channel>>>,
 }
 
 impl Client {
@@ -183,28 +164,29 @@ impl NotificationReceiver {
         let mut entry = self.sockets[index].lock().await;
         // The shared connection carries the probes.
         let result = endpoints.call_endpoint(index, self.client.get_chain(), |_| async {
-            let socket = match &mut *entry {
-                Some(socket) => socket,
-                entry => entry.insert(self.subscribe_at(index).await?.0),
-            };
             // The server reports its cursor periodically, so silence means that it has stalled.
             let silence_timeout =
                 self.client.get_options().compute_call_timeout(genesis.genesis.slot_duration_ms);
-            let text = timeout(silence_timeout, socket.reader.read_text()).await.map_err(|_| {
-                let cause = format!("no notification within {silence_timeout:?}");
-                ClientError::from_transport(endpoints.get_address(index), cause)
-            })??;
-            self.decode_notification(&text)
+            loop {
+                let channel = match &mut *entry {
+                    Some(channel) => channel,
+                    entry => entry.insert(self.subscribe_at(index).await?.0),
+                };
+                let notification =
+                    timeout(silence_timeout, channel.read_notification()).await.map_err(|_| {
+                        let cause = format!("no notification within {silence_timeout:?}");
+                        ClientError::from_transport(endpoints.get_address(index), cause)
+                    })??;
+                match notification {
+                    Some(notification) => return self.accept_notification(notification),
+                    None => *entry = None,
+                }
+            }
         });
-        result.await.inspect_err(|_| *entry = None)
+        result.await.inspect_err(|error| entry.take().iter().for_each(|channel| channel.report_error(error)))
     }
 
-    fn decode_notification(&self, text: &str) -> Result<Notification, ClientError> {
-        let notification = match serde_json::from_str(text)? {
-            ServerMessage::Subscription(notification) => *notification,
-            ServerMessage::Termination(termination) => return Err(termination.error.into()),
-            _ => return Err(ClientError::InvalidResponse("a subscription received a stream message".into())),
-        };
+    fn accept_notification(&self, notification: Notification) -> Result<Notification, ClientError> {
         let Self { topic, commitment, cursor, .. } = self;
         match cursor {
             Some(cursor) => require_equal("previousHeight", notification.previous_height, *cursor)?,
@@ -216,25 +198,23 @@ impl NotificationReceiver {
         Ok(notification)
     }
 
-    /// Returns a subscribed socket and the validator's latest block.
-    async fn subscribe_at(&self, index: usize) -> Result<(OpenSocket, Context), ClientError> {
-        let address = self.client.get_endpoints().get_address(index);
-        let subscribe = async {
-            let (writer, reader) = open_socket(address).await?;
-            let mut socket = OpenSocket { writer, reader };
-            let info = socket.call_method(address, &GetGenesis {}).await?.value;
-            self.client.get_chain().check_node(address, &info)?;
-            let request = Subscribe {
-                subscription: 0,
-                topic: self.topic.clone(),
-                commitment: self.commitment,
-                after_height: self.cursor,
-                after_chain_id: requires_cursor_chain(&info.genesis).then_some(info.chain_id),
-            };
-            let start = socket.call_method(address, &request).await?.context;
-            Ok((socket, start))
+    /// Returns a subscribed channel and the validator's latest block.
+    async fn subscribe_at(&self, index: usize) -> Result<(Channel, Context), ClientError> {
+        let (address, info) = (self.client.get_endpoints().get_address(index), self.client.get_genesis());
+        let deadline = compute_deadline(self.client.get_options().request_timeout);
+        let convert_timeout = |error| ClientError::from_transport(address, error);
+        let open_channel =
+            self.client.get_subscription_sockets().open_channel(address, self.client.get_chain());
+        let mut channel = timeout_at(deadline, open_channel).await.map_err(convert_timeout)??;
+        let request = Subscribe {
+            subscription: 0,
+            topic: self.topic.clone(),
+            commitment: self.commitment,
+            after_height: self.cursor,
+            after_chain_id: requires_cursor_chain(&info.genesis).then_some(info.chain_id),
         };
-        let result = timeout(self.client.get_options().request_timeout, subscribe).await;
-        result.map_err(|error| ClientError::from_transport(address, error))?
+        let start = timeout_at(deadline, channel.start_subscription(request)).await.map_err(convert_timeout);
+        let start = start.flatten().inspect_err(|error| channel.report_error(error))?;
+        Ok((channel, start))
     }
 }

@@ -113,7 +113,7 @@ impl AdmissionQueue {
         let discard_jobs = |is_selected: &dyn Fn(&ClientConnection) -> bool| {
             drop(self.queue.take_client_jobs(|other| other.is_closed.load(Relaxed) && is_selected(other)));
         };
-        // Each turn visits every flow.
+        // Discarding visits every flow.
         let has_excess_flows =
             || self.queue.count_flows() > MAX_FLOWS_PER_CONNECTION * client.table.max_connections;
         if !client.has_fair_share(Resource::SubmissionBytes) || has_excess_flows() {

@@ -1,15 +1,15 @@
 //! The state that all connections share, and the waits that reads have in common.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use mesa_api::{Commitment, Context, ErrorCode, RpcError};
-use mesa_served_check::{Reference, VerifiedReceipts};
+use mesa_served_check::Reference;
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::admission::AdmissionQueue;
@@ -18,6 +18,8 @@ use crate::client::{ClientConnection, Resource};
 use crate::client_table::ClientTable;
 use crate::freshness::StallDetector;
 use crate::read_pool::ReadPool;
+use crate::records::ReceiptCache;
+use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
 use crate::{AnswerObserver, Node, RpcConfig};
@@ -36,13 +38,15 @@ pub(crate) struct Backend {
     pub node: Arc<dyn Node>,
     pub tracker: Tracker,
     pub admission_queue: AdmissionQueue,
-    pub block_cache: BlockCache,
+    pub block_cache: Arc<BlockCache>,
+    pub dispatcher: Dispatcher,
     pub block_clock: BlockClock,
     pub stall_detector: StallDetector,
     /// Checks each outcome and balance before it is sent.
     pub reference: Arc<Reference>,
-    /// The old blocks whose receipts were hashed last, with their heights.
-    pub verified_blocks: Mutex<VecDeque<(u64, Arc<VerifiedReceipts>)>>,
+    /// The old blocks and the groups of receipts that were hashed last.
+    pub verified_blocks: ReceiptCache,
+    pub verified_groups: ReceiptCache,
     /// The methods and topics of which a sampled answer was wrong.
     pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,

@@ -17,6 +17,7 @@ use crate::admission::INITIAL_SLICE_SIZE;
 use crate::backend::{RETRY_AFTER_MS, RpcResult};
 use crate::client_table::ClientTable;
 use crate::fair_queue::{QUEUE_COUNT, ServiceTimes};
+use crate::large_messages::SOURCE_TURN_LIMIT;
 
 /// The responses that one connection builds in slices at once. More would fill its share with bytes that it cannot read.
 const PARTIAL_RESPONSE_LIMIT: usize = 4;
@@ -71,6 +72,9 @@ pub(crate) struct Source {
     usage: Usage,
     pub service_times: [ServiceTimes; QUEUE_COUNT],
     pub proof_permits: Semaphore,
+    pub runtime_turns: Semaphore,
+    /// The sum of the connections' `message_bytes`.
+    pub message_bytes: AtomicUsize,
 }
 
 impl Source {
@@ -80,6 +84,8 @@ impl Source {
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
+            runtime_turns: Semaphore::new(SOURCE_TURN_LIMIT),
+            message_bytes: 0.into(),
         })
     }
 }

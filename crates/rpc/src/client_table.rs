@@ -99,7 +99,11 @@ impl ClientTable {
     fn find_or_create_source(&self, address: IpAddr) -> Arc<Source> {
         let (address, mut sources) = (get_source_address(address), self.sources.lock());
         sources.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
-            sources.retain(|_, source| source.strong_count() > 0);
+            if sources.len() == sources.capacity() {
+                sources.retain(|_, source| source.strong_count() > 0);
+                let live_count = sources.len();
+                sources.reserve(live_count);
+            }
             let source = Source::new(Some(address));
             sources.insert(address, Arc::downgrade(&source));
             source

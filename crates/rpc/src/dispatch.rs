@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use mesa_api::methods::*;
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError};
+use mesa_api::{Commitment, ErrorCode, Response, RpcError};
 
 use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
@@ -18,6 +18,7 @@ use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
 use crate::submission::SubmissionCall;
+use crate::subscription::check_cursor;
 use crate::{lookups, proofs, signed_height, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
@@ -69,30 +70,41 @@ async fn handle_call(
     call.id.map(|_| result.unwrap_or_else(|error| responder.encode_error(error)))
 }
 
-/// Prepares `call` if it is a valid request for an inline read that needs a read barrier.
-pub(crate) fn prepare_finalized_read(
+/// A read that needs no task of its own.
+pub(crate) enum SmallRead {
+    Answered(Bytes),
+    AwaitsBarrier(ReadResponder),
+}
+
+/// Starts `call` if it is a valid request for a small read that waits for nothing but a read barrier.
+pub(crate) fn start_small_read(
+    backend: &Backend,
     client: &Arc<ClientConnection>,
     call: &Call<'_>,
-) -> Option<ReadResponder> {
-    fn prepare_read<M: StateRead + ReadSemantics>(
+) -> Option<SmallRead> {
+    fn start_read<M: StateRead + ReadSemantics>(
+        backend: &Backend,
         client: &Arc<ClientConnection>,
         call: &Call<'_>,
-    ) -> Option<ReadResponder> {
+    ) -> Option<SmallRead> {
         let params = Some(call.get_params()).filter(|params| params.len() <= MAX_INLINE_PARAMS_BYTES)?;
         let (method, options) = parse_read_params::<M>(params).ok()?;
-        (options == ReadOptions::FINALIZED && call.id.is_some()).then(|| {
-            let responder = Responder::new(client, call.id);
-            Box::new(move |backend: &Backend, barrier: RpcResult<()>| {
-                let barrier = backend.check_chain_end(&method, options).and(barrier);
-                let read = || barrier.and_then(|()| read_state(backend, method, Commitment::Finalized));
-                responder.encode_read::<M>(backend, None, read)
-            }) as ReadResponder
-        })
+        let responder = Responder::new(client, Some(call.id?));
+        let is_readable = backend.is_readable(method.is_immutable(), options);
+        let respond = move |backend: &Backend, barrier: RpcResult<()>| {
+            let barrier = backend.check_chain_end(&method, options).and(barrier);
+            let read = || barrier.and_then(|()| read_state(backend, method, options.commitment));
+            responder.encode_read::<M>(backend, None, read)
+        };
+        match is_readable {
+            true => Some(SmallRead::Answered(respond(backend, Ok(())))),
+            false => options.min_context_slot.is_none().then(|| SmallRead::AwaitsBarrier(Box::new(respond))),
+        }
     }
     // Only methods with small parameters and results, so that a batch neither holds the task nor fills the send queue.
     match &*call.method {
-        GetSlot::NAME => prepare_read::<GetSlot>(client, call),
-        GetBalance::NAME => prepare_read::<GetBalance>(client, call),
+        GetSlot::NAME => start_read::<GetSlot>(backend, client, call),
+        GetBalance::NAME => start_read::<GetBalance>(backend, client, call),
         _ => None,
     }
 }
@@ -137,7 +149,14 @@ impl Route<'_> {
     }
 
     async fn read_on_thread<M: ReadSemantics>(&self, read: ReadHandler<M>) -> RpcResult<Bytes> {
-        let (method, commitment) = self.prepare_read::<M>().await?;
+        self.run_prepared_read(self.prepare_read::<M>().await?, read).await
+    }
+
+    async fn run_prepared_read<M: ReadSemantics>(
+        &self,
+        (method, commitment): (M, Commitment),
+        read: ReadHandler<M>,
+    ) -> RpcResult<Bytes> {
         let responder = self.responder.clone();
         let answer = move |backend: &Backend| {
             Ok(responder
@@ -276,6 +295,11 @@ impl Route<'_> {
             GetTransaction::NAME => self.read_on_thread::<GetTransaction>(read_history).await,
             GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,
             GetHistory::NAME => self.read_on_thread::<GetHistory>(read_history).await,
+            GetPostings::NAME => {
+                let (method, commitment) = self.prepare_read::<GetPostings>().await?;
+                check_cursor(backend, method.after_height, method.after_chain_id).await?;
+                self.run_prepared_read((method, commitment), read_history).await
+            }
             FindTransactions::NAME => Box::pin(self.find_transactions()).await,
             GetBlock::NAME => self.read_on_thread::<GetBlock>(read_history).await,
             FindHeight::NAME => self.read_on_thread::<FindHeight>(read_history).await,

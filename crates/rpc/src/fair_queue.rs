@@ -3,14 +3,14 @@
 //! Every address and connection has a virtual time, which its jobs' costs advance, and the lowest one is served next.
 //! One that has used less than its share starts a little below the busy ones, so a light client passes their backlog.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use smallvec::SmallVec;
+use rustc_hash::FxHashMap;
 
 use crate::client::ClientConnection;
 
@@ -40,11 +40,38 @@ struct Flow<T> {
     client: Arc<ClientConnection>,
     jobs: VecDeque<T>,
     turn_count: usize,
-    resume_time: Option<Instant>,
+    is_paused: bool,
+    /// Its key in `ready_flows`, if it is there.
+    ready_key: Option<ReadyKey>,
+}
+
+/// The address of a client's or a source's allocation, which its flows keep alive.
+type Identity = usize;
+/// A virtual time, and a sequence number that serves equal times in FIFO order.
+type ReadyKey = (u64, u64);
+
+fn get_identity<T>(value: &Arc<T>) -> Identity {
+    Arc::as_ptr(value).addr()
+}
+
+/// The flows of one address.
+#[derive(Default)]
+struct SourceFlows {
+    flow_count: usize,
+    /// The flows that may start a turn.
+    ready_flows: BTreeMap<ReadyKey, Identity>,
+    /// Its key in `ready_sources`, if it is there.
+    ready_key: Option<ReadyKey>,
 }
 
 struct State<T> {
-    flows: Vec<Flow<T>>,
+    flows: FxHashMap<Identity, Flow<T>>,
+    sources: FxHashMap<Identity, SourceFlows>,
+    /// The sources that have a ready flow.
+    ready_sources: BTreeMap<ReadyKey, Identity>,
+    /// The paused flows, by the time at which they resume.
+    resume_times: BTreeSet<(Instant, Identity)>,
+    sequence_number: u64,
     source_mean: u64,
     is_closed: bool,
 }
@@ -66,40 +93,82 @@ fn advance_times(time: &AtomicU64, mean: u64, member_count: usize, cost: u64) ->
     next_mean
 }
 
-impl<T> State<T> {
-    fn find_flow(&mut self, client: &Arc<ClientConnection>) -> Option<&mut Flow<T>> {
-        self.flows.iter_mut().find(|flow| Arc::ptr_eq(&flow.client, client))
-    }
-
-    fn remove_idle_flows(&mut self) {
-        self.flows.retain(|flow| !flow.jobs.is_empty() || flow.turn_count > 0 || flow.resume_time.is_some());
+/// Moves `identity` from `key` to `next_key` in `order`, unless their virtual times are equal.
+fn update_order(
+    order: &mut BTreeMap<ReadyKey, Identity>,
+    identity: Identity,
+    key: &mut Option<ReadyKey>,
+    next_key: Option<ReadyKey>,
+) {
+    if key.map(|key| key.0) != next_key.map(|key| key.0) {
+        std::mem::replace(key, next_key).and_then(|key| order.remove(&key));
+        order.extend(next_key.zip(Some(identity)));
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn new(id: QueueId, max_turns: usize) -> Self {
-        let state = Mutex::new(State { flows: Vec::new(), source_mean: 0, is_closed: false });
-        Self { index: id as usize, max_turns, state, has_jobs: Condvar::new() }
+        let (flows, sources, ready_sources, resume_times) = Default::default();
+        let state = State {
+            flows,
+            sources,
+            ready_sources,
+            resume_times,
+            sequence_number: 0,
+            source_mean: 0,
+            is_closed: false,
+        };
+        Self { index: id as usize, max_turns, state: state.into(), has_jobs: Condvar::new() }
+    }
+
+    /// Applies `change` to a flow, and then reorders it and its source, or removes it if it is idle.
+    fn change_flow<R>(
+        &self,
+        state: &mut State<T>,
+        identity: Identity,
+        change: impl FnOnce(&mut Flow<T>) -> R,
+    ) -> Option<R> {
+        let flow = state.flows.get_mut(&identity)?;
+        let output = change(flow);
+        state.sequence_number += 1;
+        let build_key = |time: &AtomicU64| (time.load(Relaxed), state.sequence_number);
+        let source_identity = get_identity(flow.client.get_source());
+        let source = state.sources.get_mut(&source_identity).expect("a source lasts while it has a flow");
+        let is_ready = !flow.jobs.is_empty() && flow.turn_count < self.max_turns && !flow.is_paused;
+        let flow_key = is_ready.then(|| build_key(&flow.client.virtual_times[self.index]));
+        update_order(&mut source.ready_flows, identity, &mut flow.ready_key, flow_key);
+        let source_time = &flow.client.get_source().service_times[self.index].own;
+        let source_key = (!source.ready_flows.is_empty()).then(|| build_key(source_time));
+        update_order(&mut state.ready_sources, source_identity, &mut source.ready_key, source_key);
+        if flow.jobs.is_empty() && flow.turn_count == 0 && !flow.is_paused {
+            state.flows.remove(&identity);
+            source.flow_count -= 1;
+            if source.flow_count == 0 {
+                state.sources.remove(&source_identity);
+            }
+        }
+        Some(output)
     }
 
     pub fn push_job(&self, client: &Arc<ClientConnection>, job: T) {
-        let mut state = self.state.lock();
-        match state.find_flow(client) {
-            Some(flow) => flow.jobs.push_back(job),
-            None => {
-                let source = &client.get_source().service_times[self.index];
-                source.own.fetch_max(state.source_mean.saturating_sub(MAX_LAG_US), Relaxed);
-                let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_LAG_US);
-                client.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
-                state.flows.push(Flow {
-                    client: client.clone(),
-                    jobs: [job].into(),
-                    turn_count: 0,
-                    resume_time: None,
-                });
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        state.flows.entry(get_identity(client)).or_insert_with(|| {
+            let source = &client.get_source().service_times[self.index];
+            source.own.fetch_max(state.source_mean.saturating_sub(MAX_LAG_US), Relaxed);
+            let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_LAG_US);
+            client.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
+            state.sources.entry(get_identity(client.get_source())).or_default().flow_count += 1;
+            Flow {
+                client: client.clone(),
+                jobs: VecDeque::new(),
+                turn_count: 0,
+                is_paused: false,
+                ready_key: None,
             }
-        }
-        drop(state);
+        });
+        self.change_flow(state, get_identity(client), |flow| flow.jobs.push_back(job));
+        drop(guard);
         self.has_jobs.notify_one();
     }
 
@@ -110,8 +179,8 @@ impl<T> FairQueue<T> {
             if let Some(turn) = self.start_turn(&mut state) {
                 return Some(turn);
             }
-            match state.flows.iter().filter_map(|flow| flow.resume_time).min() {
-                Some(deadline) => drop(self.has_jobs.wait_until(&mut state, deadline)),
+            match state.resume_times.first() {
+                Some(&(deadline, _)) => drop(self.has_jobs.wait_until(&mut state, deadline)),
                 None => self.has_jobs.wait(&mut state),
             }
         }
@@ -124,24 +193,22 @@ impl<T> FairQueue<T> {
     }
 
     fn start_turn(&self, state: &mut State<T>) -> Option<(Arc<ClientConnection>, T)> {
-        for flow in &mut state.flows {
-            flow.resume_time.take_if(|time| *time <= Instant::now());
+        while let Some(&(time, identity)) = state.resume_times.first()
+            && time <= Instant::now()
+        {
+            state.resume_times.pop_first();
+            self.change_flow(state, identity, |flow| flow.is_paused = false);
         }
-        state.remove_idle_flows();
-        let is_ready = |flow: &&mut Flow<T>| {
-            !flow.jobs.is_empty() && flow.turn_count < self.max_turns && flow.resume_time.is_none()
-        };
-        let flow = state.flows.iter_mut().filter(is_ready).min_by_key(|Flow { client, .. }| {
-            [&client.get_source().service_times[self.index].own, &client.virtual_times[self.index]]
-                .map(|time| time.load(Relaxed))
-        })?;
-        flow.turn_count += 1;
-        Some((flow.client.clone(), flow.jobs.pop_front()?))
+        let source = &state.sources[state.ready_sources.first_key_value()?.1];
+        self.change_flow(state, *source.ready_flows.first_key_value()?.1, |flow| {
+            flow.turn_count += 1;
+            Some((flow.client.clone(), flow.jobs.pop_front()?))
+        })?
     }
 
     /// Takes the next job of `client`, which has its turn.
     pub fn pop_job(&self, client: &Arc<ClientConnection>) -> Option<T> {
-        self.state.lock().find_flow(client)?.jobs.pop_front()
+        self.change_flow(&mut self.state.lock(), get_identity(client), |flow| flow.jobs.pop_front())?
     }
 
     /// Returns the number of clients that have queued or running jobs, or have just had some.
@@ -151,20 +218,19 @@ impl<T> FairQueue<T> {
 
     /// Removes the first queued job of `client` that `is_selected` accepts. The caller drops it, outside the lock.
     pub fn take_job(&self, client: &Arc<ClientConnection>, is_selected: impl Fn(&T) -> bool) -> Option<T> {
-        let mut state = self.state.lock();
-        let jobs = &mut state.find_flow(client)?.jobs;
-        let job = jobs.remove(jobs.iter().position(is_selected)?);
-        state.remove_idle_flows();
-        job
+        self.change_flow(&mut self.state.lock(), get_identity(client), |Flow { jobs, .. }| {
+            jobs.remove(jobs.iter().position(is_selected)?)
+        })?
     }
 
     /// Removes the queued jobs of the clients that `is_selected` accepts. The caller drops them, outside the lock.
     pub fn take_client_jobs(&self, is_selected: impl Fn(&ClientConnection) -> bool) -> Vec<T> {
         let mut state = self.state.lock();
-        let flows = state.flows.iter_mut().filter(|flow| is_selected(&flow.client));
-        let jobs = flows.flat_map(|flow| flow.jobs.drain(..)).collect();
-        state.remove_idle_flows();
-        jobs
+        let flows = state.flows.iter().filter(|(_, flow)| is_selected(&flow.client));
+        let identities = Vec::from_iter(flows.map(|(identity, _)| *identity));
+        let take_jobs =
+            |identity| self.change_flow(&mut state, identity, |flow| std::mem::take(&mut flow.jobs));
+        identities.into_iter().filter_map(take_jobs).flatten().collect()
     }
 
     /// Charges `client` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.
@@ -178,27 +244,24 @@ impl<T> FairQueue<T> {
         let mut guard = self.state.lock();
         let state = &mut *guard;
         let source = &client.get_source().service_times[self.index];
-        let sibling_count = state
-            .flows
-            .iter()
-            .filter(|flow| Arc::ptr_eq(flow.client.get_source(), client.get_source()))
-            .count();
-        let mut sources: SmallVec<[_; 16]> =
-            state.flows.iter().map(|flow| Arc::as_ptr(flow.client.get_source())).collect();
-        sources.sort_unstable();
-        sources.dedup();
+        let sibling_count = state.sources[&get_identity(client.get_source())].flow_count;
         let connection_mean = source.connection_mean.load(Relaxed);
         let next_mean =
             advance_times(&client.virtual_times[self.index], connection_mean, sibling_count, cost_us);
         source.connection_mean.store(next_mean, Relaxed);
-        state.source_mean = advance_times(&source.own, state.source_mean, sources.len(), cost_us);
+        state.source_mean = advance_times(&source.own, state.source_mean, state.sources.len(), cost_us);
 
-        let flow = state.find_flow(client).expect("a flow lasts while it has a turn");
-        flow.turn_count -= 1;
-        flow.resume_time = (!pause.is_zero()).then(|| Instant::now() + pause);
-        unfinished_job.into_iter().for_each(|job| flow.jobs.push_front(job));
+        let is_paused = !pause.is_zero();
+        state.resume_times.extend(is_paused.then(|| (Instant::now() + pause, get_identity(client))));
+        self.change_flow(state, get_identity(client), |flow| {
+            flow.turn_count -= 1;
+            flow.is_paused |= is_paused;
+            unfinished_job.into_iter().for_each(|job| flow.jobs.push_front(job));
+        });
         // The caller looks for the next turn itself, so only further work needs another thread.
-        let has_further_work = state.flows.iter().filter(|flow| !flow.jobs.is_empty()).count() > 1;
+        let ready_counts =
+            state.ready_sources.values().take(2).map(|source| state.sources[source].ready_flows.len());
+        let has_further_work = ready_counts.sum::<usize>() + state.resume_times.len() > 1;
         drop(guard);
         if has_further_work {
             self.has_jobs.notify_one();
@@ -265,7 +328,7 @@ mod tests {
         let (queue, [old]) = (FairQueue::new(QueueId::Reads, 1), register_clients([1]));
         (0..1000).for_each(|_| queue.push_job(&old.0, (0, 1000)));
         let served_count = (0..1000).filter(|_| {
-            if queue.state.lock().flows.iter().filter(|flow| !flow.jobs.is_empty()).count() == 1 {
+            if queue.state.lock().flows.values().filter(|flow| !flow.jobs.is_empty()).count() == 1 {
                 queue.push_job(&old.0.table.register_client([10, 0, 0, 1].into()).0, (1, 1000));
             }
             run_job(&queue).0 == 0

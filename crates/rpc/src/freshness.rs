@@ -125,6 +125,16 @@ impl ReadSemantics for GetHistory {
     }
 }
 
+impl ReadSemantics for GetPostings {
+    fn is_absent(page: &Self::Output) -> bool {
+        page.items.is_empty()
+    }
+
+    fn get_max_height(&self) -> Option<u64> {
+        self.max_height
+    }
+}
+
 impl ReadSemantics for FindTransactions {
     fn is_absent(page: &Self::Output) -> bool {
         page.items.is_empty()
@@ -254,19 +264,26 @@ impl Backend {
         Ok(result.unwrap_or(Err(Unavailable::QuorumUnavailable)).map_err(find_cause)?)
     }
 
-    /// Waits until the store may answer a read with `options`. `is_immutable` is [`ReadSemantics::is_immutable`].
+    /// Whether the store may answer a read with `options` at once. `is_immutable` is [`ReadSemantics::is_immutable`].
+    pub fn is_readable(&self, is_immutable: bool, options: ReadOptions) -> bool {
+        match options.min_context_slot {
+            Some(min_slot) => self.get_context(options.commitment).slot >= min_slot,
+            None => {
+                options.commitment == Commitment::Confirmed
+                    && self
+                        .get_staleness()
+                        .is_none_or(|stale| is_immutable && stale.cause != StaleCause::Behind)
+            }
+        }
+    }
+
+    /// Waits until the store may answer a read with the arguments of [`Self::is_readable`].
     pub async fn wait_until_readable(&self, is_immutable: bool, options: ReadOptions) -> RpcResult<()> {
-        let ReadOptions { commitment, min_context_slot } = options;
-        let Some(min_slot) = min_context_slot else {
-            let needs_barrier = commitment == Commitment::Finalized
-                || self
-                    .get_staleness()
-                    .is_some_and(|stale| !is_immutable || stale.cause == StaleCause::Behind);
-            return if needs_barrier { self.wait_for_barrier().await } else { Ok(()) };
-        };
-        if self.get_context(commitment).slot >= min_slot {
+        if self.is_readable(is_immutable, options) {
             return Ok(());
         }
+        let ReadOptions { commitment, min_context_slot } = options;
+        let Some(min_slot) = min_context_slot else { return self.wait_for_barrier().await };
         let wait = self.wait_for_tip(commitment, |tip| tip.slot >= min_slot);
         tokio::time::timeout(self.config.read_timeout, wait).await.map(drop).map_err(|_| {
             let (subject, slot) = (format!("the {commitment} slot"), self.get_context(commitment).slot);

@@ -2,8 +2,8 @@
 //!
 //! Reading, parsing, copying and writing a message cost time in proportion to its length, and the runtime's threads
 //! serve tasks in FIFO order. So while a connection has a large message, each poll of its tasks is a job of a
-//! low-priority pool, whose time is divided fairly. Its requests in progress count as one message.
-//! Sockets and timers stay registered with the runtime.
+//! low-priority pool, whose time is divided fairly. Its requests in progress count as one message, and so do those of
+//! the busy connections of one address. Sockets and timers stay registered with the runtime.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -21,6 +21,10 @@ use crate::read_pool::ReadPool;
 
 /// A longer message is large. One of this length costs about as much as moving a poll to another thread.
 const MAX_SMALL_MESSAGE_BYTES: usize = 32 << 10;
+/// A connection with at most this many bytes in progress, such as a few payments, ignores the others of its address.
+const MAX_LIGHT_CONNECTION_BYTES: usize = 2 << 10;
+/// The connections of one address that may be in the runtime's queue with new requests.
+pub(crate) const SOURCE_TURN_LIMIT: usize = 8;
 
 thread_local! {
     /// Whether this is a runtime thread within a poll by [`run_connection_task`].
@@ -37,6 +41,7 @@ impl LargeMessage {
     /// Counts a request of any length, because concurrent requests cost as much as one of their total length.
     pub fn register_part(client: &Arc<ClientConnection>, byte_count: usize) -> Self {
         client.message_bytes.fetch_add(byte_count, Relaxed);
+        client.get_source().message_bytes.fetch_add(byte_count, Relaxed);
         Self { client: client.clone(), byte_count }
     }
 
@@ -56,11 +61,24 @@ impl LargeMessage {
 impl Drop for LargeMessage {
     fn drop(&mut self) {
         self.client.message_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.client.get_source().message_bytes.fetch_sub(self.byte_count, Relaxed);
     }
 }
 
 pub(crate) fn has_large_message(client: &ClientConnection) -> bool {
-    client.message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
+    client.message_bytes.load(Relaxed) > MAX_LIGHT_CONNECTION_BYTES
+        && client.get_source().message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
+}
+
+/// Admits the connections of one address to the runtime's queue a few at a time. However many of them have requests,
+/// another address then waits behind only those few.
+pub(crate) async fn wait_for_runtime_turn(client: &ClientConnection) {
+    let source = client.get_source();
+    // A connection holds one or two references.
+    if Arc::strong_count(source) > 2 * SOURCE_TURN_LIMIT && !has_large_message(client) {
+        let _permit = source.runtime_turns.acquire().await;
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Ends the current poll if it runs on the runtime although `client` has a large message.

@@ -24,7 +24,7 @@ use crate::RpcConfig;
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
-use crate::large_messages::{LargeMessage, run_connection_task};
+use crate::large_messages::{LargeMessage, run_connection_task, wait_for_runtime_turn};
 use crate::origin::check_origin;
 use crate::responder::{Reply, Responder};
 use crate::session::run_session;
@@ -152,6 +152,7 @@ async fn answer_post(
     body: Body,
 ) -> Response {
     let client = &registration.0;
+    wait_for_runtime_turn(client).await;
     let read_body = async {
         let length = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         check_limit("the request length", length.unwrap_or(0), MAX_REQUEST_BYTES)?;

@@ -1,6 +1,6 @@
 //! Builds the records of executed transactions, and refuses those that contradict their own lookup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,16 +8,37 @@ use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
 use mesa_api::{Commitment, TransactionRecord};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
-use mesa_storage::{BlockSummary, ReadLevel};
+use mesa_storage::{BlockSummary, ReadLevel, ReceiptGroup, ReceiptLocation};
 use mesa_types::{
     BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, SequenceId, Slot, Transaction, WalletId,
 };
+use parking_lot::RwLock;
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
 use crate::history::PAGE_HASHED_RECEIPT_TARGET;
 
 /// Each takes 8 bytes per receipt.
-const MAX_VERIFIED_BLOCKS: usize = 64;
+const MAX_CACHE_ENTRIES: usize = 64;
+
+/// The receipts that were verified last, newest first.
+#[derive(Default)]
+pub(crate) struct ReceiptCache(RwLock<VecDeque<Arc<VerifiedReceipts>>>);
+
+impl ReceiptCache {
+    fn find_receipts(
+        &self,
+        ReceiptLocation { height, index }: ReceiptLocation,
+    ) -> Option<Arc<VerifiedReceipts>> {
+        self.0.read().iter().find(|verified| verified.contains_receipt(height, index)).cloned()
+    }
+
+    fn insert_receipts(&self, verified: VerifiedReceipts) -> Arc<VerifiedReceipts> {
+        let (verified, mut entries) = (Arc::new(verified), self.0.write());
+        entries.push_front(verified.clone());
+        entries.truncate(MAX_CACHE_ENTRIES);
+        verified
+    }
+}
 
 /// Requires that the auditor's code hashes the `receipts` of the block with `header` to `result_hash`.
 pub(crate) fn verify_receipts(
@@ -128,56 +149,74 @@ impl Backend {
         Ok(self.locate_block(slot, height, commitment)?.build_record(record.index, &record.entry, receipt))
     }
 
-    /// Checks that the history's `record` consumed the nonce of `submission`. Also returns the size in receipts of a
-    /// block that had to be hashed for this, or 0.
+    /// Checks that the history's `record` consumed the nonce of `submission`. Also returns the number of receipts
+    /// that had to be hashed for this, or 0.
     pub fn audit_record(
         &self,
         submission: Submission,
         record: &mesa_storage::TransactionRecord,
     ) -> RpcResult<(AuditedStatus, usize)> {
-        self.run_receipt_check(record.block.height, |verified| {
+        self.run_receipt_check(record.get_location(), |verified| {
             let audit = self.reference.audit_execution(submission, build_execution(record), verified)?;
             Ok((audit, verified.map_or(0, VerifiedReceipts::count_receipts)))
         })
     }
 
-    /// Runs `check` of receipts at `height`, with the verified ones if the reference no longer retains that block.
+    /// Runs `check` of the receipt at `location`, with verified ones if the reference no longer retains its block.
     pub fn run_receipt_check<T>(
         &self,
-        height: u64,
+        location: ReceiptLocation,
         check: impl Fn(Option<&VerifiedReceipts>) -> RpcResult<T>,
     ) -> RpcResult<T> {
         retry_outdated(|| {
-            let is_needed = self.reference.needs_verified_receipts(height);
-            check(is_needed.then(|| self.load_verified_receipts(height)).transpose()?.as_deref())
+            let load_receipts = || match self
+                .verified_blocks
+                .find_receipts(location)
+                .or_else(|| self.load_verified_group(location))
+            {
+                Some(verified) => Ok(verified),
+                None => self.load_verified_block(location.height),
+            };
+            let is_needed = self.reference.needs_verified_receipts(location.height);
+            check(is_needed.then(load_receipts).transpose()?.as_deref())
         })
     }
 
-    /// Hashes the stored receipts of the block at `height`. This may read the disk.
-    fn load_verified_receipts(&self, height: u64) -> RpcResult<Arc<VerifiedReceipts>> {
-        if let Some((_, verified)) = self.verified_blocks.lock().iter().find(|entry| entry.0 == height) {
-            return Ok(verified.clone());
-        }
+    /// Hashes the stored group of the receipt at `location`, if its block has valid Merkle nodes. This may read the disk.
+    fn load_verified_group(&self, location: ReceiptLocation) -> Option<Arc<VerifiedReceipts>> {
+        self.verified_groups.find_receipts(location).or_else(|| {
+            let ReceiptGroup { summary, receipts, nodes } = self.store.read_receipt_group(location)?;
+            let (header, receipts) =
+                (summary.header.encode(), Vec::from_iter(receipts.iter().map(Vec::as_slice)));
+            let verified = self.reference.verify_receipt_group(
+                &header,
+                &summary.result,
+                location.index,
+                &receipts,
+                nodes,
+            )?;
+            Some(self.verified_groups.insert_receipts(verified))
+        })
+    }
+
+    /// Hashes all stored receipts of the block at `height`. This may read the disk.
+    fn load_verified_block(&self, height: u64) -> RpcResult<Arc<VerifiedReceipts>> {
         let stored = self.store.read_receipts(height).map_err(|error| self.convert_storage_error(error))?;
         let (BlockSummary { header, result }, receipts) = stored.ok_or_else(|| {
             self.report_contradiction(format!("the block of a record at height {height} is not stored"))
         })?;
-        let verified =
-            Arc::new(verify_receipts(&self.reference, &header, &result, &receipts, result.compute_hash())?);
-        let mut blocks = self.verified_blocks.lock();
-        blocks.push_front((height, verified.clone()));
-        blocks.truncate(MAX_VERIFIED_BLOCKS);
-        Ok(verified)
+        let verified = verify_receipts(&self.reference, &header, &result, &receipts, result.compute_hash())?;
+        Ok(self.verified_blocks.insert_receipts(verified))
     }
 
-    /// Converts `record` and compares it with the auditor's receipt. Also returns the size in receipts of a block that
+    /// Converts `record` and compares it with the auditor's receipt. Also returns the number of receipts that
     /// had to be hashed for this, or 0.
     pub fn build_checked_record(
         &self,
         record: &mesa_storage::TransactionRecord,
     ) -> RpcResult<(TransactionRecord, usize)> {
         let served = self.convert_record(record)?;
-        let hashed_count = self.run_receipt_check(served.height, |verified| {
+        let hashed_count = self.run_receipt_check(record.get_location(), |verified| {
             self.reference.check_record(&served, build_execution(record), verified)?;
             Ok(verified.map_or(0, VerifiedReceipts::count_receipts))
         })?;

@@ -24,6 +24,7 @@ use crate::fair_queue::QueueId;
 use crate::freshness::StallDetector;
 use crate::listener::{accept_connections, build_routes};
 use crate::read_pool::ReadPool;
+use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
 use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics};
@@ -51,6 +52,7 @@ impl RpcServer {
         reference: Arc<Reference>,
         tip: Option<BlockHeader>,
     ) -> Self {
+        let block_cache = Arc::new(BlockCache::new());
         let backend = Arc::new(Backend {
             rules_version: tip.map_or(FIRST_RULES_VERSION, |tip| tip.rules_version).into(),
             chain_id: genesis.compute_chain_id(),
@@ -63,11 +65,13 @@ impl RpcServer {
                 config.read_threads.div_ceil(2),
             ),
             clients: ClientTable::new(&config),
-            block_cache: BlockCache::new(),
+            dispatcher: Dispatcher::start(store.clone(), block_cache.clone()),
+            block_cache,
             block_clock: BlockClock::new(&genesis),
             stall_detector: StallDetector::new(config.stall_timeout),
             reference,
             verified_blocks: Default::default(),
+            verified_groups: Default::default(),
             withdrawn_methods: Default::default(),
             answer_observer: Default::default(),
             contradiction_count: Default::default(),
@@ -157,6 +161,7 @@ impl RpcServer {
         self.backend.block_clock.record_header(block.block.get_header());
         self.backend.tracker.handle_confirmed(&self.backend, &block);
         self.backend.confirmed_tip.send_replace(self.backend.store.get_position(ReadLevel::Confirmed));
+        self.backend.dispatcher.notify_block();
     }
 
     /// Returns, for each receipt subtree of `block`, whether [`Self::notify_early_receipts`] would report from it.
@@ -181,6 +186,7 @@ impl RpcServer {
         let tip = self.backend.store.get_position(ReadLevel::Finalized);
         if self.backend.finalized_tip.send_replace(tip) != tip {
             self.backend.tracker.handle_finalized(Watermark { slot: tip.slot, height: tip.height });
+            self.backend.dispatcher.notify_block();
         }
     }
 }

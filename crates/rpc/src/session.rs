@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::poll_immediate;
 use futures_util::{FutureExt, Sink, Stream, StreamExt};
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::{StreamTransactions, Subscribe, Unsubscribe};
@@ -16,9 +17,11 @@ use tokio_tungstenite::tungstenite::{Error as SocketError, Message as Frame};
 
 use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
-use crate::dispatch::{handle_message, prepare_finalized_read};
+use crate::dispatch::{SmallRead, handle_message, start_small_read};
 use crate::finalized_reads::FinalizedReads;
-use crate::large_messages::{LargeMessage, has_large_message, leave_runtime, run_connection_task};
+use crate::large_messages::{
+    LargeMessage, has_large_message, leave_runtime, run_connection_task, wait_for_runtime_turn,
+};
 use crate::request::{Call, Message};
 use crate::responder::{Responder, encode_notification};
 use crate::send_queue::SendQueue;
@@ -165,7 +168,19 @@ impl Session {
     async fn read_requests(mut self, mut reader: impl FrameReader) -> Option<SocketError> {
         loop {
             self.send_queue.wait_for_capacity().await;
-            let frame = reader.next().await?;
+            let frame = match poll_immediate(reader.next()).await {
+                Some(frame) if self.cost_since_yield < YIELD_INTERVAL_BYTES => frame?,
+                Some(frame) => {
+                    tokio::task::yield_now().await;
+                    self.start_turn().await;
+                    frame?
+                }
+                None => {
+                    let frame = reader.next().await?;
+                    self.start_turn().await;
+                    frame
+                }
+            };
             self.client.record_activity();
             match frame {
                 Ok(Frame::Text(text)) => self.handle_text(text.into()).await,
@@ -177,10 +192,13 @@ impl Session {
                 Err(error) => return Some(error),
             }
             while self.tasks.try_join_next().is_some() {}
-            if self.cost_since_yield >= YIELD_INTERVAL_BYTES {
-                self.cost_since_yield = 0;
-                tokio::task::yield_now().await;
-            }
+        }
+    }
+
+    async fn start_turn(&mut self) {
+        self.cost_since_yield = 0;
+        if self.stream.is_none() {
+            wait_for_runtime_turn(&self.client).await;
         }
     }
 
@@ -227,13 +245,14 @@ impl Session {
     }
 
     fn start_call(&mut self, call: &Call<'_>, text: &[u8], permit: OwnedSemaphorePermit) {
-        if let Some(respond) = prepare_finalized_read(&self.client, call)
-            && self.client.has_share(Resource::RequestBytes, permit.num_permits())
-        {
-            let charge = self.client.force_charge(Resource::RequestBytes, permit.num_permits());
-            self.finalized_reads.push_read(respond, (permit, charge));
-        } else {
-            self.spawn_call(text, permit);
+        let has_share = self.client.has_share(Resource::RequestBytes, permit.num_permits());
+        match has_share.then(|| start_small_read(&self.backend, &self.client, call)).flatten() {
+            Some(SmallRead::Answered(response)) => self.send_queue.push_message(response),
+            Some(SmallRead::AwaitsBarrier(respond)) => {
+                let charge = self.client.force_charge(Resource::RequestBytes, permit.num_permits());
+                self.finalized_reads.push_read(respond, (permit, charge));
+            }
+            None => self.spawn_call(text, permit),
         }
     }
 

@@ -1,5 +1,9 @@
 //! A subscription is a cursor that follows the stored chain, so it has no gaps and buffers nothing.
 
+mod account_replay;
+pub(crate) mod dispatcher;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,23 +11,23 @@ use bytes::Bytes;
 use mesa_api::methods::{Method, Subscribe};
 use mesa_api::{
     Commitment, Context, ErrorCode, Notification, Response, RpcError, ServerMessage, Termination, Topic,
-    Update,
+    TransactionRecord, Update,
 };
-use mesa_storage::ChainPosition;
+use mesa_storage::{ChainPosition, ReceiptLocation};
+use mesa_types::{BlockId, ChainId, Slot};
 use tokio::time::Instant;
 
+use self::account_replay::{AccountReplay, ReplayStep};
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_context, to_level};
 use crate::client::ClientConnection;
 use crate::responder::encode_update;
 use crate::send_queue::SendQueue;
 use crate::state::read_book;
-use crate::topics::IndexedBlock;
 use crate::topics::orders::read_seats;
+use crate::topics::{IndexedBlock, list_topic_keys, read_block};
 
 /// A topic without changes reports its cursor this often.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The update for a block with more bytes of receipts is built and encoded on a read thread.
-const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
 /// A replay then yields its read thread to other connections.
 const MAX_SCAN_TIME: Duration = Duration::from_millis(1);
 
@@ -31,10 +35,13 @@ const MAX_SCAN_TIME: Duration = Duration::from_millis(1);
 const MAX_CURSOR_LEAD_BLOCKS: u64 = 256;
 
 /// Refuses a cursor that no node of this chain can have sent, which would hide every notification up to it.
-async fn check_cursor(backend: &Backend, request: &Subscribe) -> RpcResult<()> {
-    let after_height = request.after_height.unwrap_or(0);
-    if after_height > 0 || request.after_chain_id.is_some() {
-        backend.check_cursor_chain("afterChainId", request.after_chain_id)?;
+pub(crate) async fn check_cursor(
+    backend: &Backend,
+    after_height: u64,
+    after_chain_id: Option<ChainId>,
+) -> RpcResult<()> {
+    if after_height > 0 || after_chain_id.is_some() {
+        backend.check_cursor_chain("afterChainId", after_chain_id)?;
     }
     let get_height = || backend.get_context(Commitment::Confirmed).height;
     let is_ahead = || after_height > get_height() + MAX_CURSOR_LEAD_BLOCKS;
@@ -54,6 +61,7 @@ pub(crate) struct Subscription {
     start: Context,
     /// It is encoded when it is read, so that it is charged while it waits.
     snapshot: Option<Bytes>,
+    replay: Option<AccountReplay>,
 }
 
 impl Subscription {
@@ -68,7 +76,7 @@ impl Subscription {
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
         }
-        check_cursor(backend, &request).await?;
+        check_cursor(backend, request.after_height.unwrap_or(0), request.after_chain_id).await?;
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();
@@ -81,7 +89,12 @@ impl Subscription {
                 previous_height: start.height,
                 update,
             };
-            Ok(Self { request, start, snapshot: Some(encode_update(&job_client, notification)?) })
+            Ok(Self {
+                request,
+                start,
+                snapshot: Some(encode_update(&job_client, notification)?),
+                replay: None,
+            })
         };
         match request.topic {
             Topic::Book { market } if request.after_height.is_none() => {
@@ -112,9 +125,21 @@ impl Subscription {
                 accounts.sort_unstable();
                 accounts.dedup();
             }
-            Topic::Slots | Topic::Blocks | Topic::Fills { .. } | Topic::Orders { .. } => {}
+            Topic::Slots
+            | Topic::Blocks
+            | Topic::Fills { .. }
+            | Topic::Orders { .. }
+            | Topic::Postings(_) => {}
         }
-        Ok(Self { request, start: backend.get_context(commitment), snapshot: None })
+        let (start, mut replay) = (backend.get_context(commitment), None);
+        if let (Topic::Accounts { accounts }, Some(height)) = (&request.topic, request.after_height)
+            && height + 1 < start.height
+        {
+            let (accounts, heights) = (accounts.clone(), height + 1..=start.height - 1);
+            let plan_replay = move |backend: &Backend| Ok(AccountReplay::new(backend, &accounts, heights));
+            replay = backend.run_read(client, plan_replay).await?;
+        }
+        Ok(Self { request, start, snapshot: None, replay })
     }
 
     pub fn build_response(&self) -> Response<()> {
@@ -136,45 +161,53 @@ impl Subscription {
         backend: &Arc<Backend>,
         send_queue: &SendQueue,
     ) -> RpcResult<std::convert::Infallible> {
-        let (request, client) = (Arc::new(self.request.clone()), &send_queue.client);
-        let mut height = request.after_height.unwrap_or(self.start.height);
-        let mut cursor = Cursor {
+        let (request, client) = (self.request.clone(), &send_queue.client);
+        let (commitment, subject) = (request.commitment, format_topic_subject(&request.topic));
+        let mut registration =
+            list_topic_keys(&request.topic).map(|keys| backend.dispatcher.register_keys(commitment, keys));
+        let height = request.after_height.unwrap_or(self.start.height);
+        let mut cursor = Box::new(Cursor {
             request,
             client: client.clone(),
             start_height: self.start.height,
+            height,
             previous_height: height,
             notification_time: Instant::now(),
-        };
-        let subject = format_topic_subject(&self.request.topic);
+            replay: self.replay.take(),
+        });
         let mut message = self.snapshot.take();
         loop {
             backend.check_available(&subject)?;
             if let Some(message) = message {
                 send_queue.push_message(message);
-                (cursor.previous_height, cursor.notification_time) = (height, Instant::now());
+                (cursor.previous_height, cursor.notification_time) = (cursor.height, Instant::now());
             }
             send_queue.wait_for_capacity().await;
-            if let Some(end) = backend.node.get_chain_end().filter(|_| height >= self.start.height) {
-                return Err(end.build_error());
+            tokio::task::consume_budget().await;
+            let height = cursor.height;
+            if height >= self.start.height {
+                if let Some(end) = backend.node.get_chain_end() {
+                    return Err(end.build_error());
+                }
+                match &mut registration {
+                    Some(registration) => {
+                        let heartbeat_time = cursor.notification_time + HEARTBEAT_INTERVAL;
+                        cursor.height = registration.wait_for_candidate(height, heartbeat_time).await - 1;
+                    }
+                    None => _ = backend.wait_for_tip(commitment, |tip| tip.height > height).await,
+                }
             }
-            backend.wait_for_tip(cursor.request.commitment, |tip| tip.height > height).await;
-            height += 1;
-            let is_cheap = |block: &Arc<IndexedBlock>| match &cursor.request.topic {
-                Topic::Slots => true,
-                _ if block.count_receipt_bytes() > MAX_INLINE_RECEIPT_BYTES => false,
-                // Each record is compared with the auditor's, which costs far more than its encoding.
-                Topic::Accounts { accounts } => block.find_account_receipts(accounts).is_empty(),
-                _ => true,
-            };
-            // The job gets only the height, so a queued one keeps no block in memory.
-            if let Some(block) = backend.block_cache.get_recent_block(&backend.store, height).filter(is_cheap)
+            // The job gets only the cursor, so a queued one keeps no block in memory.
+            if cursor.replay.is_none()
+                && let Some(block) = backend.block_cache.get_recent_block(&backend.store, cursor.height + 1)
+                && block.is_update_cheap(&cursor.request.topic)
             {
                 message = cursor.encode_block(backend, &block)?;
                 continue;
             }
-            let (job_backend, cursor) = (backend.clone(), cursor.clone());
-            (height, message) =
-                backend.read_pool.run_job(client, move || cursor.scan_blocks(&job_backend, height)).await?;
+            let job_backend = backend.clone();
+            let scan_blocks = move || cursor.scan_blocks(&job_backend).map(|message| (cursor, message));
+            (cursor, message) = backend.read_pool.run_job(client, scan_blocks).await?;
         }
     }
 }
@@ -185,57 +218,93 @@ fn format_topic_subject(topic: &Topic) -> String {
     )
 }
 
-fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
-    if let Some(block) = backend.block_cache.get_recent_block(&backend.store, height) {
-        return Ok(block);
-    }
-    let stored = backend.store.read_block(height).map_err(|error| backend.convert_storage_error(error))?;
-    let build_error =
-        || backend.report_contradiction(format!("the confirmed block at height {height} is not stored"));
-    Ok(Arc::new(stored.ok_or_else(build_error)?.into()))
-}
-
 /// What the next notification of a subscription depends on.
-#[derive(Clone)]
 struct Cursor {
-    request: Arc<Subscribe>,
+    request: Subscribe,
     client: Arc<ClientConnection>,
     /// The latest height at the time of the request. A replay always reports it, which marks its end.
     start_height: u64,
+    /// Every update up to this height is encoded.
+    height: u64,
     previous_height: u64,
     notification_time: Instant,
+    replay: Option<AccountReplay>,
 }
 
 impl Cursor {
-    /// Reads blocks from `height` on until one has a notification or is the latest. Returns the last height.
-    fn scan_blocks(&self, backend: &Backend, mut height: u64) -> RpcResult<(u64, Option<Bytes>)> {
+    /// Advances by at least one step, and in a replay until a block has a notification.
+    fn scan_blocks(&mut self, backend: &Backend) -> RpcResult<Option<Bytes>> {
         let deadline = Instant::now() + MAX_SCAN_TIME;
-        let tip_height = backend.get_context(self.request.commitment).height;
         loop {
-            let message = self.encode_block(backend, &*read_block(backend, height)?)?;
-            if message.is_some() || height >= tip_height || Instant::now() >= deadline {
-                return Ok((height, message));
+            let message = self.run_step(backend)?;
+            if message.is_some() || self.height >= self.start_height || Instant::now() >= deadline {
+                return Ok(message);
             }
-            height += 1;
         }
     }
 
+    /// Searches the index once, or else reads the next block.
+    fn run_step(&mut self, backend: &Backend) -> RpcResult<Option<Bytes>> {
+        let replay = self.replay.as_mut().filter(|replay| self.height + 1 >= *replay.heights.start());
+        let height = match replay.map(|replay| replay.run_step(backend)) {
+            None => self.height + 1,
+            Some(Ok(ReplayStep::Searching)) => return Ok(None),
+            Some(Ok(ReplayStep::Block(height, None))) => height,
+            Some(Ok(ReplayStep::Block(height, Some(indexes)))) => {
+                return self.encode_records(backend, height, indexes);
+            }
+            Some(Ok(ReplayStep::Finished)) => {
+                self.replay = None;
+                self.start_height
+            }
+            // The blocks may be readable while their index is rebuilt.
+            Some(Err(error)) if error.get_name() == ErrorCode::HistoryUnavailable => {
+                self.replay = None;
+                self.height + 1
+            }
+            Some(Err(error)) => return Err(error),
+        };
+        self.encode_block(backend, &*read_block(backend, height)?)
+    }
+
+    /// Returns the notification with the receipts at `indexes` of the block at `height`, if there are any.
+    fn encode_records(
+        &mut self,
+        backend: &Backend,
+        height: u64,
+        indexes: BTreeSet<u32>,
+    ) -> RpcResult<Option<Bytes>> {
+        let (mut transactions, mut position) = (Vec::new(), None);
+        for index in indexes {
+            let record = backend.store.read_record(ReceiptLocation { height, index });
+            let record = record.map_err(|error| backend.convert_storage_error(error))?.ok_or_else(|| {
+                backend.report_contradiction(format!(
+                    "the indexed receipt {index} at height {height} is not stored"
+                ))
+            })?;
+            let commitment = self.request.commitment;
+            transactions.push(TransactionRecord { commitment, ..backend.build_checked_record(&record)?.0 });
+            position = Some(record.block);
+        }
+        let Some(ChainPosition { slot, block_id, .. }) = position else { return Ok(None) };
+        self.height = height;
+        self.encode_notification(slot, block_id, Update::Transactions { transactions }).map(Some)
+    }
+
     /// Returns the notification for `block`, if it has an update or a heartbeat is due.
-    fn encode_block(&self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
-        let (header, commitment) = (block.get_header(), self.request.commitment);
+    fn encode_block(&mut self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
+        let header = block.get_header();
+        self.height = header.height;
         let is_due =
             header.height == self.start_height || self.notification_time.elapsed() >= HEARTBEAT_INTERVAL;
         let heartbeat = is_due.then_some(Update::Slot);
-        let update = block.build_update(backend, &self.request.topic, commitment)?.or(heartbeat);
-        let context = Context { slot: header.slot, height: header.height, commitment };
-        let (subscription, previous_height) = (self.request.subscription, self.previous_height);
-        let block_id = Some(header.compute_id(&backend.chain_id));
-        let encode = |update| {
-            encode_update(
-                &self.client,
-                Notification { subscription, context, block_id, previous_height, update },
-            )
-        };
-        update.map(encode).transpose()
+        let update = block.build_update(backend, &self.request.topic, self.request.commitment)?.or(heartbeat);
+        update.map(|update| self.encode_notification(header.slot, block.get_id(), update)).transpose()
+    }
+
+    fn encode_notification(&self, slot: Slot, block_id: BlockId, update: Update) -> RpcResult<Bytes> {
+        let Self { request: Subscribe { subscription, commitment, .. }, height, previous_height, .. } = *self;
+        let (context, block_id) = (Context { slot, height, commitment }, Some(block_id));
+        encode_update(&self.client, Notification { subscription, context, block_id, previous_height, update })
     }
 }

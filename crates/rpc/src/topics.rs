@@ -1,16 +1,18 @@
 //! Derives a topic's update from a block and its receipts. No state is needed, so any stored height can be replayed.
 
 pub(crate) mod orders;
+mod postings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use mesa_api::{BlockSummary, Commitment, LevelChange, Topic, Trade, Update, list_event_accounts};
 use mesa_served_check::Execution;
-use mesa_storage::{ChainStore, StoredBlock};
+use mesa_storage::{ChainStore, ReceiptLocation, StoredBlock};
 use mesa_types::{
-    AccountId, Block, BlockHeader, BlockResult, Envelope, Event, ExecutedBlock, Instruction, MarketId,
-    ReceiptList, Side, Transaction, WalletId,
+    AccountId, Block, BlockHeader, BlockId, BlockResult, Envelope, Event, ExecutedBlock, Instruction,
+    MarketId, ReceiptList, Side, Transaction, WalletId,
 };
 use parking_lot::Mutex;
 
@@ -18,6 +20,44 @@ use crate::backend::{Backend, RpcResult};
 
 /// Covers the distance from the confirmed tip to the finalized one.
 const CACHED_BLOCK_COUNT: usize = 64;
+
+/// An update from more bytes of receipts is built and encoded on a read thread.
+const MAX_INLINE_RECEIPT_BYTES: usize = 8 << 10;
+
+/// What the ids mean by which the dispatcher matches topics with blocks.
+#[derive(Clone, Copy)]
+pub(crate) enum KeyKind {
+    Account,
+    /// A sender, or the owner of an order.
+    Wallet,
+    /// A market with a trade or a changed price level.
+    Market,
+}
+
+impl KeyKind {
+    pub const ALL: [Self; 3] = [Self::Account, Self::Wallet, Self::Market];
+}
+
+/// Returns the keys of which a block must have one to concern `topic`, or `None` if any block can.
+pub(crate) fn list_topic_keys(topic: &Topic) -> Option<(KeyKind, Vec<u32>)> {
+    match topic {
+        Topic::Slots | Topic::Blocks | Topic::Postings(_) => None,
+        Topic::Accounts { accounts } => Some((KeyKind::Account, accounts.iter().map(|id| id.0).collect())),
+        Topic::Fills { wallet } | Topic::Orders { wallet } => Some((KeyKind::Wallet, vec![wallet.0])),
+        Topic::Book { market } | Topic::Trades { market } => Some((KeyKind::Market, vec![market.0])),
+    }
+}
+
+/// Returns the confirmed block at `height`. This may read the disk.
+pub(crate) fn read_block(backend: &Backend, height: u64) -> RpcResult<Arc<IndexedBlock>> {
+    if let Some(block) = backend.block_cache.get_recent_block(&backend.store, height) {
+        return Ok(block);
+    }
+    let stored = backend.store.read_block(height).map_err(|error| backend.convert_storage_error(error))?;
+    let build_error =
+        || backend.report_contradiction(format!("the confirmed block at height {height} is not stored"));
+    Ok(Arc::new(stored.ok_or_else(build_error)?.into()))
+}
 
 enum BlockSource {
     Recent(Arc<ExecutedBlock>),
@@ -27,6 +67,8 @@ enum BlockSource {
 /// A block with indexes that are built on first use and shared by all subscriptions.
 pub(crate) struct IndexedBlock {
     source: BlockSource,
+    /// The position of each entry in the payload.
+    entry_ranges: OnceLock<Vec<Range<u32>>>,
     /// Pairs of an account and a receipt that concerns it, sorted and distinct.
     account_receipts: OnceLock<Vec<(AccountId, u32)>>,
     /// Pairs of a wallet and a receipt that it sent or that names its order, sorted and distinct.
@@ -63,6 +105,7 @@ impl IndexedBlock {
     fn new(source: BlockSource) -> Self {
         Self {
             source,
+            entry_ranges: OnceLock::new(),
             account_receipts: OnceLock::new(),
             wallet_receipts: OnceLock::new(),
             trades: OnceLock::new(),
@@ -81,8 +124,64 @@ impl IndexedBlock {
         self.get_parts().0.get_header()
     }
 
-    pub fn count_receipt_bytes(&self) -> usize {
-        self.get_parts().1.as_bytes().len()
+    pub fn get_id(&self) -> BlockId {
+        self.get_parts().0.get_id()
+    }
+
+    /// Returns the entry of the receipt at `index`. The block receipt has an empty one.
+    fn get_entry(&self, index: u32) -> &[u8] {
+        let block = self.get_parts().0;
+        let ranges = self.entry_ranges.get_or_init(|| {
+            let locate_entry = |entry: &[u8]| {
+                let start = (entry.as_ptr().addr() - block.get_payload().as_ptr().addr()) as u32;
+                start..start + entry.len() as u32
+            };
+            block.iter_entries().map(locate_entry).collect()
+        });
+        let range = ranges.get(index as usize).cloned().unwrap_or_default();
+        &block.get_payload()[range.start as usize..range.end as usize]
+    }
+
+    /// Calls `visit` with each key of `kind` that the block has, perhaps repeatedly.
+    pub fn visit_keys(&self, kind: KeyKind, visit: impl FnMut(u32)) {
+        fn iter_keys<K: Copy + PartialEq>(pairs: &[(K, u32)]) -> impl Iterator<Item = K> {
+            pairs.chunk_by(|left, right| left.0 == right.0).map(|pairs| pairs[0].0)
+        }
+        match kind {
+            KeyKind::Account => iter_keys(self.get_account_receipts()).map(|id| id.0).for_each(visit),
+            KeyKind::Wallet => iter_keys(self.get_wallet_receipts()).map(|id| id.0).for_each(visit),
+            KeyKind::Market => {
+                let traded_markets = self.get_trades().iter().map(|trade| &trade.market);
+                self.get_level_changes()
+                    .keys()
+                    .chain(BTreeSet::from_iter(traded_markets))
+                    .map(|id| id.0)
+                    .for_each(visit)
+            }
+        }
+    }
+
+    /// Whether the update for `topic` takes less time than a switch to a read thread.
+    pub fn is_update_cheap(&self, topic: &Topic) -> bool {
+        let is_small = self.get_parts().1.as_bytes().len() <= MAX_INLINE_RECEIPT_BYTES;
+        match topic {
+            Topic::Slots => true,
+            // Each record is compared with the auditor's, which may read the disk.
+            Topic::Accounts { accounts } => {
+                (is_small || self.account_receipts.get().is_some())
+                    && self.find_account_receipts(accounts).is_empty()
+            }
+            Topic::Postings(_) => false,
+            _ => is_small,
+        }
+    }
+
+    fn get_trades(&self) -> &[Trade] {
+        self.trades.get_or_init(|| self.collect_trades())
+    }
+
+    fn get_level_changes(&self) -> &BTreeMap<MarketId, Vec<LevelChange>> {
+        self.level_changes.get_or_init(|| self.collect_level_changes())
     }
 
     /// Returns the block's update for `topic`, or `None` if the block does not concern it.
@@ -93,8 +192,7 @@ impl IndexedBlock {
         commitment: Commitment,
     ) -> RpcResult<Option<Update>> {
         let select_trades = |is_selected: &dyn Fn(&Trade) -> bool| {
-            let trades = self.trades.get_or_init(|| self.collect_trades());
-            let trades: Vec<_> = trades.iter().copied().filter(is_selected).collect();
+            let trades: Vec<_> = self.get_trades().iter().copied().filter(is_selected).collect();
             (!trades.is_empty()).then_some(Update::Trades { trades })
         };
         let (header, result) = (self.get_header(), self.get_parts().2);
@@ -105,7 +203,7 @@ impl IndexedBlock {
             }
             Topic::Accounts { accounts } => self.select_transactions(backend, accounts, commitment)?,
             Topic::Book { market } => {
-                let changes = self.level_changes.get_or_init(|| self.collect_level_changes()).get(market);
+                let changes = self.get_level_changes().get(market);
                 changes.map(|changes| Update::BookDelta { changes: changes.clone() })
             }
             Topic::Trades { market } => select_trades(&|trade| trade.market == *market),
@@ -113,12 +211,16 @@ impl IndexedBlock {
                 select_trades(&|trade| [trade.maker_wallet, trade.taker_wallet].contains(wallet))
             }
             Topic::Orders { wallet } => self.select_order_updates(*wallet),
+            Topic::Postings(filter) => {
+                let (postings, _) = self.select_postings(backend, *filter, commitment, 0, usize::MAX)?;
+                (!postings.is_empty()).then_some(Update::Postings { postings })
+            }
         })
     }
 
-    fn select_order_updates(&self, wallet: WalletId) -> Option<Update> {
+    fn get_wallet_receipts(&self) -> &[(WalletId, u32)] {
         let (block, receipts, _) = self.get_parts();
-        let pairs = self.wallet_receipts.get_or_init(|| {
+        self.wallet_receipts.get_or_init(|| {
             let (mut pairs, mut entries) = (Vec::new(), block.iter_entries());
             for (index, receipt) in (0..).zip(receipts.iter()) {
                 let envelope =
@@ -131,20 +233,23 @@ impl IndexedBlock {
             pairs.sort_unstable();
             pairs.dedup();
             pairs
-        });
+        })
+    }
+
+    fn select_order_updates(&self, wallet: WalletId) -> Option<Update> {
+        let (receipts, pairs) = (self.get_parts().1, self.get_wallet_receipts());
         let (mut events, start) = (Vec::new(), pairs.partition_point(|pair| pair.0 < wallet));
         for &(_, index) in pairs[start..].iter().take_while(|pair| pair.0 == wallet) {
-            let entry = block.iter_entries_from(index as usize).next().unwrap_or_default();
+            let entry = self.get_entry(index);
             let receipt = receipts.get(index as usize).expect("the index is a receipt's");
             orders::append_updates(&mut events, wallet, entry, receipt);
         }
         (!events.is_empty()).then_some(Update::Orders { events })
     }
 
-    /// Returns the ascending indexes of the receipts that concern any of `accounts`, which are distinct.
-    pub fn find_account_receipts(&self, accounts: &[AccountId]) -> Vec<u32> {
+    fn get_account_receipts(&self) -> &[(AccountId, u32)] {
         let receipts = self.get_parts().1;
-        let pairs = self.account_receipts.get_or_init(|| {
+        self.account_receipts.get_or_init(|| {
             let mut pairs = Vec::new();
             for (index, receipt) in (0..).zip(receipts.iter()) {
                 let accounts = receipt.iter_events().flat_map(|event| list_event_accounts(&event));
@@ -153,8 +258,12 @@ impl IndexedBlock {
             pairs.sort_unstable();
             pairs.dedup();
             pairs
-        });
-        let mut indexes = Vec::new();
+        })
+    }
+
+    /// Returns the ascending indexes of the receipts that concern any of `accounts`, which are distinct.
+    fn find_account_receipts(&self, accounts: &[AccountId]) -> Vec<u32> {
+        let (pairs, mut indexes) = (self.get_account_receipts(), Vec::new());
         for account in accounts {
             let matches = pairs[pairs.partition_point(|pair| pair.0 < *account)..].iter();
             indexes.extend(matches.take_while(|pair| pair.0 == *account).map(|pair| pair.1));
@@ -176,16 +285,13 @@ impl IndexedBlock {
         }
         let BlockHeader { slot, height, .. } = *block.get_header();
         let position = backend.locate_block(slot, height, commitment)?;
-        let (mut entries, mut next_index) = (block.iter_entries(), 0);
         let transactions = indexes.into_iter().map(|index| {
-            // The block receipt has no entry.
-            let entry = entries.nth((index - next_index) as usize).unwrap_or_default();
-            next_index = index + 1;
+            let entry = self.get_entry(index);
             let receipt = receipts.get(index as usize).expect("the index is a receipt's");
             let record = position.build_record(index, entry, receipt);
             let execution =
                 Execution { slot: slot.0, height, entry_index: index, entry, receipt: receipt.as_bytes() };
-            backend.run_receipt_check(height, |verified| {
+            backend.run_receipt_check(ReceiptLocation { height, index }, |verified| {
                 backend.reference.check_record(&record, execution, verified)
             })?;
             Ok(record)

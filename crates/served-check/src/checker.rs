@@ -11,7 +11,9 @@ use rand::seq::SliceRandom;
 
 use crate::block::{AuditedBlock, Position};
 use crate::budget::{Budget, Period};
-use crate::checks::{blocks, genesis_balances, history, lookups, proofs, state, subscriptions, transactions};
+use crate::checks::{
+    blocks, genesis_balances, history, lookups, postings, proofs, state, subscriptions, transactions,
+};
 use crate::expected::Topic;
 use crate::feed::{Feed, Source};
 use crate::session::{Connection, Session, View};
@@ -278,6 +280,10 @@ impl Checker {
         allow_inconclusive(history::check_fills(session, view, block, index))?;
         allow_inconclusive(lookups::check_hold(session, view, block, index))?;
         subscriptions::check_topics(session, view, block, index)?;
+        // A remote server may be of a release without this method.
+        if session.feed.source == Source::Local {
+            allow_inconclusive(postings::check_page(session, view, block, index))?;
+        }
         if is_complete {
             allow_inconclusive(lookups::check_new_key(session, view, block, index))?;
             allow_inconclusive(proofs::check_receipt_proof(session, view, block, index))?;
@@ -318,6 +324,17 @@ impl Checker {
         allow_inconclusive(subscriptions::check_start(session, view, &Topic::Orders(wallet)))?;
         let topic = if self.round_count % 4 < 2 { Topic::Slots } else { Topic::Blocks };
         allow_inconclusive(subscriptions::check_start(session, view, &topic))?;
+        // Only a subscription at the latest block depends on the server's dispatcher. It can wait for a heartbeat.
+        if session.feed.source == Source::Local
+            && tip.count_receipts() > 1
+            && self.round_count.is_multiple_of(3)
+        {
+            allow_inconclusive(subscriptions::check_start(
+                session,
+                view,
+                &Topic::Accounts(written.accounts),
+            ))?;
+        }
         if let Some(snapshot) = &self.genesis_snapshot {
             allow_inconclusive(genesis_balances::check_genesis_balance(session, view, snapshot))?;
         }

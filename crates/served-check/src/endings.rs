@@ -15,14 +15,25 @@ use mesa_auditor::{
     compute_receipts_hash,
 };
 use mesa_types::{BlockResult, ReceiptProof, ReceiptSubtree, Slot, TransactionId, WalletId};
-use serde_json::json;
 
 use crate::block::{Position, compute_block_id};
-use crate::expected::encode_record;
+use crate::records::ExpectedRecord;
 use crate::reference::Reference;
-use crate::verdict::{CheckResult, Failure, compare_json, ensure_correct, require_known};
+use crate::verdict::{CheckResult, Failure, ensure_correct, require_known};
 
 const SUBJECT: &str = "a transaction's outcome";
+/// The levels of a Merkle tree, and those below the node of a group of receipts.
+const TREE_DEPTH: u32 = 16;
+const GROUP_DEPTH: u32 = 2;
+
+/// Returns the nodes that are `level_count` levels above `nodes` (specification, section 2).
+fn hash_levels(mut nodes: Vec<Hash>, level_count: u32) -> Vec<Hash> {
+    for _ in 0..level_count {
+        nodes.resize(nodes.len().next_multiple_of(4), [0; 32]);
+        nodes = nodes.chunks(4).map(|children| blake3::hash(children.as_flattened()).into()).collect();
+    }
+    nodes
+}
 
 /// A transaction and the number under which its client awaits it.
 #[derive(Clone, Copy, Debug)]
@@ -70,12 +81,25 @@ pub struct VerifiedReceipts {
     head: Head,
     /// By subtree. An omitted subtree is empty.
     receipt_hashes: Vec<Vec<u64>>,
+    /// The index in the block at which `receipt_hashes` start.
+    first_index: u32,
 }
 
 impl VerifiedReceipts {
     /// Returns the number of receipts that were hashed.
     pub fn count_receipts(&self) -> usize {
         self.receipt_hashes.iter().map(Vec::len).sum()
+    }
+
+    /// Whether the receipt at `index` of the block at `height` was hashed.
+    pub fn contains_receipt(&self, height: u64, index: u32) -> bool {
+        self.head.height == height && self.find_hash(index).is_some()
+    }
+
+    fn find_hash(&self, index: u32) -> Option<u64> {
+        let index = index.checked_sub(self.first_index)? as usize;
+        let subtree = self.receipt_hashes.get(index / ReceiptSubtree::RECEIPT_COUNT)?;
+        subtree.get(index % ReceiptSubtree::RECEIPT_COUNT).copied()
     }
 }
 
@@ -173,8 +197,30 @@ impl Reference {
             Ok(VerifiedReceipts {
                 head,
                 receipt_hashes: subtrees.map(|receipts| self.hash_receipts(receipts)).collect(),
+                first_index: 0,
             })
         })
+    }
+
+    /// Does the same for the group of 16 `receipts` that has the one at `index`, given the Merkle node above each group.
+    /// `None` is no mismatch, because `nodes` may be arbitrary bytes. The caller then verifies the whole block.
+    pub fn verify_receipt_group(
+        &self,
+        header_bytes: &[u8],
+        result: &BlockResult,
+        index: u32,
+        receipts: &[&[u8]],
+        mut nodes: Vec<Hash>,
+    ) -> Option<VerifiedReceipts> {
+        let leaves = receipts.iter().map(|receipt| blake3::hash(receipt).into()).collect();
+        let (group_index, [group_node]) =
+            (index >> (2 * GROUP_DEPTH), hash_levels(leaves, GROUP_DEPTH).try_into().ok()?);
+        *nodes.get_mut(group_index as usize)? = group_node;
+        let [receipts_hash] = hash_levels(nodes, TREE_DEPTH - GROUP_DEPTH).try_into().ok()?;
+        let hashes = [result.parent_result_hash.0, result.state_hash.0, receipts_hash];
+        let head = self.verify_head(header_bytes, hashes, &[], result.compute_hash().0).ok()?;
+        let first_index = group_index << (2 * GROUP_DEPTH);
+        Some(VerifiedReceipts { head, receipt_hashes: vec![self.hash_receipts(receipts)], first_index })
     }
 
     /// Does the same for the receipts in a peer's `proof`.
@@ -204,7 +250,7 @@ impl Reference {
             let BlockResult { parent_result_hash, state_hash, .. } = proof.result;
             let hashes = [parent_result_hash.0, state_hash.0, combine_receipt_subtree_roots(&roots)];
             let head = self.verify_head(header_bytes, hashes, &proof.descendants, result_hash)?;
-            Ok(VerifiedReceipts { head, receipt_hashes })
+            Ok(VerifiedReceipts { head, receipt_hashes, first_index: 0 })
         })
     }
 
@@ -245,18 +291,15 @@ impl Reference {
     }
 
     /// Compares the position and the receipt of `execution` with `verified`, or else with the retained block.
-    fn compare_receipt(
+    pub(crate) fn compare_receipt(
         &self,
         execution: Execution<'_>,
         verified: Option<&VerifiedReceipts>,
     ) -> CheckResult<Head> {
         let Execution { slot, height, entry_index, receipt, .. } = execution;
         let (head, is_equal) = match verified {
-            Some(VerifiedReceipts { head, receipt_hashes }) => {
-                let index = entry_index as usize;
-                let subtree = receipt_hashes.get(index / ReceiptSubtree::RECEIPT_COUNT);
-                let hash = subtree.and_then(|hashes| hashes.get(index % ReceiptSubtree::RECEIPT_COUNT));
-                (*head, hash == Some(&self.hasher.hash_one(receipt)))
+            Some(verified) => {
+                (verified.head, verified.find_hash(entry_index) == Some(self.hasher.hash_one(receipt)))
             }
             None => {
                 let block = require_known(self.find_block(height))?;
@@ -374,7 +417,7 @@ impl Reference {
         receipt: &[u8],
     ) -> CheckResult {
         let (entry, receipt) = (&record.transaction.0, require_known(Receipt::decode(receipt))?);
-        compare_json("record", &json!(record), &encode_record(slot, position, entry, &receipt))?;
+        ExpectedRecord::new(slot, position, entry, &receipt).compare_record(record)?;
         let entry_id = self.decode_submission(0, entry).map(|served| served.key.id.0);
         // The block receipt has no entry.
         ensure_correct!(

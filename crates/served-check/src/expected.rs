@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use mesa_auditor::records::{Account, Asset, BUY, Hold, Market, Order, Seat};
-use mesa_auditor::transaction::TransactionView;
-use mesa_auditor::{Event, OrderEvent, Posting, Receipt, get_code_name};
+use mesa_auditor::{Event, OrderEvent, Receipt};
 use serde_json::{Value, json};
 
 use crate::block::{AuditedBlock, Position};
 use crate::order_updates::{get_new_order, get_order, list_order_updates};
-use crate::verdict::encode_base64;
+use crate::records::{ExpectedEvent, ExpectedRecord, get_posting};
 
 pub(crate) fn encode_side(side: u8) -> &'static str {
     if side == BUY { "buy" } else { "sell" }
@@ -74,12 +73,9 @@ fn encode_order_event(order: &OrderEvent) -> Value {
         "side": encode_side(order.side), "price": order.price.to_string(), "quantity": order.quantity.to_string()})
 }
 
-fn encode_event(event: Event) -> Value {
-    let encode_posting = |Posting { account, amount, balance }| json!({"account": account, "amount": amount.to_string(), "balance": balance.to_string()});
+pub(crate) fn encode_event(event: Event) -> Value {
     let (name, mut fields) = match event {
-        Event::Fee(posting) => ("fee", encode_posting(posting)),
-        Event::Debit(posting) => ("debit", encode_posting(posting)),
-        Event::Credit(posting) => ("credit", encode_posting(posting)),
+        Event::Fee(_) | Event::Debit(_) | Event::Credit(_) => return json!(ExpectedEvent::from(event)),
         Event::WalletOpened { wallet } => ("wallet_opened", json!({"wallet": wallet})),
         Event::AccountOpened { account, wallet, asset } => {
             ("account_opened", json!({"account": account, "wallet": wallet, "asset": asset}))
@@ -121,20 +117,8 @@ fn encode_event(event: Event) -> Value {
 }
 
 /// Returns the record of the receipt at `index`, without its time and commitment.
-pub(crate) fn encode_record(slot: u64, (height, index): Position, entry: &[u8], receipt: &Receipt) -> Value {
-    let view = TransactionView::decode(entry);
-    let transaction = view.as_ref().map(|view| &view.transaction);
-    let mut record = json!({
-        "slot": slot, "height": height, "entryIndex": index,
-        "wallet": transaction.map(|transaction| transaction.sender.wallet),
-        "nonce": transaction.map(|transaction| transaction.nonce),
-        "sponsor": transaction.filter(|transaction| transaction.is_sponsored).map(|transaction| transaction.cosigners[0].wallet),
-        "reference": String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)),
-        "transaction": encode_base64(entry),
-        "receipt": {"id": hex::encode(receipt.id), "code": get_code_name(receipt.code), "index": receipt.index},
-    });
-    record["receipt"]["events"] = receipt.iter_events().map(encode_event).collect();
-    record
+pub(crate) fn encode_record(slot: u64, position: Position, entry: &[u8], receipt: &Receipt) -> Value {
+    json!(ExpectedRecord::new(slot, position, entry, receipt))
 }
 
 /// Returns the summary of `block`, without its time.
@@ -147,10 +131,7 @@ pub(crate) fn encode_block(block: &AuditedBlock) -> Value {
 
 /// Returns the account whose balance `event` changes.
 pub(crate) fn get_posted_account(event: &Event) -> Option<u32> {
-    match event {
-        Event::Fee(posting) | Event::Debit(posting) | Event::Credit(posting) => Some(posting.account),
-        _ => None,
-    }
+    get_posting(*event).map(|(_, posting)| posting.account)
 }
 
 /// Returns the accounts whose subscribers receive `event`.
@@ -265,6 +246,7 @@ fn list_trades(block: &AuditedBlock, is_selected: impl Fn(&OrderEvent, u32) -> b
 
 #[cfg(test)]
 mod tests {
+    use mesa_auditor::get_code_name;
     use mesa_types::ReceiptView;
 
     use super::*;

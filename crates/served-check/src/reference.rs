@@ -20,6 +20,7 @@ use serde_json::json;
 use crate::block::AuditedBlock;
 use crate::expected::encode_seat;
 use crate::messages::check_finality;
+use crate::postings::AuditedOwner;
 use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correct, require_known};
 
 /// A finalized read can be checked until this many later blocks are finalized.
@@ -350,11 +351,7 @@ impl Reference {
     /// Checks the account `id` at `height`. `None` says that it does not exist.
     pub fn check_account(&self, height: u64, id: u32, actual: Option<&AccountInfo>) -> Result<(), RpcError> {
         self.run_check("a balance", || {
-            let expected = self.find_value(
-                height,
-                |block| Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?))),
-                |base| base.account_hashes.get(id as usize).copied(),
-            )?;
+            let expected = self.find_account_hash(height, id)?;
             ensure_correct!(
                 actual.map(|account| hash_served_account(&self.hasher, account))
                     == expected.map(|hash| Some((id, hash))),
@@ -363,6 +360,27 @@ impl Reference {
             );
             Ok(())
         })
+    }
+
+    /// Checks `actual` at `height`, for an answer that has only its wallet and its asset.
+    pub fn audit_owner(&self, height: u64, actual: &AccountInfo) -> Result<AuditedOwner, RpcError> {
+        self.run_check("an account's owner", || {
+            let (account, wallet, asset) = (actual.id.0, actual.wallet.0, actual.asset.0);
+            let hash = self.hasher.hash_one((wallet, asset, actual.balance, actual.held, actual.is_frozen));
+            ensure_correct!(
+                self.find_account_hash(height, account)? == Some(hash as u32),
+                "account {account} at height {height} is {actual:?}, expected the auditor's record"
+            );
+            Ok(AuditedOwner { account, wallet, asset })
+        })
+    }
+
+    fn find_account_hash(&self, height: u64, id: u32) -> CheckResult<Option<u32>> {
+        self.find_value(
+            height,
+            |block| Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?))),
+            |base| base.account_hashes.get(id as usize).copied(),
+        )
     }
 
     /// Checks that `actual` lists exactly the accounts of `wallet` at `height`, by ascending asset.

@@ -59,6 +59,14 @@ def check_records(
         check_record(chain_id, record)
 
 
+def check_postings(postings: Sequence[models.Posting], heights: range, asset: int | None) -> None:
+    """Checks that `postings` are in chain order, in `heights` and, if it is set, in `asset`."""
+    positions = [(posting.height, posting.entry_index, posting.event_index) for posting in postings]
+    require(positions == sorted(set(positions)), "a posting is repeated or out of order")
+    is_requested = all(posting.height in heights and asset in (None, posting.asset) for posting in postings)
+    require(is_requested, "a posting does not match the request")
+
+
 def _has_fill(record: TransactionRecord, wallet: int) -> bool:
     fills = (event for event in record.receipt.events if isinstance(event, models.Fill))
     return any(wallet in (record.wallet, fill.maker.wallet) for fill in fills)
@@ -136,6 +144,9 @@ def check_response(
             is_closed = any((event.from_account, event.hold_id) == key for event in events)
             require(hold is None or (hold.from_account, hold.hold_id) == key, "the answer is another hold")
             check_records(chain_id, context, [ending] if ending else [], lambda _: is_closed)
+        case "getPostings", models.Page(items=postings):
+            last_height = min(params.get("maxHeight") or context.height, context.height)
+            check_postings(postings, range(params["afterHeight"] + 1, last_height + 1), params.get("asset"))
         case "getFills", _:
             check_records(chain_id, context, records, lambda item: _has_fill(item, params["wallet"]), False)
         case "getTransaction", _:
@@ -179,6 +190,9 @@ def check_notification(
             is_valid = block_count > 0
         case models.AccountsTopic(), models.TransactionsUpdate(records):
             check_records(chain_id, context, records, lambda item: item.height == context.height)
+            is_valid = block_count > 0
+        case models.PostingsTopic(asset=asset), models.PostingsUpdate(postings):
+            check_postings(postings, range(context.height, context.height + 1), asset)
             is_valid = block_count > 0
         case models.TradesTopic(market), models.TradesUpdate(trades):
             is_valid = block_count > 0 and all(trade.market == market for trade in trades)

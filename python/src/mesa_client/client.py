@@ -29,6 +29,7 @@ from .proofs import (
 from .record_checks import read_instruction, require_equal
 from .submission import Outcome, Submission
 from .subscription import Subscription
+from .subscription_sockets import SocketPool
 from .transactions import SignedTransaction
 from .validator_sets import ValidatorSet
 from .verifier import Verifier, compute_record_id
@@ -79,6 +80,7 @@ class Client:
 
     def __init__(self, endpoints: Endpoints, verifier: Verifier) -> None:
         self.endpoints = endpoints
+        self._subscription_sockets = SocketPool(endpoints)
         self.verifier = verifier
         self.genesis = verifier.genesis
         """The chain id does not cover its `min_fee`, so use `read_min_fee`."""
@@ -434,6 +436,26 @@ class Client:
             "getFills", Response[Page[TransactionRecord]], options, wallet=self.parse_wallet(wallet)
         )
 
+    def iter_postings(
+        self,
+        after_height: int = 0,
+        *,
+        after_chain_id: str | None = None,
+        max_height: int | None = None,
+        guardian: int | str | None = None,
+        asset: int | None = None,
+        **options: Unpack[ReadOptions],
+    ) -> AsyncIterator[models.Posting]:
+        """Yields the changes of balances above `after_height`, oldest first. `PostingsTopic` follows them."""
+        params = {
+            "afterHeight": after_height,
+            "afterChainId": after_chain_id,
+            "maxHeight": max_height,
+            "guardian": None if guardian is None else self.parse_wallet(guardian),
+            "asset": asset,
+        }
+        return self._iter_pages("getPostings", Response[Page[models.Posting]], options, **params)
+
     async def find_wallets(self, public_key: str, **options: Unpack[ReadOptions]) -> list[int]:
         """Returns the wallets with this key. Anyone can give a wallet any key, and remain its guardian."""
         pages = self._iter_pages("findWallets", Response[Page[int]], options, key=public_key)
@@ -635,5 +657,11 @@ class Client:
         if not is_own_cursor:
             raise AbandonedCursorError(chain_id, after_height or 0)
         return await Subscription(
-            self.endpoints, topic, commitment, chain_id, after_height, self._extra_timeout
+            self.endpoints,
+            self._subscription_sockets,
+            topic,
+            commitment,
+            chain_id,
+            after_height,
+            self._extra_timeout,
         ).open()

@@ -33,8 +33,9 @@ _MAX_PROBE_TIMEOUT_SECONDS = 1
 _EVENT_TYPES = {event_type.__struct_config__.tag for event_type in get_args(Event)}
 
 
-class _Termination(msgspec.Struct):
+class Termination(msgspec.Struct):
     error: ErrorObject
+    subscription: int | None = None
 
 
 class Message(msgspec.Struct):
@@ -143,7 +144,9 @@ class Socket:
             async with asyncio.timeout(timeout):
                 message = decode_json(await self._websocket.recv(decode=False), Message)
         if message.method == "termination":
-            raise RpcError(decode_json(message.params, _Termination).error)
+            termination = decode_json(message.params, Termination)
+            if termination.subscription is None:
+                raise RpcError(termination.error)
         if message.id is None and message.error is not None:
             raise RpcError(message.error)
         return message

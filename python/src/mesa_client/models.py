@@ -585,7 +585,23 @@ class OrdersTopic(_TypedModel, tag="orders"):
     wallet: int
 
 
-Topic = SlotsTopic | BlocksTopic | AccountsTopic | BookTopic | TradesTopic | FillsTopic | OrdersTopic
+class PostingsTopic(_TypedModel, tag="postings"):
+    """Every change of a balance, or only those of one guardian's wallets or of one asset."""
+
+    guardian: int | None = None
+    asset: int | None = None
+
+
+Topic = (
+    SlotsTopic
+    | BlocksTopic
+    | AccountsTopic
+    | BookTopic
+    | TradesTopic
+    | FillsTopic
+    | OrdersTopic
+    | PostingsTopic
+)
 
 
 class LevelChange(_Model):
@@ -658,6 +674,28 @@ class OrdersUpdate(_TypedModel, tag="orders"):
     events: list[OrderEvent]
 
 
+class Posting(_Model):
+    """One change of one account's balance. Its height and its two indexes identify it on its chain."""
+
+    height: int
+    entry_index: int
+    event_index: int
+    timestamp_ms: int
+    transaction_id: str
+    type: Literal["fee", "debit", "credit"]
+    wallet: int
+    account: int
+    asset: int
+    amount: int
+    balance: int
+    counterparty: int | None
+    reference: str
+
+
+class PostingsUpdate(_TypedModel, tag="postings"):
+    postings: list[Posting]
+
+
 Update = (
     SlotUpdate
     | BlockUpdate
@@ -667,6 +705,7 @@ Update = (
     | TradesUpdate
     | OrdersSnapshot
     | OrdersUpdate
+    | PostingsUpdate
 )
 
 

@@ -28,6 +28,8 @@ pub enum ViolationKind {
     Disagreement,
     /// A finalized read did not reflect a slot that was finalized before it was sent.
     StaleRead,
+    /// A subscription skipped a block or a transaction of its account.
+    MissingNotification,
     /// A validator of a local cluster exited by itself.
     ValidatorFailure,
     /// The checker could not obtain the chain, so the promises are unverified.

@@ -36,6 +36,11 @@ pub(crate) struct SiteNetwork {
     threads: Vec<RelayThread>,
 }
 
+pub(crate) fn raise_descriptor_limit() -> io::Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
+}
+
 impl SiteNetwork {
     /// Starts the relay threads, and configures the stopped validators of `cluster` to reach each other through them.
     pub fn connect_cluster(sites: SiteMap, cluster: &mut LocalCluster) -> anyhow::Result<Self> {
@@ -55,8 +60,7 @@ impl SiteNetwork {
 
     fn start_relays(sites: SiteMap, targets: &[SocketAddr]) -> io::Result<Self> {
         // A pair of validators takes up to four descriptors, so 40 exceed the usual soft limit of 1,024.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+        raise_descriptor_limit()?;
         let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_RELAY_THREAD);
         let mut routes = Vec::from_iter((0..thread_count.min(targets.len())).map(|_| Vec::new()));
         let mut addresses = vec![Vec::new(); sites.list_names().len()];

@@ -214,7 +214,7 @@ fn describe_block(
             let events: Vec<_> = updates.map(|(_, update)| update.clone()).collect();
             (!events.is_empty()).then_some(Content::Orders(events))
         }
-        Topic::Slots | Topic::Blocks => None,
+        Topic::Slots | Topic::Blocks | Topic::Postings(_) => None,
     }
 }
 

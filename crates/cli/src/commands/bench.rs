@@ -68,6 +68,8 @@ pub struct Arguments {
     /// Runs this client against the first validator, beside the workload. It is in no latency.
     #[arg(long, value_enum, value_name = "NAME", help_heading = "Workload")]
     heavy_client: Option<HeavyClient>,
+    #[command(flatten, next_help_heading = "Workload")]
+    subscriptions: mesa_bench::SubscriptionSettings,
     #[command(flatten, next_help_heading = "State [default: 100000 wallets]")]
     state: StateArguments,
 
@@ -173,6 +175,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             warmup_seconds: arguments.warmup_seconds.into(),
         },
         heavy_client: arguments.heavy_client,
+        subscriptions: arguments.subscriptions,
         check_mode: arguments.check,
         history_path: arguments.history,
     })?;

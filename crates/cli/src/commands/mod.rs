@@ -14,6 +14,7 @@ pub mod cluster;
 pub mod demo;
 pub mod draft;
 pub mod evidence;
+pub mod export;
 pub mod genesis;
 pub mod history;
 pub mod hold;

@@ -12,6 +12,7 @@ mod interruptions;
 mod later_versions;
 mod payees;
 mod payouts;
+mod postings;
 mod proxy;
 mod shell;
 mod text_output;

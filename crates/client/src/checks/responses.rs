@@ -11,6 +11,7 @@ use mesa_types::{AccountId, ChainId};
 
 use super::{check_record, require, require_equal};
 use crate::ClientError;
+use crate::subscription::postings::check_postings;
 
 type CheckResult = Result<(), ClientError>;
 
@@ -192,6 +193,10 @@ pub(crate) fn check_response<M: Method>(
                     if change.account == request.account)
             })
         }),
+        GetPostings => |request, page| {
+            let last_height = request.max_height.unwrap_or(u64::MAX).min(context.height);
+            check_postings(&page.items, request.after_height.saturating_add(1)..=last_height, request.asset)
+        },
         FindTransactions => |request, page| {
             check_records(chain_id, context, &page.items, false, |record| record.reference == request.reference)
         },
@@ -223,6 +228,9 @@ pub(crate) fn check_notification(
         (_, Update::Slot) | (Topic::Book { .. }, Update::BookDelta { .. }) => Ok(()),
         (Topic::Book { .. }, Update::BookSnapshot(book)) => check_book(&book.bids, &book.asks),
         (Topic::Orders { .. }, Update::OrdersSnapshot { .. } | Update::Orders { .. }) => Ok(()),
+        (Topic::Postings(filter), Update::Postings { postings }) => {
+            check_postings(postings, height..=height, filter.asset)
+        }
         (Topic::Accounts { .. }, Update::Transactions { transactions }) => {
             check_records(chain_id, *context, transactions, true, |record| record.height == height)
         }

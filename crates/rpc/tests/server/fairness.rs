@@ -306,8 +306,7 @@ async fn concurrent_small_requests_leave_the_runtime_while_their_total_is_large(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the runtime answered all 10 connections")]
-async fn known_issue_a_heavy_client_with_many_connections_stays_on_the_runtime() {
+async fn heavy_client_with_many_connections_leaves_the_runtime() {
     let fixture = Fixture::start().await;
     let (writes, mut sockets) = (record_writes(&fixture), Vec::new());
     // On one connection, these requests leave the runtime, whose FIFO queue every other client shares.

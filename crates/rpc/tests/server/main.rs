@@ -7,6 +7,7 @@ mod clients;
 mod completeness;
 mod contradictions;
 mod fairness;
+mod feeds;
 mod isolation;
 mod protocol;
 mod read_budgets;

@@ -25,7 +25,7 @@ const ROUND_COUNT: u64 = 8;
 const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAssets getMarkets getBook getOrders getHolds \
     getTransaction getTransactionByNonce lookUpTransaction getHistory findTransactions getBlock \
     findHeight getRawBlocks getAccountProof getReceiptProof getStatus getGenesis getGenesisBalance \
-    getBalancesAtHeight getFills getHold findWallets \
+    getBalancesAtHeight getFills getHold findWallets getPostings \
     slot block transactions book_snapshot book_delta trades orders_snapshot orders";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
     order_cancelled fill hold_placed hold_closed";

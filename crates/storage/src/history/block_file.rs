@@ -16,6 +16,7 @@ use mesa_types::{Block, BlockResult, ChainId, Confirmation, ReceiptList, Receipt
 use super::chunk_cache::{ChunkCache, ChunkContent};
 use super::data_file::DataFile;
 use super::derivation::build_empty_receipts;
+use super::receipt_groups::compute_group_nodes;
 use super::row::{CHUNK_RECEIPTS, Chunk, Extent, ROW_BYTES, ROWS_FILE, Row, compute_chunks};
 use crate::checksum::compute_checksum;
 use crate::direct_io::reset_unreadable_blocks;
@@ -63,7 +64,7 @@ impl BlockMetadata {
 
 pub(super) struct BlockFiles {
     pub first_height: u64,
-    data: DataFile,
+    pub data: DataFile,
     rows: NamedFile,
     chain_id: ChainId,
     log: LogReader,
@@ -158,6 +159,7 @@ impl BlockFiles {
             confirmation: confirmation.cloned(),
             receipts_checksum: compute_checksum(receipts.as_bytes()),
         };
+        self.data.append_bytes(bytemuck::cast_slice(&compute_group_nodes(receipts)))?;
         let mut prefix = metadata.encode_framed();
         let row = Row {
             height: block.get_header().height,
@@ -286,7 +288,7 @@ impl BlockFiles {
         Ok(StoredBlock { block, result: summary.result, receipts: ReceiptList::default(), confirmation })
     }
 
-    fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
+    pub fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
         if row.derivation.is_some() {
             let receipts = build_empty_receipts(row.block_id).as_bytes().to_vec();
             return Ok(ChunkContent { receipts, entries: Vec::new() });
@@ -343,6 +345,6 @@ impl BlockFiles {
     }
 }
 
-fn iter_receipts(mut bytes: &[u8]) -> impl Iterator<Item = ReceiptView<'_>> {
+pub(super) fn iter_receipts(mut bytes: &[u8]) -> impl Iterator<Item = ReceiptView<'_>> {
     std::iter::from_fn(move || ReceiptView::decode_prefix(&mut bytes).ok())
 }

@@ -5,6 +5,7 @@
 //! match is checked against the receipt it names.
 
 use borsh::BorshDeserialize;
+use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
 use mesa_types::{
     AccountId, Block, Envelope, Event, ReceiptList, ReceiptView, Transaction, TransactionId, WalletId,
@@ -37,6 +38,8 @@ pub(crate) enum Query<'a> {
     Nonce(WalletId, u64),
     Reference(&'a [u8]),
     Account(AccountId),
+    /// The account of an opening, a freeze or a hold, from rules version 5 on.
+    AccountEvent(AccountId),
     /// The maker or the taker of a fill.
     Trader(WalletId),
     /// The `from` and the id of a closed hold.
@@ -58,6 +61,7 @@ impl Query<'_> {
             Self::HoldEnding(from, hold_id) => {
                 (UNIQUE_PREFIX, mix_bits(mix_bits(!u64::from(from.0)) ^ hold_id))
             }
+            Self::AccountEvent(account) => (REFERENCE_PREFIX, mix_bits(!u64::from(account.0))),
             Self::Id(id) => (UNIQUE_PREFIX, bytemuck::pod_read_unaligned(&id.0[..8])),
             Self::Nonce(wallet, nonce) => (UNIQUE_PREFIX, mix_bits(mix_bits(wallet.0.into()) ^ nonce)),
             Self::Reference(reference) => (REFERENCE_PREFIX, mix_bits(compute_checksum(reference).into())),
@@ -77,7 +81,7 @@ impl Query<'_> {
             return Ok(Some(record));
         }
         let (expected_key, mut has_key) = (self.compute_key(), false);
-        visit_keys(Some(&record.entry), record.get_receipt(), true, |key| has_key |= key == expected_key);
+        visit_keys(Some(&record.entry), record.get_receipt(), u8::MAX, |key| has_key |= key == expected_key);
         match has_key {
             true => Ok(None),
             false => Err(StorageError::Inconsistent {
@@ -104,6 +108,7 @@ impl Query<'_> {
             Self::HoldEnding(account, id) => receipt
                 .iter_events()
                 .any(|event| matches!(event, Event::HoldClosed { from, hold_id, .. } if (from, hold_id) == (account, id))),
+            Self::AccountEvent(account) => receipt.iter_events().any(|event| list_other_accounts(&event).contains(&Some(account))),
             Self::Account(account) => receipt.iter_events().any(|event| get_account(&event) == Some(account)),
         }
     }
@@ -113,6 +118,15 @@ fn get_account(event: &Event) -> Option<AccountId> {
     match event {
         Event::Fee(change) | Event::Debit(change) | Event::Credit(change) => Some(change.account),
         _ => None,
+    }
+}
+
+/// Returns the accounts that `event` concerns without changing their balances.
+fn list_other_accounts(event: &Event) -> [Option<AccountId>; 2] {
+    match *event {
+        Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
+        Event::HoldPlaced { from, to, .. } | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
+        _ => [None, None],
     }
 }
 
@@ -142,7 +156,8 @@ fn compute_reference_key(entry: &[u8]) -> Option<u32> {
 }
 
 /// Calls `visit` with each key of `receipt`, perhaps repeatedly. It does not decode balance changes.
-fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, is_extended: bool, mut visit: impl FnMut(u32)) {
+fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, rules_version: u8, mut visit: impl FnMut(u32)) {
+    let is_extended = rules_version >= EXTENDED_INDEX_RULES_VERSION;
     let (mut events, mut has_fill) = (&receipt.as_bytes()[RECEIPT_HEADER_BYTES..], false);
     while let Some(&tag) = events.first() {
         if tag <= LAST_BALANCE_CHANGE_TAG {
@@ -150,7 +165,12 @@ fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, is_extended: bool,
             events = &events[BALANCE_CHANGE_BYTES..];
             continue;
         }
-        match Event::deserialize(&mut events).expect("the events were validated") {
+        let event = Event::deserialize(&mut events).expect("the events were validated");
+        if rules_version >= HEADER_TIME_RULES_VERSION {
+            let accounts = list_other_accounts(&event).into_iter().flatten();
+            accounts.for_each(|account| visit(Query::AccountEvent(account).compute_key()));
+        }
+        match event {
             Event::Fill { maker, .. } if is_extended => {
                 has_fill = true;
                 visit(Query::Trader(maker.wallet).compute_key());
@@ -188,7 +208,6 @@ pub(super) fn find_extended_key(receipts: &ReceiptList) -> Option<(u32, u32)> {
 pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Vec<u64> {
     let mut index_entries = Vec::with_capacity(5 * receipts.len());
     let mut entries = block.iter_entries();
-    let is_extended = block.get_header().rules_version >= EXTENDED_INDEX_RULES_VERSION;
     for (ordinal, receipt) in (0..).zip(receipts.iter()) {
         let (entry, start) = (entries.next(), index_entries.len());
         if receipt.get_code().is_rejection() {
@@ -201,7 +220,7 @@ pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Ve
                 index_entries.push(index_entry);
             }
         };
-        visit_keys(entry, receipt, is_extended, push_key);
+        visit_keys(entry, receipt, block.get_header().rules_version, push_key);
         if index_entries.len() - start > SEARCHED_KEY_COUNT {
             let mut receipt_entries = index_entries.split_off(start);
             receipt_entries.sort_unstable();

@@ -19,6 +19,7 @@ mod pruned_time;
 mod pruning;
 pub(crate) mod query;
 mod receipt_check;
+pub(crate) mod receipt_groups;
 mod retention;
 mod row;
 pub(crate) mod run;

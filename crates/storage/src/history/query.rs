@@ -257,6 +257,11 @@ impl ChainStore {
         self.read_page(Query::Account(account), request)
     }
 
+    /// Lists the receipts from rules version 5 on that open, freeze or unfreeze `account`, or have a hold from or to it.
+    pub fn list_by_account_event(&self, account: AccountId, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::AccountEvent(account), request)
+    }
+
     /// Lists the transactions from rules version 3 on with a fill of which `wallet` is the maker or the taker.
     pub fn list_by_trader(&self, wallet: WalletId, request: &PageRequest) -> Result<Page> {
         self.read_page(Query::Trader(wallet), request)

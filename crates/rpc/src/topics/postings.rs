@@ -1,0 +1,211 @@
+//! The postings feed: one decoded row for each change of a balance (`journal/postings.md`).
+
+use std::collections::hash_map::Entry;
+
+use mesa_api::limits::MAX_PAGE_POSTINGS;
+use mesa_api::methods::GetPostings;
+use mesa_api::{
+    AccountInfo, Commitment, Context, ErrorCode, Page, Posting, PostingFilter, PostingKind, RpcError,
+};
+use mesa_served_check::{AuditedOwner, Execution};
+use mesa_storage::{ReadLevel, StateView};
+use mesa_types::state::Account;
+use mesa_types::{AccountId, BlockHeader, Event, Instruction, ReceiptView, Transaction};
+use rustc_hash::FxHashMap;
+
+use super::{IndexedBlock, read_block};
+use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_level};
+use crate::history::HistoryRead;
+use crate::records::verify_receipts;
+
+/// A page ends once this many bytes of receipts were read for it. A block counts as at least `MIN_BLOCK_BYTES`.
+const PAGE_RECEIPT_BYTE_TARGET: usize = 8 << 20;
+const MIN_BLOCK_BYTES: usize = 2 << 10;
+
+struct CachedAccount {
+    record: Account,
+    /// The height of `record`.
+    height: u64,
+    is_selected: bool,
+    /// Set once a row names the account's wallet.
+    audit: Option<AuditedOwner>,
+}
+
+/// Reads each account of one block once.
+struct AccountCache<'a> {
+    backend: &'a Backend,
+    filter: PostingFilter,
+    /// The auditor's record at this height is found faster than a later one.
+    finalized: StateView<'a>,
+    /// The state at the requested commitment.
+    latest: StateView<'a>,
+    accounts: FxHashMap<AccountId, CachedAccount>,
+}
+
+impl AccountCache<'_> {
+    fn load_account(&mut self, id: AccountId) -> RpcResult<&mut CachedAccount> {
+        let entry = match self.accounts.entry(id) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let read_account = |view: &StateView| Some((view.get_account(id)?, view.get_position().height));
+        let (record, height) =
+            read_account(&self.finalized).or_else(|| read_account(&self.latest)).ok_or_else(|| {
+                self.backend.report_contradiction(format!("account {id} has a posting but no record"))
+            })?;
+        let has_guardian = |guardian| {
+            let policy =
+                self.latest.get_wallet(record.wallet).and_then(|wallet| self.latest.get_policy(&wallet));
+            policy.is_some_and(|policy| policy.get_guardians().contains(&guardian))
+        };
+        let is_selected = self.filter.asset.is_none_or(|asset| asset == record.asset)
+            && self.filter.guardian.is_none_or(has_guardian);
+        Ok(entry.insert(CachedAccount { record, height, is_selected, audit: None }))
+    }
+
+    fn load_audited_account(&mut self, id: AccountId) -> RpcResult<Account> {
+        let reference = &self.backend.reference;
+        let account = self.load_account(id)?;
+        if account.audit.is_none() {
+            account.audit =
+                Some(reference.audit_owner(account.height, &AccountInfo::new(id, &account.record))?);
+        }
+        Ok(account.record)
+    }
+
+    /// Appends the selected rows of `receipt`, which is that of `execution`.
+    fn append_rows(
+        &mut self,
+        rows: &mut Vec<Posting>,
+        execution: Execution<'_>,
+        receipt: ReceiptView<'_>,
+        timestamp_ms: u64,
+    ) -> RpcResult<()> {
+        let body = std::cell::LazyCell::new(|| Some(Transaction::decode(execution.entry).ok()?.body));
+        let (mut events, mut previous) = ((0..).zip(receipt.iter_events()).peekable(), None);
+        while let Some((event_index, event)) = events.next() {
+            // A payment emits each debit directly before its credit.
+            let (kind, change, other_event) = match (event, previous.replace(event)) {
+                (Event::Fee(change), _) => (PostingKind::Fee, change, None),
+                (Event::Debit(change), _) => (PostingKind::Debit, change, events.peek().map(|next| next.1)),
+                (Event::Credit(change), previous) => (PostingKind::Credit, change, previous),
+                _ => continue,
+            };
+            if !self.load_account(change.account)?.is_selected {
+                continue;
+            }
+            let instruction = body.as_ref().map(|body| &body.instruction);
+            let counterparty = match (instruction, other_event) {
+                (
+                    Some(
+                        Instruction::Transfer { .. }
+                        | Instruction::Settle { .. }
+                        | Instruction::CaptureHold { .. }
+                        | Instruction::CaptureHoldWithReference { .. },
+                    ),
+                    Some(Event::Debit(other) | Event::Credit(other)),
+                ) => Some(self.load_audited_account(other.account)?.wallet),
+                _ => body
+                    .as_ref()
+                    .filter(|body| body.is_sponsored && kind == PostingKind::Fee)
+                    .map(|body| body.envelope.wallet),
+            };
+            let Account { wallet, asset, .. } = self.load_audited_account(change.account)?;
+            rows.push(Posting {
+                height: execution.height,
+                entry_index: execution.entry_index,
+                event_index,
+                timestamp_ms,
+                transaction_id: receipt.get_id(),
+                kind,
+                wallet,
+                account: change.account,
+                asset,
+                amount: change.amount,
+                balance: change.balance,
+                counterparty,
+                reference: String::from_utf8_lossy(instruction.map_or(&[], Instruction::get_reference))
+                    .into(),
+            });
+        }
+        Ok(())
+    }
+}
+
+impl IndexedBlock {
+    /// Returns the checked rows of the receipts from `first_index` on. If it stops at `row_limit` rows, it also returns
+    /// the index of the last receipt.
+    pub(super) fn select_postings(
+        &self,
+        backend: &Backend,
+        filter: PostingFilter,
+        commitment: Commitment,
+        first_index: u32,
+        row_limit: usize,
+    ) -> RpcResult<(Vec<Posting>, Option<u32>)> {
+        let ((block, receipts, result), reference) = (self.get_parts(), &backend.reference);
+        let header @ &BlockHeader { slot, height, .. } = block.get_header();
+        let timestamp_ms = backend.get_block_time(height)?;
+        retry_outdated(|| {
+            let verify = || verify_receipts(reference, header, result, receipts, result.compute_hash());
+            let verified = reference.needs_verified_receipts(height).then(verify).transpose()?;
+            let [finalized, latest] =
+                [ReadLevel::Finalized, to_level(commitment)].map(|level| backend.store.read_state(level));
+            let accounts =
+                FxHashMap::with_capacity_and_hasher(2 * receipts.len().min(row_limit), Default::default());
+            let (mut cache, mut rows) =
+                (AccountCache { backend, filter, finalized, latest, accounts }, Vec::new());
+            for (entry_index, receipt) in (0..).zip(receipts.iter()).skip(first_index as usize) {
+                let (entry, start) = (self.get_entry(entry_index), rows.len());
+                let execution =
+                    Execution { slot: slot.0, height, entry_index, entry, receipt: receipt.as_bytes() };
+                cache.append_rows(&mut rows, execution, receipt, timestamp_ms)?;
+                let find_account = |id| cache.accounts.get(&AccountId(id));
+                let is_selected = |id| find_account(id).is_none_or(|account| account.is_selected);
+                reference.check_postings(
+                    &rows[start..],
+                    execution,
+                    verified.as_ref(),
+                    is_selected,
+                    |id| find_account(id)?.audit,
+                )?;
+                if rows.len() >= row_limit {
+                    return Ok((rows, Some(entry_index)));
+                }
+            }
+            Ok((rows, None))
+        })
+    }
+}
+
+impl HistoryRead for GetPostings {
+    fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
+        let limit = self.limit.map_or(MAX_PAGE_POSTINGS, |limit| limit as usize);
+        check_limit("limit", limit, MAX_PAGE_POSTINGS)?;
+        if limit == 0 {
+            return Err(RpcError::from_values(ErrorCode::InvalidParams, "limit", limit, "at least", 1));
+        }
+        let (filter, start) =
+            (PostingFilter { guardian: self.guardian, asset: self.asset }, (self.after_height, u32::MAX));
+        // The last receipt that was read. The highest index stands for the whole block.
+        let mut cursor =
+            backend.parse_cursor(self.cursor.as_deref())?.map_or(start, |cursor| cursor.max(start));
+        let end = (self.max_height.unwrap_or(u64::MAX).min(context.height), u32::MAX);
+        let (mut items, mut byte_count) = (Vec::new(), 0);
+        while cursor < end && items.len() < limit && byte_count < PAGE_RECEIPT_BYTE_TARGET {
+            let (height, index) =
+                cursor.1.checked_add(1).map_or((cursor.0 + 1, 0), |index| (cursor.0, index));
+            let block = match read_block(backend, height) {
+                // The next page starts at the unreadable block and reports it.
+                Err(_) if byte_count > 0 => break,
+                block => block?,
+            };
+            let (rows, last_index) =
+                block.select_postings(backend, filter, context.commitment, index, limit - items.len())?;
+            items.extend(rows);
+            byte_count += block.get_parts().1.as_bytes().len().max(MIN_BLOCK_BYTES);
+            cursor = (height, last_index.unwrap_or(u32::MAX));
+        }
+        Ok(Page::new(items, (cursor < end).then(|| backend.format_cursor(cursor))))
+    }
+}

@@ -1,0 +1,73 @@
+//! The Merkle nodes above groups of receipts, with which one receipt is verified without its whole block.
+//!
+//! A large block's nodes directly precede its data, and no row refers to them. They need no checksum or version,
+//! because a reader accepts them only if they hash to the block's `receipts_hash`. Earlier releases wrote none, and
+//! a trim can remove those of the first block.
+
+use mesa_types::merkle::{ARITY, hash_node};
+use mesa_types::{Hash, ReceiptList};
+
+use super::block_file::iter_receipts;
+use super::row::CHUNK_RECEIPTS;
+use crate::{BlockSummary, ChainStore, ReceiptLocation};
+
+/// Hashing a whole block with fewer receipts takes as long as reading a group.
+const MIN_BLOCK_RECEIPTS: usize = 128;
+
+/// Consecutive receipts of a block, and the unverified nodes that link them to its `receipts_hash`.
+pub struct ReceiptGroup {
+    /// The block's header and result.
+    pub summary: BlockSummary,
+    /// The encoded receipts.
+    pub receipts: Vec<Vec<u8>>,
+    /// The node above each group of the block, or arbitrary bytes if none are stored.
+    pub nodes: Vec<[u8; 32]>,
+}
+
+impl ReceiptGroup {
+    /// The number of receipts in each group but the last.
+    pub const RECEIPT_COUNT: usize = ARITY * ARITY;
+}
+
+/// Returns the nodes to store for a block with `receipts`.
+pub(super) fn compute_group_nodes(receipts: &ReceiptList) -> Vec<Hash> {
+    if receipts.len() < MIN_BLOCK_RECEIPTS {
+        return Vec::new();
+    }
+    let hash_level = |nodes: Vec<Hash>| {
+        let hash_children = |children: &[Hash]| {
+            hash_node(&std::array::from_fn(|index| children.get(index).copied().unwrap_or_default()))
+        };
+        Vec::from_iter(nodes.chunks(ARITY).map(hash_children))
+    };
+    hash_level(hash_level(receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect()))
+}
+
+impl ChainStore {
+    /// Reads the group of the receipt at `location`. Returns `None` if the block is small, only in memory or unreadable.
+    pub fn read_receipt_group(
+        &self,
+        ReceiptLocation { height, index }: ReceiptLocation,
+    ) -> Option<ReceiptGroup> {
+        (height <= self.shared.get_history_height()).then_some(())?;
+        let group = self.shared.history.read_with_row(height, |volume, row| {
+            let (index, receipt_count) = (index as usize, row.receipt_count as usize);
+            let mut nodes = vec![[0; 32]; receipt_count.div_ceil(ReceiptGroup::RECEIPT_COUNT)];
+            let offset = row.data_offset.checked_sub(size_of_val(&nodes[..]) as u64);
+            let read_nodes = |offset| volume.files.data.read_into(nodes.as_flattened_mut(), offset).is_ok();
+            if receipt_count < MIN_BLOCK_RECEIPTS.max(index + 1) || !offset.is_some_and(read_nodes) {
+                return Ok(None);
+            }
+            let chunk_index = index / CHUNK_RECEIPTS;
+            let chunk =
+                volume.context.chunk_cache.get_or_read((height, chunk_index, row.data_offset), || {
+                    volume.files.read_chunk(height, row, chunk_index)
+                })?;
+            let first_index = index % CHUNK_RECEIPTS - index % ReceiptGroup::RECEIPT_COUNT;
+            let receipts = iter_receipts(&chunk.receipts).skip(first_index).take(ReceiptGroup::RECEIPT_COUNT);
+            let receipts = receipts.map(|receipt| receipt.as_bytes().to_vec()).collect();
+            Ok(Some(ReceiptGroup { summary: volume.files.read_metadata(row)?.summary, receipts, nodes }))
+        });
+        group.ok().flatten()
+    }
+}
