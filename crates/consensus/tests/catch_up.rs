@@ -120,3 +120,41 @@ fn a_slow_link_carries_few_blocks_twice() {
         }
     }
 }
+
+#[test]
+fn blocks_that_arrive_during_a_catch_up_are_not_fetched() {
+    const GAP_LENGTH: usize = 300;
+    let (mut harness, mut chain) = start_behind(GAP_LENGTH as u64);
+    let (mut link, mut stored_count, mut fetched_count) = (VecDeque::new(), 0, 0);
+    while stored_count < chain.len() {
+        assert!(chain.len() < 4 * GAP_LENGTH, "stored_count is {stored_count} of {}", chain.len());
+        let mut outputs = harness.advance_time(10);
+        let slot = Slot::PER_WINDOW + chain.len() as u64;
+        let proposal = harness.sign_block(&harness.build_template(slot, chain.last()), 0);
+        let certificate = Message::Certificate(harness.build_certificate(&proposal));
+        chain.push(proposal.clone());
+        outputs.extend(harness.handle_input(Input::Proposal { from: ValidatorId(1), proposal }));
+        outputs.extend(harness.receive_message(1, certificate));
+        // The link's spare bandwidth carries one block in every second slot.
+        if slot.is_multiple_of(2)
+            && let Some((from, proposal)) = link.pop_front()
+        {
+            fetched_count += 1;
+            outputs.extend(harness.handle_input(Input::Proposal { from, proposal }));
+        }
+        while let Some(output) = outputs.pop() {
+            match output {
+                Output::StoreProposal(proposal) => {
+                    stored_count = stored_count.max(proposal.block.get_header().height as usize)
+                }
+                Output::Send { to, message: Message::RangeRequest(request) } => {
+                    let (reply, proposals) = serve_chain(&chain, request, 0);
+                    link.extend(proposals.into_iter().map(|proposal| (to, proposal)));
+                    outputs.extend(harness.receive_message(to.0, Message::RangeReply(reply)));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(fetched_count < GAP_LENGTH * 3 / 2, "fetched_count is {fetched_count} for a gap of {GAP_LENGTH}");
+}

@@ -2,6 +2,9 @@
 //!
 //! Fetched blocks join the tree oldest first, under the usual validity rules. Each carries the confirmation of a
 //! recent ancestor, so execution and finalization proceed while later chunks are in flight.
+//!
+//! Leaders keep sending their new blocks meanwhile. The certified ones are retained, so that no block crosses the link
+//! twice, and any spare bandwidth closes the gap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -24,8 +27,40 @@ const MAX_EXPIRY_COUNT: u32 = 10;
 /// We ask for a snapshot after this many requests for our next block that expired or were refused as pruned.
 const FAILED_REQUEST_LIMIT: usize = 3;
 const SNAPSHOT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Newer blocks are not retained beyond either limit, and are fetched later.
+const MAX_RETAINED_BYTES: usize = 256 << 20;
+const MAX_RETAINED_BLOCKS: usize = 16_384;
 
-/// One range request.
+/// Certified blocks and their ancestors that arrived ahead of the fetched ones, by height.
+#[derive(Clone, Default)]
+struct RetainedBlocks {
+    proposals: BTreeMap<u64, Proposal>,
+    byte_count: usize,
+}
+
+impl RetainedBlocks {
+    fn insert_proposal(&mut self, proposal: &Proposal) {
+        let height = proposal.block.get_header().height;
+        self.remove_height(height);
+        if self.byte_count < MAX_RETAINED_BYTES && self.proposals.len() < MAX_RETAINED_BLOCKS {
+            self.byte_count += proposal.block.get_payload().len();
+            self.proposals.insert(height, proposal.clone());
+        }
+    }
+
+    fn remove_height(&mut self, height: u64) {
+        let removed = self.proposals.remove(&height);
+        self.byte_count -= removed.map_or(0, |proposal| proposal.block.get_payload().len());
+    }
+
+    /// Whether the height of `proposal` has that block or one of a later fork.
+    fn covers_proposal(&self, proposal: &Proposal) -> bool {
+        let header = proposal.block.get_header();
+        self.proposals.get(&header.height).is_some_and(|other| other.block.get_header().slot >= header.slot)
+    }
+}
+
+/// One range request, or a range of retained blocks.
 #[derive(Clone)]
 struct Chunk {
     peer: ValidatorId,
@@ -61,6 +96,9 @@ pub(super) struct CatchUp {
     /// The height after the last chunk. `None` when inactive.
     next_height: Option<u64>,
     chunks: VecDeque<Chunk>,
+    retained: RetainedBlocks,
+    /// The highest height that left a chunk. A retained block may be on an abandoned fork, so it is tried only once.
+    attempted_height: u64,
     /// The height that the last reply reported. It only decides how far to pipeline.
     peer_tip_height: u64,
     /// How long the last completed request took.
@@ -136,6 +174,7 @@ impl CatchUp {
 
 impl Core {
     pub(super) fn advance_catch_up(&mut self) -> Option<Duration> {
+        self.retain_certified_orphans();
         self.link_chunks();
         for index in 0..self.catch_up.chunks.len() {
             if index >= self.catch_up.count_timed_chunks() {
@@ -176,16 +215,50 @@ impl Core {
                     && self.catch_up.expiry_count <= 1
                     && next_height <= self.catch_up.peer_tip_height))
         {
-            let heights = next_height..next_height + self.catch_up.get_request_length();
-            let peer = self.request_range(heights.clone())?;
-            next_height = heights.end;
+            let chunk = self.start_chunk(next_height)?;
+            next_height = chunk.heights.end;
             self.catch_up.next_height = Some(next_height);
-            self.catch_up.chunks.push_back(Chunk::new(peer, heights, self.now));
+            self.catch_up.chunks.push_back(chunk);
         }
         let timed_chunks = self.catch_up.chunks.iter().take(self.catch_up.count_timed_chunks());
         let waiting = timed_chunks.filter(|chunk| chunk.find_missing_height().is_some());
         let retry_at = Some(self.catch_up.retry_at).filter(|time| *time > self.now);
         waiting.map(|chunk| self.compute_chunk_deadline(chunk)).chain(retry_at).min()
+    }
+
+    fn retain_certified_orphans(&mut self) {
+        let retained = &mut self.catch_up.retained;
+        for orphan in self.orphans.iter() {
+            let (block_id, slot) = (orphan.block.get_id(), orphan.block.get_header().slot);
+            if !self.certificates.certified.contains(&(slot, block_id)) {
+                continue;
+            }
+            for proposal in self.orphans.iter_chain(block_id) {
+                if retained.covers_proposal(proposal)
+                    || proposal.block.get_header().height <= self.catch_up.attempted_height
+                {
+                    break;
+                }
+                retained.insert_proposal(proposal);
+            }
+        }
+    }
+
+    /// Returns the retained blocks from `first_height` on, or requests the blocks up to the next retained one.
+    fn start_chunk(&mut self, first_height: u64) -> Option<Chunk> {
+        let retained = &self.catch_up.retained.proposals;
+        let heights = first_height..first_height + MAX_RANGE_BLOCKS;
+        let received =
+            BTreeMap::from_iter(heights.map_while(|height| Some((height, retained.get(&height)?.clone()))));
+        if !received.is_empty() {
+            let heights = first_height..first_height + received.len() as u64;
+            return Some(Chunk { received, ..Chunk::new(self.config.validator, heights, self.now) });
+        }
+        let end_height = first_height + self.catch_up.get_request_length();
+        let end_height =
+            retained.range(first_height..end_height).next().map_or(end_height, |(height, _)| *height);
+        let peer = self.request_range(first_height..end_height)?;
+        Some(Chunk::new(peer, first_height..end_height, self.now))
     }
 
     /// Returns when another peer is asked for the rest of `chunk`. The deadline covers the whole chunk, so a peer cannot
@@ -224,6 +297,8 @@ impl Core {
             chunk.heights.start += 1;
             chunk.linked_byte_count += proposal.block.get_payload().len() as u32;
             let (peer, height) = (chunk.peer, proposal.block.get_header().height);
+            self.catch_up.retained.remove_height(height);
+            self.catch_up.attempted_height = self.catch_up.attempted_height.max(height);
             let certificate_count = self.certificates.obtained_count;
             if !self.link_fetched_proposal(peer, proposal) {
                 return self.restart_catch_up(peer);

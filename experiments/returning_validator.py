@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Freezes one local validator under load, restarts it, and prints its progress until it is ready."""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("program", type=os.path.abspath)
+parser.add_argument("--validators", type=int, default=4)
+parser.add_argument("--accounts", default="20000000")
+parser.add_argument("--rate", default="100000")
+parser.add_argument("--base-port", type=int, default=8900)
+parser.add_argument("--freeze-at-s", type=int, default=25)
+parser.add_argument("--outage-s", type=int, default=15)
+parser.add_argument("--cores", default="0-7", help="the cores of the returning validator")
+parser.add_argument("--other-cores", default="8-31")
+arguments = parser.parse_args()
+children: list[subprocess.Popen[bytes]] = []
+
+
+def start_process(cores: str, *command: str, stdout: int = subprocess.DEVNULL, stderr: int | None = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+    children.append(subprocess.Popen(["taskset", "-c", cores, arguments.program, *command], stdout=stdout, stderr=stderr))
+    return children[-1]
+
+
+def start_validator(index: int, stderr: int | None = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+    cores = arguments.other_cores if index else arguments.cores
+    return start_process(cores, "validator", "--config", f"mesa-data/validator-{index}/config.toml", stderr=stderr)
+
+
+def read_page(index: int, path: str) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        return str(opener.open(f"http://127.0.0.1:{arguments.base_port + 2 * arguments.validators + index}{path}", timeout=3).read().decode())
+    except OSError:
+        return ""
+
+
+def read_metric(index: int, name: str) -> int:
+    lines = read_page(index, "/metrics").splitlines()
+    return next((int(float(line.split()[-1])) for line in lines if line.startswith(name)), 0)
+
+
+def run_scenario() -> None:
+    state = ["--accounts", arguments.accounts]
+    genesis = ["--validators-per-host", str(arguments.validators), "--base-port", str(arguments.base_port), "--tuning", "core_count=8"]
+    assert start_process(arguments.other_cores, "genesis", *genesis, *state).wait() == 0
+    validators = [start_validator(index) for index in range(arguments.validators)]
+    while not all(read_page(index, "/health/ready") for index in range(arguments.validators)):
+        time.sleep(0.2)
+    addresses = ",".join(f"127.0.0.1:{arguments.base_port + index}" for index in range(1, arguments.validators))
+    load = ["--rate", arguments.rate, "--seconds", str(arguments.freeze_at_s + arguments.outage_s + 25), "--check", "skip"]
+    bench = start_process(arguments.other_cores, "bench", "--output", "json", "--rpc", addresses, *load, *state, stdout=subprocess.PIPE)
+    while read_metric(1, "mesa_executed_transactions_total") < int(arguments.rate):
+        time.sleep(0.2)
+    time.sleep(arguments.freeze_at_s - 1)
+    validators[0].send_signal(signal.SIGSTOP)
+    time.sleep(arguments.outage_s)
+    validators[0].kill()
+    validators[0].wait()
+    start_time = time.monotonic()
+    print("restarted as process", start_validator(0, stderr=None).pid, flush=True)
+    while not read_page(0, "/health/ready"):
+        time.sleep(0.5)
+        if slot := read_metric(0, 'mesa_slot{level="confirmed"}'):
+            lag = read_metric(1, 'mesa_slot{level="confirmed"}') - slot
+            print(f"{time.monotonic() - start_time:.1f} s: lag {lag} slots, {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
+    print(f"ready after {time.monotonic() - start_time:.1f} s and {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
+    print("the other validators' clients:", json.loads(bench.communicate()[0])["confirm_ms"])
+
+
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+signal.alarm(arguments.freeze_at_s + arguments.outage_s + 200)
+with tempfile.TemporaryDirectory() as directory:
+    os.chdir(directory)
+    try:
+        run_scenario()
+    finally:
+        for child in children:
+            child.kill()
+            child.wait()
