@@ -23,6 +23,7 @@ mod message;
 mod pacing;
 mod peer_status;
 mod protocol;
+mod quorum_delay;
 mod rules;
 mod safety_state;
 mod schedule;

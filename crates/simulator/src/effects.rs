@@ -66,6 +66,9 @@ impl Simulation {
                     self.scenario.costs.payload.fsync * entries.iter().map(get_payload_bytes).sum();
                 entries.into_iter().for_each(|entry| disk.append_record(entry));
                 // Batches that queue behind an fsync share the next one.
+                if running.disk_busy_until <= self.now + running.fsync_delay {
+                    running.disk_busy_until = running.disk_busy_until.max(self.now) + running.fsync_delay;
+                }
                 let time = running
                     .disk_busy_until
                     .max(self.now + draw_duration(&mut self.random, self.scenario.costs.max_fsync))

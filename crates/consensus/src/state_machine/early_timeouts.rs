@@ -95,7 +95,7 @@ impl Core {
     fn get_time_to_block_deadline(&self, window: Window) -> Option<Duration> {
         self.pacing
             .get_time_to_deadline(self.count_received_blocks(window))
-            .filter(|_| !self.has_overdue_work())
+            .filter(|_| !self.has_overdue_work() && self.get_timeout_extension().is_none())
     }
 
     /// Returns when to look at the current `window` again. A time that is not in the future abandons it.

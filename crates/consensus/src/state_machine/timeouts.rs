@@ -9,6 +9,7 @@ use mesa_types::{Slot, ValidatorId};
 use super::Core;
 use super::output_queue::Held;
 use crate::message::Message;
+use crate::quorum_delay::QuorumDelay;
 use crate::rules::{SafetyRule, build_timeout};
 use crate::stake::Tally;
 use crate::statement::{BlockCertificate, Signed, Timeout, TimeoutCertificate};
@@ -29,6 +30,8 @@ pub(super) struct WindowTimer {
     backoff_steps: u32,
     /// Our TIMEOUT for the current window, and when to resend it.
     signed: Option<(Signed<Timeout>, Duration)>,
+    signed_at: Duration,
+    quorum_delay: QuorumDelay,
     /// For each window with a timeout certificate, the lowest parent slot that one of them permits (A3).
     pub switch_slots: BTreeMap<Window, Slot>,
 }
@@ -58,8 +61,14 @@ impl Core {
     /// Reacts to a higher entry proof (W1).
     pub(super) fn enter_window(&mut self) {
         let lowest_window = self.state.get_window().saturating_sub(RETAINED_WINDOWS);
+        let WindowTimer { signed, signed_at, started_at, quorum_delay, .. } = &mut self.timer;
+        let round_duration = signed.take().map(|_| self.now - *signed_at);
+        if let Some(duration) = round_duration {
+            quorum_delay.record_lower_bound(duration, self.protocol.window_timeout);
+        }
+        let round_duration = round_duration.filter(|_| self.state.get_entry_timeout_certificate().is_some());
+        quorum_delay.record_upper_bound(round_duration.unwrap_or(self.now - *started_at));
         self.timer.started_at = self.now;
-        self.timer.signed = None;
         self.pacing.end_window(self.state.get_window() - 1);
         self.timer.switch_slots.retain(|window, _| *window >= lowest_window);
         self.timeouts.raise_floor(lowest_window);
@@ -122,6 +131,7 @@ impl Core {
         self.record_abandoned_window(window);
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
+        self.timer.signed_at = self.now;
         self.counters.timeout_count += 1;
         let hide_certificate = |timeout| Timeout { high_slot: Slot::GENESIS, ..timeout };
         let timeout = build_timeout(&self.state, window);
@@ -135,6 +145,15 @@ impl Core {
     fn compute_timeout(&self) -> Duration {
         let steps = self.timer.backoff_steps.min(MAX_BACKOFF_STEPS);
         (0..steps).fold(self.protocol.window_timeout, |timeout, _| timeout * 5 / 4)
+            + self.get_timeout_extension().unwrap_or_default()
+    }
+
+    /// W3: returns the extra time that a slow quorum needs. In an overlay, a round of TIMEOUTs is always slow.
+    pub(super) fn get_timeout_extension(&self) -> Option<Duration> {
+        self.timer
+            .quorum_delay
+            .get_extension(self.protocol.window_timeout)
+            .filter(|_| self.config.uses_early_timeouts)
     }
 
     fn compute_expiry(&self, window: Window) -> Duration {
