@@ -73,6 +73,7 @@ impl PreparedBlock {
             chain_id,
             block,
             strategy,
+            rayon::current_num_threads(),
             Verifier { filter: SignatureFilter::default(), verify: &verify_signatures_in_scope },
         )
     }
@@ -90,12 +91,42 @@ impl PreparedBlock {
             chain_id,
             block,
             strategy,
+            rayon::current_num_threads(),
             Verifier { filter: SignatureFilter::default(), verify },
         )
     }
 
-    fn prepare_block(chain_id: &ChainId, block: Block, strategy: Strategy, verifier: Verifier) -> Self {
-        let (mut prepared, thread_count) = (None, rayon::current_num_threads());
+    /// Like [`Self::new`], on at most `thread_count` threads of the current pool. One thread is the calling one.
+    pub fn with_filter(
+        chain_id: &ChainId,
+        block: &Block,
+        strategy: Strategy,
+        filter: SignatureFilter,
+        thread_count: usize,
+    ) -> Self {
+        let verifier = Verifier { filter, verify: &verify_signatures_in_scope };
+        if thread_count <= 1 && block.get_entry_count() <= MAX_BATCH_ENTRIES {
+            return Self::prepare_one_batch(chain_id, block, strategy, verifier);
+        }
+        Self::prepare_block(chain_id, block.clone(), strategy, thread_count, verifier)
+    }
+
+    fn prepare_one_batch(chain_id: &ChainId, block: &Block, strategy: Strategy, verifier: Verifier) -> Self {
+        Self::from_batches(
+            block,
+            vec![Batch::new(chain_id, block, 0, block.get_entry_count(), verifier)],
+            strategy,
+        )
+    }
+
+    fn prepare_block(
+        chain_id: &ChainId,
+        block: Block,
+        strategy: Strategy,
+        thread_count: usize,
+        verifier: Verifier,
+    ) -> Self {
+        let mut prepared = None;
         let store_result = |block| prepared = Some(block);
         rayon::in_place_scope(|scope| {
             Self::spawn_with_verifier(
@@ -137,8 +168,7 @@ impl PreparedBlock {
     ) {
         let entry_count = block.get_entry_count();
         if entry_count < MIN_POOLED_ENTRIES {
-            let batch = Batch::new(chain_id, block, 0, entry_count, verifier);
-            return finish(Self::from_batches(block, vec![batch], strategy));
+            return finish(Self::prepare_one_batch(chain_id, block, strategy, verifier));
         }
         let batch_count = (entry_count / MIN_BATCH_ENTRIES)
             .clamp(1, entry_count.div_ceil(MAX_BATCH_ENTRIES).next_multiple_of(thread_count.max(1)));

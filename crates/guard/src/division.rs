@@ -16,6 +16,9 @@ pub const DEFAULT_MIN_DIVIDED_SIGNATURES: usize = 2_000;
 const INTERVALS_PER_WINDOW: usize = 16;
 const RATE_WINDOW: Duration = Duration::from_millis(16 * INTERVALS_PER_WINDOW as u64);
 
+/// A backlog is divided from this share of `min_signature_count`. The reference load has 40% of the default.
+const BACKLOG_RATE_PERCENT: usize = 60;
+
 /// The most blocks between a block and the ancestor whose validator set divides its checks, by the specification.
 const MAX_ANCESTOR_DISTANCE: usize = 32;
 
@@ -60,6 +63,30 @@ impl ArrivalRate {
 
     pub(crate) fn is_idle(&self, now: Instant) -> bool {
         self.window_start_time.is_none_or(|time| now >= time + 2 * RATE_WINDOW)
+    }
+}
+
+/// Measures the chain's load by the timestamps of its blocks, however fast they are replayed.
+#[derive(Default)]
+pub(crate) struct ChainRate {
+    window_start_ms: u64,
+    entry_count: usize,
+    /// The entries per 16 ms of the last complete window.
+    interval_entry_count: usize,
+}
+
+impl ChainRate {
+    pub(crate) fn record_block(&mut self, block: &Block) {
+        self.record_entries(block.get_entry_count(), block.get_header().timestamp_ms);
+    }
+
+    fn record_entries(&mut self, entry_count: usize, timestamp_ms: u64) {
+        self.entry_count += entry_count;
+        let elapsed_ms = timestamp_ms.abs_diff(self.window_start_ms);
+        if Duration::from_millis(elapsed_ms) >= RATE_WINDOW {
+            let interval_entry_count = self.entry_count * 16 / elapsed_ms as usize;
+            *self = Self { window_start_ms: timestamp_ms, entry_count: 0, interval_entry_count };
+        }
     }
 }
 
@@ -130,6 +157,10 @@ impl Division {
         self.config.vetoed_block_id == Some(block.get_id())
     }
 
+    pub(crate) fn applies_to_backlog(&self, rate: &ChainRate) -> bool {
+        rate.interval_entry_count * 100 / BACKLOG_RATE_PERCENT >= self.config.min_signature_count
+    }
+
     pub(crate) fn applies_to(&self, block: &Block, rate: ArrivalRate, now: Instant) -> bool {
         if !rate.is_idle(now) {
             return self.config.applies_at(rate, now);
@@ -151,6 +182,25 @@ mod tests {
     use mesa_differential::Chain;
 
     use super::*;
+
+    #[test]
+    fn a_backlog_is_divided_only_above_the_reference_load() {
+        let config = DivisionConfig {
+            stakes: vec![1; 40],
+            validator_index: 0,
+            min_signature_count: DEFAULT_MIN_DIVIDED_SIGNATURES,
+            vetoed_block_id: None,
+        };
+        let division = Division::new(Arc::new(config), None).unwrap();
+        let (mut rate, mut timestamp_ms) = (ChainRate::default(), 0);
+        for (entries_per_ms, is_divided) in [(50, false), (70, false), (80, true), (100, true), (50, false)] {
+            for _ in 0..60 {
+                timestamp_ms += 10;
+                rate.record_entries(10 * entries_per_ms, timestamp_ms);
+            }
+            assert_eq!(division.applies_to_backlog(&rate), is_divided, "{entries_per_ms} entries per ms");
+        }
+    }
 
     #[test]
     fn the_arrival_rate_decides_and_the_block_size_only_without_arrivals() {

@@ -182,13 +182,13 @@ impl Executors {
         options: RunOptions,
         is_inline: bool,
     ) -> RunningBlock {
-        let Verification { block, submit_time, prepared, checked } = verification;
+        let Verification { block, submit_time, get_prepared, get_checked } = verification;
         let finalized_id = self.finalized_id.take();
         let (primary_sender, primary) = bounded(1);
         let executor = self.primary.clone();
         let run_primary = move || {
             finalized_id.into_iter().for_each(|block_id| executor.lock().finalize_block(block_id));
-            let prepared = prepared.recv().expect("every block is prepared once");
+            let prepared = get_prepared();
             let outcome = options.run_primary(&mut executor.lock(), prepared);
             primary_sender.send(outcome).ok();
         };
@@ -199,7 +199,7 @@ impl Executors {
             finalized_id.map(|block_id| auditor.lock().finalize_block(&block_id.0));
             #[cfg(feature = "fault-injection")]
             auditor.lock().set_fault(options.faults.auditor_fault);
-            let (checked, verify_duration) = checked.recv().expect("every block is checked once");
+            let (checked, verify_duration) = get_checked();
             let (start_time, has_invalid_signature) = (Instant::now(), has_invalid_signature(&checked));
             let send_outcome = move |result| {
                 let execute_duration = start_time.elapsed();

@@ -13,7 +13,7 @@ use mesa_executor::Strategy;
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, Block, BlockId};
 
-use crate::division::{DivisionConfig, DivisionSelector};
+use crate::division::{ChainRate, DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
@@ -71,6 +71,7 @@ pub(crate) struct Pipeline {
     verifier: Verifier,
     strategy: Strategy,
     divisions: DivisionSelector,
+    chain_rate: ChainRate,
     verification_requests: Sender<VerificationRequest>,
     waiting: VecDeque<Command<Verification>>,
     /// A chain of blocks that starts at a child of the last agreed block.
@@ -90,6 +91,7 @@ impl Pipeline {
             verifier,
             strategy,
             divisions,
+            chain_rate: ChainRate::default(),
             verification_requests,
             waiting: VecDeque::new(),
             running: VecDeque::new(),
@@ -155,6 +157,16 @@ impl Pipeline {
             _ => None,
         }));
         let division = self.divisions.select_division(&block, &pending_blocks);
+        let is_idle = pending_blocks.is_empty();
+        self.chain_rate.record_block(&block);
+        let division = division.filter(|division| {
+            division.is_vetoed(&block)
+                || division.applies_to(&block, self.verifier.arrival.get_rate(), Instant::now())
+                || (self.verifier.is_saturated() && division.applies_to_backlog(&self.chain_rate))
+        });
+        if is_idle && division.is_none() {
+            return self.verifier.defer_verification(block, self.strategy, submit_time);
+        }
         let (request, verification) =
             self.verifier.create_request(block, self.strategy, division, submit_time);
         if verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT {

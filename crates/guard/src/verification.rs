@@ -2,9 +2,12 @@
 //!
 //! One thread takes a block and queues the signature batches of both executors on the global rayon pool. The pool
 //! runs them in FIFO order, so an older block finishes first, and the next block's batches fill the idle workers.
+//!
+//! While the executors are idle, each runs its own stage instead, which saves the wake-ups of those threads.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -13,14 +16,14 @@ use mesa_executor::{PreparedBlock, SignatureFilter, Strategy};
 use mesa_types::{Block, ChainId};
 use parking_lot::Mutex;
 
-use crate::arrival::{ArrivalVerifier, VerdictCaches};
+use crate::arrival::{ArrivalVerifier, Batch, VerdictCaches};
 use crate::division::Division;
 use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
-pub(crate) const VERIFIER_THREAD_COUNT: usize = 3;
+pub(crate) const VERIFIER_THREAD_COUNT: usize = 4;
 /// The entries that justify the wake-up of a further worker, if their signatures are cached and if they are not.
-const CACHED_ENTRIES_PER_THREAD: usize = 1024;
+const CACHED_ENTRIES_PER_THREAD: usize = 2048;
 const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
 /// The same if the checks are divided. CPU time is then the limit, and each worker's batch has a fixed cost.
 const DIVIDED_ENTRIES_PER_THREAD: usize = 4096;
@@ -36,8 +39,21 @@ type Checked = (Result<CheckedBlock, BlockError>, Duration);
 pub(crate) struct Verification {
     pub(crate) block: Block,
     pub(crate) submit_time: Instant,
-    pub(crate) prepared: Receiver<Prepared>,
-    pub(crate) checked: Receiver<Checked>,
+    pub(crate) get_prepared: StageResult<Prepared>,
+    pub(crate) get_checked: StageResult<Checked>,
+}
+
+/// Waits for a stage, or runs it.
+type StageResult<T> = Box<dyn FnOnce() -> T + Send>;
+
+fn wait_for_stage<T: Send + 'static>(result: Receiver<T>) -> StageResult<T> {
+    Box::new(move || result.recv().expect("every request runs both stages"))
+}
+
+/// What verification on arrival has left for a block.
+struct RemainingWork {
+    claimed_batches: Mutex<VecDeque<Batch>>,
+    max_thread_count: usize,
 }
 
 /// The work that completes a [`Verification`].
@@ -68,6 +84,7 @@ pub(crate) struct Verifier {
     status: Arc<Mutex<GuardStatus>>,
     /// The requests that are queued or running.
     request_count: Arc<AtomicUsize>,
+    worker_count: usize,
     pub(crate) divided_slot: Arc<AtomicU64>,
     /// The first slot in which the primary's verifier rejects nothing.
     #[cfg(feature = "fault-injection")]
@@ -83,6 +100,7 @@ impl Verifier {
             status,
             divided_slot: Arc::default(),
             request_count: Arc::default(),
+            worker_count: rayon::current_num_threads(),
             #[cfg(feature = "fault-injection")]
             first_forged_slot: Arc::default(),
         }
@@ -109,8 +127,49 @@ impl Verifier {
                 prepared: prepared_sender,
                 checked: checked_sender,
             },
-            Verification { block, submit_time, prepared, checked },
+            Verification {
+                block,
+                submit_time,
+                get_prepared: wait_for_stage(prepared),
+                get_checked: wait_for_stage(checked),
+            },
         )
+    }
+
+    /// Returns a verification of every signature, whose stages run on the threads that ask for their results.
+    pub(crate) fn defer_verification(
+        &self,
+        block: Block,
+        strategy: Strategy,
+        submit_time: Instant,
+    ) -> Verification {
+        let shared = Arc::new((self.clone(), block.clone(), OnceLock::new()));
+        let auditor_shared = shared.clone();
+        let prepare_block = move || {
+            let (verifier, block, work) = &*shared;
+            let work = work.get_or_init(|| verifier.claim_work(block, false));
+            let cache = verifier.arrival.get_caches().map(|caches| &caches.primary);
+            let (filter, thread_count) =
+                (SignatureFilter { assignment: None, cache }, verifier.count_threads(work.max_thread_count));
+            let prepared =
+                PreparedBlock::with_filter(&verifier.chain_id, block, strategy, filter, thread_count);
+            verifier.count_signatures(&prepared);
+            prepared
+        };
+        let check_block = move || {
+            let (verifier, block, work) = &*auditor_shared;
+            let work = work.get_or_init(|| verifier.claim_work(block, false));
+            let thread_count = verifier.count_threads(work.max_thread_count);
+            let checked = verifier.check_block(block, verifier.arrival.get_caches(), None, thread_count);
+            verifier.requeue_if_invalid(&checked, work);
+            checked
+        };
+        Verification {
+            block,
+            submit_time,
+            get_prepared: Box::new(|| measure_duration(prepare_block)),
+            get_checked: Box::new(|| measure_duration(check_block)),
+        }
     }
 
     /// Verifies every signature of `block` for both executors, and returns when both have finished.
@@ -133,25 +192,16 @@ impl Verifier {
     /// Runs both stateless stages. Their results are dropped if the block will not be executed.
     pub(crate) fn run_request(&self, request: VerificationRequest) {
         let VerificationRequest { block, strategy, division, is_rerun, prepared, checked } = request;
-        let (block, start_time, rate) = (&block, Instant::now(), self.arrival.get_rate());
+        let (block, start_time) = (&block, Instant::now());
         let is_rerun = is_rerun || division.as_ref().is_some_and(|division| division.is_vetoed(block));
-        let division = (division.as_deref())
-            .filter(|division| !is_rerun && division.applies_to(block, rate, start_time));
-        let claimed_batches = if is_rerun { Default::default() } else { self.arrival.claim_batches(block) };
-        // A group that `claim_batches` waited for may have created the caches.
-        let caches = self.arrival.get_caches().filter(|_| !is_rerun);
-        let uncached_count = match is_rerun || rate.is_idle(start_time) {
-            true => block.get_entry_count(),
-            false => claimed_batches.iter().map(|batch| batch.entry_count).sum(),
-        };
-        let max_thread_count = 1
-            + block.get_entry_count() / CACHED_ENTRIES_PER_THREAD
-            + uncached_count / UNCACHED_ENTRIES_PER_THREAD;
+        let division = division.as_deref().filter(|_| !is_rerun);
+        let work = self.claim_work(block, is_rerun);
+        // A group that `claim_work` waited for may have created the caches.
+        let (caches, max_thread_count) =
+            (self.arrival.get_caches().filter(|_| !is_rerun), work.max_thread_count);
         let send_prepared = |result| drop(prepared.send(result));
         let send_checked = |result: Checked| {
-            if has_invalid_signature(&result.0) {
-                self.arrival.requeue_batches(claimed_batches);
-            }
+            self.requeue_if_invalid(&result.0, &work);
             drop(checked.send(result));
         };
         let input = StageInput { block, strategy, caches, max_thread_count, start_time };
@@ -165,6 +215,55 @@ impl Verifier {
             None => self.run_stages(input, None, send_prepared, send_checked),
         }
         self.request_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    fn claim_work(&self, block: &Block, is_rerun: bool) -> RemainingWork {
+        let claimed_batches = if is_rerun { VecDeque::new() } else { self.arrival.claim_batches(block) };
+        let uncached_count = match is_rerun || self.arrival.get_rate().is_idle(Instant::now()) {
+            true => block.get_entry_count(),
+            false => claimed_batches.iter().map(|batch| batch.entry_count).sum(),
+        };
+        let max_thread_count = 1
+            + block.get_entry_count() / CACHED_ENTRIES_PER_THREAD
+            + uncached_count / UNCACHED_ENTRIES_PER_THREAD;
+        RemainingWork { claimed_batches: Mutex::new(claimed_batches), max_thread_count }
+    }
+
+    fn requeue_if_invalid(&self, checked: &Result<CheckedBlock, BlockError>, work: &RemainingWork) {
+        if has_invalid_signature(checked) {
+            self.arrival.requeue_batches(std::mem::take(&mut work.claimed_batches.lock()));
+        }
+    }
+
+    /// Whether every verification thread has a block.
+    pub(crate) fn is_saturated(&self) -> bool {
+        self.request_count.load(Ordering::Relaxed) >= VERIFIER_THREAD_COUNT
+    }
+
+    /// Returns the threads for one executor's stage. Under saturation, later blocks keep the pool busy, and fewer batches
+    /// cost less per signature. Two overlapping blocks would leave workers idle, and overlap for longer.
+    fn count_threads(&self, max_thread_count: usize) -> usize {
+        let stage_count = if self.is_saturated() { 2 * VERIFIER_THREAD_COUNT } else { 2 };
+        self.worker_count.div_ceil(stage_count).min(max_thread_count)
+    }
+
+    fn check_block(
+        &self,
+        block: &Block,
+        caches: Option<&VerdictCaches>,
+        division: Option<&Division>,
+        thread_count: usize,
+    ) -> Result<CheckedBlock, BlockError> {
+        let (header, payload) = (block.get_header().encode(), block.get_payload());
+        match (caches, division.map(|division| &division.auditor)) {
+            (_, Some(assignment)) => {
+                self.checker.check_assigned_signatures(&header, payload, thread_count, assignment)
+            }
+            (Some(caches), None) => {
+                self.checker.check_block_with_cache(&header, payload, thread_count, None, &caches.auditor)
+            }
+            (None, None) => self.checker.check_block_on_threads(&header, payload, thread_count),
+        }
     }
 
     /// Returns `None` if either verifier rejects a signature, which the other may have skipped. That is why neither
@@ -200,11 +299,7 @@ impl Verifier {
         handle_prepared: impl FnOnce(Prepared) + Send,
         handle_checked: impl FnOnce(Checked),
     ) {
-        // The two executors share the pool. Once requests wait for a thread, later blocks keep the pool busy, and fewer
-        // batches cost less per signature. Two overlapping blocks would leave workers idle, and overlap for longer.
-        let is_saturated = self.request_count.load(Ordering::Relaxed) > VERIFIER_THREAD_COUNT;
-        let stage_count = if is_saturated { 4 } else { 2 };
-        let thread_count = rayon::current_num_threads().div_ceil(stage_count).min(max_thread_count);
+        let thread_count = self.count_threads(max_thread_count);
         rayon::in_place_scope(|scope| {
             PreparedBlock::spawn_batches(
                 scope,
@@ -221,16 +316,7 @@ impl Verifier {
                     handle_prepared((prepared, start_time.elapsed()))
                 },
             );
-            let (header, payload) = (block.get_header().encode(), block.get_payload());
-            let checked = match (caches, division.map(|division| &division.auditor)) {
-                (_, Some(assignment)) => {
-                    self.checker.check_assigned_signatures(&header, payload, thread_count, assignment)
-                }
-                (Some(caches), None) => {
-                    self.checker.check_block_with_cache(&header, payload, thread_count, None, &caches.auditor)
-                }
-                (None, None) => self.checker.check_block_on_threads(&header, payload, thread_count),
-            };
+            let checked = self.check_block(block, caches, division, thread_count);
             handle_checked((checked, start_time.elapsed()));
         });
     }
