@@ -38,6 +38,8 @@ pub struct Config {
     pub restart_peers: Option<Vec<ValidatorId>>,
     /// Whether to abandon the windows of late leaders early (W4 to W7). It needs a full mesh, where lateness is observable.
     pub uses_early_timeouts: bool,
+    /// Whether to abandon the window of a leader that sends no block (W8). An overlay uses it in place of W4 to W7.
+    pub uses_idle_timeout: bool,
     /// Whether most ACKs and votes go through collectors instead of to everyone. It needs a full mesh.
     /// `None` leaves it to the number of validators of each slot.
     pub uses_collectors: Option<bool>,
@@ -65,6 +67,7 @@ impl Config {
             initial_rules_version: protocol.initial_rules_version,
             repair_peers: (0..row_count as u16).map(ValidatorId).filter(|peer| *peer != validator).collect(),
             uses_early_timeouts: row_count <= MAX_FULL_MESH_VALIDATORS,
+            uses_idle_timeout: false,
             restart_peers: None,
             uses_collectors: None,
             snapshot_lag_blocks: 500,

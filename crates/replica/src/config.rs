@@ -86,6 +86,7 @@ pub fn build_core_config(
             repair_peers: grid.list_neighbors(validator),
             restart_peers: Some(grid.list_neighbors(validator)),
             uses_early_timeouts: false,
+            uses_idle_timeout: tuning.uses_early_timeouts,
             uses_collectors: Some(false),
             coalesces_read_rounds: false,
             read_round_interval: 2 * slot_duration,

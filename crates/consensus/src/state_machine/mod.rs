@@ -10,6 +10,7 @@ mod execution;
 #[cfg(feature = "fault-injection")]
 mod fingerprint;
 mod halting;
+mod idle_leader;
 mod leader;
 mod misbehavior;
 mod output_queue;

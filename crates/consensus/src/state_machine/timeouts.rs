@@ -25,6 +25,7 @@ const RETAINED_WINDOWS: u64 = 4;
 #[derive(Clone, Default)]
 pub(super) struct WindowTimer {
     started_at: Duration,
+    pub idle: super::idle_leader::IdleTimer,
     set_request_at: Duration,
     /// TIMEOUTs signed since the last new confirmation.
     backoff_steps: u32,
@@ -86,6 +87,7 @@ impl Core {
         if !self.is_set_known(window) {
             return Some(self.await_set());
         }
+        self.advance_idle_timer(self.timer.started_at);
         let deadline = match &self.timer.signed {
             Some((_, resend_at)) => *resend_at,
             None => self.compute_expiry(window),
@@ -163,7 +165,9 @@ impl Core {
         let expiry = self.timer.started_at + self.compute_timeout() / divisor;
         match self.compute_slowdown_timeout(window) {
             Some(timeout) => expiry.max(self.timer.started_at + timeout),
-            None => self.check_early_timeout(window).map_or(expiry, |time| time.min(expiry)),
+            None => (self.check_early_timeout(window))
+                .or_else(|| self.compute_idle_expiry(self.compute_timeout()))
+                .map_or(expiry, |time| time.min(expiry)),
         }
     }
 

@@ -371,3 +371,22 @@ fn shards_confirm_long_blocks_sooner_than_groups() {
         "{sharded_delay:?} with shards, {grouped_delay:?} with groups"
     );
 }
+
+#[test]
+fn a_silent_leader_costs_less_than_half_of_the_window_timeout() {
+    let count_missing_blocks = |uses_early_timeouts| {
+        let mut network = Network::start(Scenario { uses_early_timeouts, ..Scenario::new_large(1, 100) });
+        network.run_slots(10);
+        network.inject_fault(Fault::Silence(choose_faulty(100, 10)));
+        network.run_slots(190);
+        let missed_count = network.simulation.list_missed_windows().len();
+        assert!(missed_count >= 2, "missed_count is {missed_count}, expected at least 2");
+        (200 - network.simulation.list_confirmed_headers().len()) / missed_count
+    };
+    let (block_count, control_count) =
+        rayon::join(|| count_missing_blocks(true), || count_missing_blocks(false));
+    assert!(
+        block_count < 5 && control_count > 5,
+        "a missed window costs {block_count} blocks, and {control_count} without W8"
+    );
+}
