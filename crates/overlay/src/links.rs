@@ -50,6 +50,11 @@ impl Links {
         }
     }
 
+    /// Whether no neighbor is connected.
+    pub fn is_isolated(&self) -> bool {
+        !self.row_peers.iter().chain(self.column_peers.iter()).any(|peer| (self.is_connected)(*peer))
+    }
+
     /// Returns a random one of the connected `candidates`.
     pub fn choose_connected(
         &mut self,

@@ -31,6 +31,8 @@ pub(crate) struct Connections {
     pub is_running: Vec<bool>,
     /// The processes whose connections to the others are closed.
     pub disconnected_group: FxHashSet<usize>,
+    /// The pairs of processes whose connection is closed, in both directions.
+    pub disconnected_pairs: FxHashSet<(usize, usize)>,
     /// The connections outside the grid, which a frame opens, in both directions.
     pub dialed_pairs: FxHashSet<(ValidatorId, ValidatorId)>,
 }
@@ -79,16 +81,23 @@ impl Network {
             group.iter().copied().filter(|_| kind == PartitionKind::Disconnected).collect();
     }
 
+    pub fn disconnect_pairs(&mut self, process: usize, peers: &[usize]) {
+        let pairs = peers.iter().flat_map(|peer| [(process, *peer), (*peer, process)]);
+        self.connections.write().disconnected_pairs.extend(pairs);
+    }
+
     pub fn heal_network(&mut self, quality: LinkQuality) {
+        self.connections.write().disconnected_pairs.clear();
         self.set_partition(&[], PartitionKind::TwoWay);
         self.send_delays.fill(Duration::ZERO);
         self.quality = quality;
     }
 
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
-        self.partition.as_ref().is_some_and(|(is_cut_off, kind)| {
-            is_cut_off[from] != is_cut_off[to] && (is_cut_off[from] || *kind != PartitionKind::OneWay)
-        })
+        self.connections.read().disconnected_pairs.contains(&(from, to))
+            || self.partition.as_ref().is_some_and(|(is_cut_off, kind)| {
+                is_cut_off[from] != is_cut_off[to] && (is_cut_off[from] || *kind != PartitionKind::OneWay)
+            })
     }
 
     /// Opens the connection for a frame to a validator that is not a neighbor.
@@ -106,8 +115,10 @@ impl Network {
     ) -> impl Fn(ValidatorId) -> bool + Send + use<> {
         let (connections, topology) = (self.connections.clone(), self.topology);
         move |peer| {
-            let Connections { is_running, disconnected_group, dialed_pairs } = &*connections.read();
+            let Connections { is_running, disconnected_group, disconnected_pairs, dialed_pairs } =
+                &*connections.read();
             peer != validator
+                && !disconnected_pairs.contains(&(process, peer.to_index()))
                 && is_running.get(peer.to_index()) == Some(&true)
                 && disconnected_group.contains(&process) == disconnected_group.contains(&peer.to_index())
                 && (are_neighbors(topology, validator, peer) || dialed_pairs.contains(&(validator, peer)))

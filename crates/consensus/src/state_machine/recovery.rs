@@ -32,8 +32,9 @@ pub(super) struct Recovery {
     pub phase: RecoveryPhase,
     pub is_replayed: bool,
     replied: BTreeSet<ValidatorId>,
-    /// A neighbor has answered that it is in R3 itself.
-    has_recovering_neighbor: bool,
+    /// The peers that answered with the inverted nonce. From a neighbor it means that it accepts this process and is in
+    /// R3 itself. From any other peer it means that it is connected to none of our neighbors.
+    witnesses: BTreeSet<ValidatorId>,
     pub request_count: u32,
     next_request_at: Duration,
     /// When the wait for the remaining peers ends, once a quorum has replied.
@@ -52,7 +53,7 @@ impl Recovery {
             },
             is_replayed: false,
             replied: BTreeSet::new(),
-            has_recovering_neighbor: false,
+            witnesses: BTreeSet::new(),
             request_count: 0,
             next_request_at: now,
             grace_deadline: None,
@@ -62,6 +63,7 @@ impl Recovery {
 
     pub fn forget_peer(&mut self, peer: ValidatorId) {
         self.replied.remove(&peer);
+        self.witnesses.remove(&peer);
     }
 
     pub fn is_active(&self) -> bool {
@@ -97,8 +99,7 @@ impl Core {
     }
 
     pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
-        self.recovery.has_recovering_neighbor |=
-            reply.nonce == !self.config.nonce_seed && self.is_restart_peer(from);
+        self.recovery.witnesses.extend((reply.nonce == !self.config.nonce_seed).then_some(from));
         if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
             return;
         }
@@ -175,17 +176,14 @@ impl Core {
         let has_neighbor_quorum = replied_neighbor_stake * 3 > neighbor_stake * required_thirds;
         let has_all_replies = stake_with_self == stakes.get_total_stake()
             || (has_neighbor_quorum && replied_neighbor_stake == neighbor_stake);
-        // With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us.
-        let has_neighbor_reply = self.recovery.has_recovering_neighbor
-            || (self.config.restart_peers.as_ref())
-                .is_none_or(|neighbors| neighbors.iter().any(|peer| self.recovery.replied.contains(peer)));
-        if self.recovery.phase == RecoveryPhase::CollectingReplies && has_neighbor_reply {
+        let is_accepted = self.is_process_accepted();
+        if self.recovery.phase == RecoveryPhase::CollectingReplies && is_accepted {
             self.set_fence();
         }
         let (stakes, mut grace_deadline) = (self.protocol.get_stakes(window), None);
         match self.recovery.phase {
             RecoveryPhase::Starting
-                if (stakes.is_quorum(stake_with_self) && has_neighbor_reply) || has_neighbor_quorum =>
+                if (stakes.is_quorum(stake_with_self) && is_accepted) || has_neighbor_quorum =>
             {
                 let deadline =
                     *self.recovery.grace_deadline.get_or_insert(self.now + self.protocol.window_timeout / 2);
@@ -202,6 +200,17 @@ impl Core {
         let request_deadline =
             (self.recovery.is_collecting() && needs_replies).then(|| self.request_replies());
         grace_deadline.into_iter().chain(request_deadline).min()
+    }
+
+    /// With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us. One of
+    /// them must have accepted us, unless a quorum cannot reach them either.
+    fn is_process_accepted(&self) -> bool {
+        let (Recovery { replied, witnesses, .. }, stakes) = (&self.recovery, self.get_current_stakes());
+        self.config.restart_peers.as_ref().is_none_or(|neighbors| {
+            neighbors.iter().any(|peer| replied.contains(peer) || witnesses.contains(peer))
+                || stakes
+                    .is_quorum(stakes.sum_stake(witnesses.iter().copied().chain([self.config.validator])))
+        })
     }
 
     fn is_restart_peer(&self, peer: ValidatorId) -> bool {
@@ -281,8 +290,10 @@ impl Core {
             if neighbors.is_none() && self.recovery.replied.is_empty() {
                 self.outputs.broadcast_message(Some(request));
             } else {
+                let is_accepted = self.is_process_accepted();
                 for peer in neighbors.map_or_else(|| stakes.iter_validators().collect(), <[_]>::to_vec) {
-                    if self.is_peer(peer) && !self.recovery.replied.contains(&peer) {
+                    let needs_witness = !is_accepted && !self.recovery.witnesses.contains(&peer);
+                    if self.is_peer(peer) && (needs_witness || !self.recovery.replied.contains(&peer)) {
                         self.outputs.send_message(peer, request.clone());
                     }
                 }

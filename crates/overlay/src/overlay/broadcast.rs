@@ -180,7 +180,7 @@ impl Overlay {
         }
     }
 
-    fn send_broadcast(&mut self, peers: &[ValidatorId], relay: Relay, broadcast: &Broadcast) {
+    pub(super) fn send_broadcast(&mut self, peers: &[ValidatorId], relay: Relay, broadcast: &Broadcast) {
         self.links.send_item(peers, Channel::Shard, &Item::Broadcast { relay, broadcast: broadcast.clone() });
     }
 

@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::Message;
+use mesa_consensus::{Message, RestartReply};
 use mesa_network::Channel;
 use mesa_types::{Signature, SignerSet, SigningDomain, ValidatorId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use super::{Action, Overlay};
-use crate::wire::{Body, Broadcast, Envelope, Item, Routed};
+use crate::wire::{Body, Broadcast, Envelope, Item, Relay, Routed};
 
 /// A relay that is connected to neither common neighbor picks a random one. With a third of the validators down,
 /// that can repeat several times.
@@ -52,6 +52,9 @@ impl Overlay {
             && committee.verify_signature(origin, SigningDomain::Reply, &digest, &envelope.signature);
         match envelope.body {
             _ if !is_valid || !self.is_peer(origin) => {}
+            // A neighbor's reply must show that it accepts this process (R2), which one through a shortcut does not.
+            Body::Message(Message::RestartReply(_))
+                if self.grid.are_neighbors(origin, self.config.own_id) && self.links.is_isolated() => {}
             Body::Transactions(payload) => {
                 self.deliveries.push_back(Action::ReceiveTransactions { origin, payload })
             }
@@ -69,6 +72,18 @@ impl Overlay {
     pub(super) fn send_message(&mut self, to: ValidatorId, message: Message) {
         let is_reply = matches!(message, Message::RestartReply(_) | Message::RootReply { .. });
         let return_route = if is_reply { self.routes.return_routes.remove(&to) } else { None };
+        // R2: the inverted nonce tells a distant validator that we cannot reach its neighbors either.
+        if let Message::RestartReply(reply) = &message
+            && !self.grid.are_neighbors(to, self.config.own_id)
+            && !self.list_common_neighbors(to).into_iter().any(&self.links.is_connected)
+        {
+            let report = RestartReply { nonce: !reply.nonce, ..RestartReply::clone(reply) };
+            self.send_on_route(to, return_route.clone(), Message::RestartReply(report.into()));
+        }
+        self.send_on_route(to, return_route, message);
+    }
+
+    fn send_on_route(&mut self, to: ValidatorId, return_route: Option<Vec<ValidatorId>>, message: Message) {
         // The blocks come back directly anyway, and the requester may have no running neighbor to relay for it.
         let is_block_request = matches!(message, Message::BlockRequest(_) | Message::RangeRequest(_));
         if is_block_request
@@ -113,14 +128,19 @@ impl Overlay {
         if grid.are_neighbors(destination, own_id) || (self.links.is_connected)(destination) {
             return Some(destination);
         }
-        let common_neighbors =
-            [(own_id, destination), (destination, own_id)].map(|(row_member, column_member)| {
-                grid.get_validator(grid.get_row(row_member), grid.get_column(column_member))
-            });
+        let common_neighbors = self.list_common_neighbors(destination);
         let is_unvisited =
             |peer: &ValidatorId| *peer != routed.envelope.origin && !routed.visited.contains(peer);
-        let hop = self.links.choose_connected(common_neighbors.into_iter().flatten().filter(is_unvisited));
-        hop.or_else(|| self.links.choose_neighbor(is_unvisited))
+        let hop = self.links.choose_connected(common_neighbors.into_iter().filter(is_unvisited));
+        (hop.or_else(|| self.links.choose_neighbor(is_unvisited)))
+            .or_else(|| (routed.envelope.origin == own_id).then(|| self.refresh_shortcut()).flatten())
+    }
+
+    /// Lists our neighbors in the row and in the column of the distant validator `peer`.
+    fn list_common_neighbors(&self, peer: ValidatorId) -> Vec<ValidatorId> {
+        let (grid, own_id) = (self.grid, self.config.own_id);
+        let find_crossing = |(left, right)| grid.get_validator(grid.get_row(left), grid.get_column(right));
+        [(own_id, peer), (peer, own_id)].into_iter().filter_map(find_crossing).collect()
     }
 
     pub(super) fn handle_routed(&mut self, from: ValidatorId, mut routed: Routed) {
@@ -152,7 +172,12 @@ impl Overlay {
     pub(super) fn broadcast_request(&mut self, message: Message) {
         let nonce = if let Message::RootRequest { nonce } = message { Some(nonce) } else { None };
         let request = self.seal_envelope(None, Body::Message(message));
-        self.start_broadcast(&Broadcast::Request(request.clone()), 1);
+        let broadcast = Broadcast::Request(request.clone());
+        self.start_broadcast(&broadcast, 1);
+        if self.links.is_isolated() {
+            let shortcut = self.refresh_shortcut();
+            self.send_broadcast(shortcut.as_slice(), Relay::Column, &broadcast);
+        }
         if let (Some(nonce), None) = (nonce, &self.routes.read_round) {
             let mut replied = SignerSet::new(self.grid.get_validator_count());
             replied.insert(self.config.own_id);

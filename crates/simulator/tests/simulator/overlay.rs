@@ -84,6 +84,10 @@ impl Network {
             .map(|index| self.simulation.get_overlay(index).unwrap())
     }
 
+    fn get_recovery_phase(&self, index: usize) -> RecoveryPhase {
+        self.simulation.get_status(index).unwrap().recovery
+    }
+
     /// Returns the height that every honest validator has confirmed.
     fn get_confirmed_height(&self) -> u64 {
         self.iter_statuses().map(|status| status.confirmed_height).min().unwrap()
@@ -207,14 +211,33 @@ fn a_validator_without_a_running_neighbor_catches_up_and_completes_the_quorum() 
 }
 
 #[test]
-#[should_panic(expected = "validator 66 waits for a neighbor's reply")]
-fn known_issue_a_validator_without_a_running_neighbor_cannot_restart() {
+fn a_validator_without_a_running_neighbor_restarts_and_completes_the_quorum() {
+    [6, 22].into_par_iter().for_each(|down_count| {
+        let mut network = start_with_isolated_validator();
+        network.inject_fault(Fault::Kill((0..down_count).chain([66]).collect()));
+        network.inject_fault(Fault::Start(vec![66]));
+        network.run_until(600, |network| network.get_recovery_phase(66) == RecoveryPhase::Active);
+        network.run_until(3_000, |network| network.get_confirmed_height() >= 40);
+    });
+}
+
+/// The neighbors may be connected to another process with its key, for as long as other validators reach them.
+#[test]
+fn a_validator_that_is_cut_off_from_running_neighbors_does_not_start_until_they_stop() {
     let mut network = start_with_isolated_validator();
-    network.inject_fault(Fault::Kill((0..6).chain([66]).collect()));
+    network.inject_fault(Fault::Kill(vec![66]));
+    network.inject_fault(Fault::DisconnectFrom(66, (0..6).collect()));
     network.inject_fault(Fault::Start(vec![66]));
-    network.run_slots(600);
-    let phase = network.simulation.get_status(66).unwrap().recovery;
-    assert_ne!(phase, RecoveryPhase::Starting, "validator 66 waits for a neighbor's reply");
+    network.run_slots(300);
+    let status = network.simulation.get_status(66).unwrap();
+    assert!(
+        status.certified_slot.0 > 100,
+        "certified_slot is {}, expected distant validators' replies",
+        status.certified_slot
+    );
+    assert_eq!(status.recovery, RecoveryPhase::Starting);
+    network.inject_fault(Fault::Kill((0..6).collect()));
+    network.run_until(600, |network| network.get_recovery_phase(66) == RecoveryPhase::Active);
 }
 
 #[test]

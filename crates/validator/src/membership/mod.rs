@@ -27,6 +27,7 @@ use crate::identity::Identity;
 use crate::inbox::Inbox;
 use crate::mempool_service::MempoolHandle;
 use crate::routing::PeerSender;
+use crate::sole_quorum::NeighborCheck;
 
 /// A removed validator refuses transactions from this many slots before the new set, so that its outbox drains.
 const DRAIN_SLOTS: u64 = 128;
@@ -136,6 +137,7 @@ impl Membership {
         let (mut last_slot, mut progress_time) = (Slot(0), Instant::now());
         let (evidence, mut checked_number) = (EvidenceStore::new(&self.data_directory), 0);
         let mut announcement_time = Instant::now();
+        let mut neighbor_check = NeighborCheck::new(self.identity.genesis.validators.len());
         let (mut releasing_members, mut is_wait_logged) = (BTreeSet::new(), false);
         loop {
             let set_number = self.identity.sets.get_latest().get_set().number;
@@ -150,7 +152,7 @@ impl Membership {
                 let _guard = self.former_peers.lock();
                 discard_unscheduled_sets(&self.identity.sets, store, &self.data_directory)?;
             }
-            self.check_key_is_exclusive(store, health)?;
+            self.check_key_is_exclusive(store, health, &mut neighbor_check)?;
             self.update_handover(server, store);
             if set_number > 0 && announcement_time.elapsed() >= ANNOUNCEMENT_INTERVAL {
                 let network = &self.peer_sender.network;
@@ -191,7 +193,12 @@ impl Membership {
 
     /// Fails if over 1/3 of the stake, and so an honest validator, is connected to another process with our key. A start
     /// waits in rule R2 instead, because the peers may only be waiting for its predecessor's connections to time out.
-    fn check_key_is_exclusive(&self, store: &ChainStore, health: &Health) -> anyhow::Result<()> {
+    fn check_key_is_exclusive(
+        &self,
+        store: &ChainStore,
+        health: &Health,
+        neighbor_check: &mut NeighborCheck,
+    ) -> anyhow::Result<()> {
         let committee = self.identity.sets.get_committee(store.get_position(ReadLevel::Confirmed).slot);
         let is_active = health.get_status().recovery == RecoveryPhase::Active;
         let refusing_peers = self.peer_sender.network.list_refusing_peers();
@@ -199,7 +206,7 @@ impl Membership {
             !is_active || !holds_over_one_third(&committee, refusing_peers.into_iter()),
             "another process with this validator's key is connected to over 1/3 of the stake; run only one of the two"
         );
-        Ok(())
+        neighbor_check.check_refusals(&committee, &self.peer_sender.network, is_active)
     }
 
     /// Whether the latest set has run without this validator for the whole handover, or the previous one did too.
