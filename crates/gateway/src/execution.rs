@@ -42,6 +42,7 @@ impl Execution {
                     genesis_json: &serde_json::to_vec(settings.genesis)?,
                     tables: &snapshot.tables,
                     result: snapshot.header.get_result(),
+                    open_diff: mesa_storage::open_diff_snapshot,
                     snapshot_path,
                 };
                 let (sender, events) = bounded(EVENT_CAPACITY);

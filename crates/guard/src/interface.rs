@@ -38,6 +38,19 @@ pub struct BaseState<'a> {
     pub result: BlockResult,
     /// The same state as a snapshot file, which the auditor reads and verifies by itself.
     pub snapshot_path: &'a Path,
+    /// Opens that file.
+    pub open_diff: DiffOpener,
+}
+
+/// Returns the specification's encoding of the snapshot at a path, or `None` if the file itself has that.
+pub type DiffOpener = fn(&Path) -> std::io::Result<Option<Box<dyn std::io::Read + Send>>>;
+
+/// Has the auditor read and verify the snapshot at `path`.
+pub fn load_auditor(path: &Path, open_diff: DiffOpener) -> Result<Auditor, mesa_auditor::SnapshotError> {
+    match open_diff(path).map_err(mesa_auditor::SnapshotError::Io)? {
+        Some(reader) => Auditor::load_snapshot(reader),
+        None => Auditor::load_snapshot_file(path),
+    }
 }
 
 /// What the guard reports, in the order of the commands.

@@ -28,6 +28,8 @@ pub use division::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig};
 #[cfg(feature = "fault-injection")]
 pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};
 pub use guard::Guard;
-pub use interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
+pub use interface::{
+    AuditObserver, BaseState, CommandError, DiffOpener, GuardConfig, GuardEvent, StartError, load_auditor,
+};
 pub use mesa_executor::Strategy;
 pub use status::{GuardStatus, StageTimes};

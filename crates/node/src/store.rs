@@ -6,8 +6,8 @@ use anyhow::{anyhow, ensure};
 use mesa_auditor::SnapshotError;
 use mesa_served_check::Mismatch;
 use mesa_storage::{
-    DataDirectory, DirectReader, GenesisSnapshot, PackedSnapshot, SnapshotHeader, StorageError, StorageEvent,
-    StoreConfig, StoreHooks, StoredSnapshot,
+    DataDirectory, GenesisSnapshot, PackedSnapshot, SnapshotContent, SnapshotHeader, StorageError,
+    StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
 
@@ -29,8 +29,14 @@ pub fn load_newest_snapshot<T>(
     max_height: u64,
     load: impl Fn(PackedSnapshot, &Path) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
+    let mut damaged_count = 0;
     for stored in directory.list_snapshots()?.into_iter().filter(|stored| stored.header.height <= max_height)
     {
+        // Damage to one file spoils every diff above it, and each attempt reads the whole state.
+        if damaged_count >= 2 && mesa_storage::is_diff_snapshot(&stored.path) {
+            directory.quarantine_snapshot(stored.header.height)?;
+            continue;
+        }
         let damage = match PackedSnapshot::read(&stored.path).map(|snapshot| load(snapshot, &stored.path)) {
             Ok(Ok(loaded)) => return Ok((loaded, Some(stored))),
             Ok(Err(error)) => match audit_snapshot_file(&stored.path, |_| ()) {
@@ -41,6 +47,7 @@ pub fn load_newest_snapshot<T>(
             Err(error) if error.is_damage() => error,
             Err(error) => return Err(error.into()),
         };
+        damaged_count += 1;
         tracing::warn!(height = stored.header.height, "withdrawing a damaged snapshot: {damage}");
         directory.quarantine_snapshot(stored.header.height)?;
     }
@@ -91,7 +98,7 @@ pub fn verify_snapshot_file(path: &Path) -> Result<(), String> {
 /// Like [`verify_snapshot_file`], but only wrong or unreadable content is damage. `handle_violation` is called if the
 /// content has the right hash and breaks an invariant.
 fn audit_snapshot_file(path: &Path, handle_violation: impl Fn(&SnapshotError)) -> mesa_storage::Result<()> {
-    match mesa_auditor::verify_snapshot(DirectReader::open(path)?) {
+    match mesa_auditor::verify_snapshot(SnapshotContent::open_direct(path)?.into_reader()) {
         Ok(_) => Ok(()),
         Err(SnapshotError::Io(error)) => Err(StorageError::from_read_error(path, error)),
         Err(error) => {

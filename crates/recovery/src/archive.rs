@@ -128,7 +128,10 @@ fn copy_snapshot(index: &Index, directory: &DataDirectory, base: &SnapshotFile) 
     let finality =
         index.find_finality(base.header.block_id)?.context("no confirmation finalizes the snapshot")?;
     let path = directory.get_path().join("copied.snapshot");
-    std::fs::copy(&base.path, &path).with_context(|| format!("cannot copy {}", base.path.display()))?;
+    let mut content = mesa_storage::SnapshotContent::open(&base.path)?.into_reader();
+    std::fs::File::create(&path)
+        .and_then(|mut file| std::io::copy(&mut content, &mut file))
+        .with_context(|| format!("cannot copy {}", base.path.display()))?;
     Ok(directory.publish_snapshot(&path, SnapshotSidecar { finality, ancestors })?)
 }
 

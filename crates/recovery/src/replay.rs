@@ -122,6 +122,7 @@ impl Replayer<'_> {
             genesis_json: &serde_json::to_vec(self.genesis).expect("a genesis has only string keys"),
             tables: &state.tables,
             result: state.header.get_result(),
+            open_diff: mesa_storage::open_diff_snapshot,
             snapshot_path,
         };
         let (sender, events) = bounded(EVENT_CAPACITY);

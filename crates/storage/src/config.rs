@@ -23,6 +23,8 @@ pub struct StoreConfig {
     pub snapshot_phase_slots: u64,
     /// The limit on the write rate of a snapshot.
     pub snapshot_bytes_per_second: u64,
+    /// A snapshot is a diff while the last full one has more than this many bytes per block since it.
+    pub full_snapshot_bytes_per_block: u64,
     /// A sidecar lists the ancestors down to this many slots below the tower root of the snapshot's block.
     pub ancestor_slot_span: u64,
     /// Prunes history and log segments that are at least this many blocks old and below the older snapshot. `None`
@@ -56,6 +58,7 @@ impl Default for StoreConfig {
             snapshot_period_slots: 1_500,
             snapshot_phase_slots: 0,
             snapshot_bytes_per_second: 128 << 20,
+            full_snapshot_bytes_per_block: 32 << 10,
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,

@@ -83,9 +83,12 @@ pub struct DirectReader {
 impl DirectReader {
     /// Opens the file at `path`.
     pub fn open(path: &Path) -> Result<Self> {
-        let file = NamedFile::open(path)?;
+        NamedFile::open(path).map(Self::new)
+    }
+
+    pub(crate) fn new(file: NamedFile) -> Self {
         enable_direct_io(&file);
-        Ok(Self { file, buffer: AlignedBuffer::default(), buffered: 0..0, position: 0, read_byte_count: 0 })
+        Self { file, buffer: AlignedBuffer::default(), buffered: 0..0, position: 0, read_byte_count: 0 }
     }
 
     /// Opens `path`, and takes over the buffer of `previous`.

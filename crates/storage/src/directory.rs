@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
-use crate::{FileSystemInfo, Snapshot, SnapshotHeader, SnapshotSidecar};
+use crate::{FileSystemInfo, Snapshot, SnapshotHeader, SnapshotSidecar, is_diff_snapshot};
 
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 /// Starts the names of a quarantined snapshot and of its sidecar.
@@ -189,7 +189,7 @@ impl DataDirectory {
 
     /// Returns the path that the snapshot at `height` has once it is published.
     pub fn get_snapshot_path(&self, height: u64) -> PathBuf {
-        self.get_snapshots_path().join(format!("{height:016}.snapshot"))
+        self.get_snapshots_path().join(format_snapshot_name("", height))
     }
 
     pub(crate) fn check_chain_id(&self, path: &Path, actual: ChainId) -> Result<()> {
@@ -210,7 +210,7 @@ impl DataDirectory {
     }
 
     fn get_quarantine_path(&self, height: u64) -> PathBuf {
-        self.get_snapshots_path().join(format!("{QUARANTINE_PREFIX}{height:016}.snapshot"))
+        self.get_snapshots_path().join(format_snapshot_name(QUARANTINE_PREFIX, height))
     }
 
     /// Returns the published snapshots, newest first. One with a damaged header or sidecar is omitted.
@@ -246,8 +246,8 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Publishes the verified snapshot at `source`, which must be on this file system, and removes those below the
-    /// last two that have a valid sidecar.
+    /// Publishes the verified snapshot at `source`, which must be on this file system, and keeps the last two full ones
+    /// that have a valid sidecar, with the diffs above both.
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
         let header = SnapshotHeader::read(source)?;
         self.check_chain_id(source, header.chain_id)?;
@@ -256,12 +256,13 @@ impl DataDirectory {
         let _guard = self.snapshot_lock.lock();
         sidecar.write_file(&path.with_extension("sidecar"))?;
         NamedFile::open(source)?.publish_file(&path)?;
-        let mut valid_count = 0;
+        let mut full_count = 0;
         for height in self.list_snapshot_heights()? {
-            if valid_count == RETAINED_SNAPSHOT_COUNT {
+            let is_diff = is_diff_snapshot(&self.get_snapshot_path(height));
+            if full_count == RETAINED_SNAPSHOT_COUNT || (is_diff && full_count > 0) {
                 remove_snapshot(&self.get_snapshot_path(height))?;
-            } else if height == header.height || self.read_stored_snapshot(height).is_ok() {
-                valid_count += 1;
+            } else if !is_diff && (height == header.height || self.read_stored_snapshot(height).is_ok()) {
+                full_count += 1;
             }
         }
         // An interrupted removal leaves a sidecar.
@@ -280,10 +281,24 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Withdraws a damaged snapshot, and returns whether it still existed. A read error can be temporary, so the
-    /// snapshot and its sidecar are only renamed.
+    /// Withdraws a damaged snapshot with the diffs that depend on it, and returns whether it still existed. A read error
+    /// can be temporary, so the files are only renamed.
     pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {
         let _guard = self.snapshot_lock.lock();
+        if !files::is_present(&self.get_snapshot_path(height))? {
+            return Ok(false);
+        }
+        let later_heights = self.list_snapshot_heights()?.into_iter().rev().filter(|other| *other > height);
+        let diff_heights = Vec::from_iter(
+            later_heights.take_while(|other| is_diff_snapshot(&self.get_snapshot_path(*other))),
+        );
+        for height in diff_heights.into_iter().rev() {
+            self.move_to_quarantine(height)?;
+        }
+        self.move_to_quarantine(height)
+    }
+
+    fn move_to_quarantine(&self, height: u64) -> Result<bool> {
         let (source, target) = (self.get_snapshot_path(height), self.get_quarantine_path(height));
         let rename_if_present = |extension| match files::rename_durably(
             &source.with_extension(extension),
@@ -316,7 +331,9 @@ impl DataDirectory {
 
     /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
     pub fn is_nearly_full(&self) -> Result<bool> {
-        let path = self.get_snapshot_path(self.list_snapshot_heights()?.first().copied().unwrap_or(0));
+        let mut paths =
+            self.list_snapshot_heights()?.into_iter().map(|height| self.get_snapshot_path(height));
+        let path = paths.find(|path| !is_diff_snapshot(path)).unwrap_or(self.get_snapshot_path(0));
         let byte_count = crate::log::SEGMENT_BYTES + files::find_length(&path)?.unwrap_or(0);
         let allocate_file = || {
             let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
@@ -336,6 +353,21 @@ impl DataDirectory {
     pub fn get_download_path(&self) -> PathBuf {
         self.get_snapshots_path().join(format!("download{TEMPORARY_SUFFIX}"))
     }
+}
+
+fn format_snapshot_name(prefix: &str, height: u64) -> String {
+    format!("{prefix}{height:016}.snapshot")
+}
+
+/// Returns the path of the snapshot at `height` beside `path`. It may be quarantined only if `path` is.
+pub(crate) fn find_sibling_snapshot(path: &Path, height: u64) -> Result<PathBuf> {
+    let published = path.with_file_name(format_snapshot_name("", height));
+    let is_quarantined =
+        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(QUARANTINE_PREFIX));
+    if is_quarantined && !files::is_present(&published)? {
+        return Ok(path.with_file_name(format_snapshot_name(QUARANTINE_PREFIX, height)));
+    }
+    Ok(published)
 }
 
 /// The sidecar goes last, because a snapshot without one looks damaged after a crash.

@@ -49,7 +49,7 @@ impl StorageError {
 
     /// Classifies an error that occurred while `path` was read.
     pub fn from_read_error(path: &Path, error: io::Error) -> Self {
-        Self::from_io_error("read", path, error)
+        error.downcast().unwrap_or_else(|error| Self::from_io_error("read", path, error))
     }
 
     fn from_io_error(operation: &'static str, path: &Path, error: io::Error) -> Self {

@@ -46,6 +46,8 @@ pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSaf
 pub use mesa_types::block_time::BlockTimeRule;
 pub use records::*;
 pub use set_proofs::{read_set_proofs, write_set_proofs};
+pub use snapshot::content::{SnapshotContent, open_diff_snapshot};
+pub use snapshot::diff::is_diff_snapshot;
 pub use snapshot::download::DownloadFile;
 pub use snapshot::file::{PackedSnapshot, Snapshot, SnapshotHeader};
 pub use snapshot::genesis::GenesisSnapshot;

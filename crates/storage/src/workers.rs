@@ -12,6 +12,7 @@ use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
 use crate::history::History;
 use crate::snapshot::capture::SnapshotCapture;
+use crate::snapshot::diff::DiffParent;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::ChangeIndexes;
@@ -108,6 +109,7 @@ impl Shared {
         mut schedule: SnapshotSchedule,
         captures: Sender<SnapshotCapture>,
     ) {
+        let mut must_be_full = false;
         self.consume_queue(queue, |entry| {
             let summary = entry.get_summary();
             self.pins.wait_until_unpinned_below(summary.header.height);
@@ -115,6 +117,7 @@ impl Shared {
             schedule.add_block(summary, entry.executed.block.get_entry_count());
             if self.is_snapshot_requested.swap(false, Ordering::Relaxed) {
                 schedule.request_snapshot();
+                must_be_full = true;
             }
             if let Some(finality) = entry.finality.get()
                 && schedule.offer_candidate(summary.header.slot)
@@ -128,7 +131,8 @@ impl Shared {
                     &summary.result,
                 );
                 let sidecar = schedule.start_snapshot(finality.clone());
-                let capture = SnapshotCapture::start(&self.base, header, sidecar);
+                let capture =
+                    SnapshotCapture::start(&self.base, header, sidecar, std::mem::take(&mut must_be_full));
                 captures.send(capture).map_err(|_| StorageError::Closed)?;
             }
             Ok(())
@@ -199,6 +203,26 @@ impl Shared {
         Ok(())
     }
 
+    /// Returns the previous snapshot, unless a full one is due.
+    fn select_parent(&self, capture: &SnapshotCapture) -> Option<DiffParent> {
+        let (height, config) = (capture.header.height, &self.history.config);
+        let parent_height =
+            self.directory.list_snapshot_heights().ok()?.into_iter().find(|other| *other <= height)?;
+        if capture.must_be_full || parent_height == height {
+            return None;
+        }
+        DiffParent::open(
+            &self.directory.get_snapshot_path(parent_height),
+            parent_height,
+            |full_height, full_length| {
+                let block_count = height.saturating_sub(full_height);
+                // The blocks above the older of two full snapshots cannot be pruned.
+                block_count.saturating_mul(config.full_snapshot_bytes_per_block) < full_length
+                    && config.history_retention_blocks.is_none_or(|retention| block_count < retention / 2)
+            },
+        )
+    }
+
     fn write_snapshot(
         &self,
         capture: SnapshotCapture,
@@ -209,7 +233,7 @@ impl Shared {
     ) -> Result<StorageEvent> {
         // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
         let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
-        capture.write(&self.base, &mut writer)?;
+        capture.write_file(&self.base, self.select_parent(&capture), &mut writer, &self.stop)?;
         writer.finish()?;
         file.sync_data()?;
         let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));

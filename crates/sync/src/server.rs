@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use mesa_consensus::Proposal;
 use mesa_storage::{
-    BlockSummary, ChainStore, ConfirmationProof, DataDirectory, DirectReader, StorageError, StoredBlock,
+    BlockSummary, ChainStore, ConfirmationProof, DataDirectory, SnapshotContent, StorageError, StoredBlock,
 };
 use mesa_types::BlockHeader;
 
@@ -15,6 +15,7 @@ use crate::protocol::{
     BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SnapshotOffer,
     TARGET_BATCH_BYTES, encode,
 };
+use crate::snapshot_download::MAX_OFFERS_PER_PEER;
 use crate::{LocalChain, MAX_CHECKPOINT_COUNT, MAX_RESULT_COUNT};
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
@@ -25,7 +26,7 @@ const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Content {
     /// The open file stays readable after a newer snapshot replaces it.
-    File(DirectReader),
+    File(SnapshotContent),
     Encoded(Vec<u8>),
 }
 
@@ -80,7 +81,7 @@ impl<'a> SyncServer<'a> {
             }
         };
         let object_length = match &content {
-            Content::File(file) => file.get_length()?,
+            Content::File(file) => file.get_length(),
             Content::Encoded(bytes) => bytes.len() as u64,
         };
         let remaining_length = object_length
@@ -88,7 +89,11 @@ impl<'a> SyncServer<'a> {
             .with_context(|| format!("offset {offset} is beyond the object's {object_length} bytes"))?;
         let chunk_length = remaining_length.min(CHUNK_BYTES) as usize;
         let bytes = match &mut content {
-            Content::File(file) => file.read_range(offset, chunk_length)?.to_vec(),
+            Content::File(file) => {
+                let mut bytes = vec![0; chunk_length];
+                file.read_into(&mut bytes, offset)?;
+                bytes
+            }
             Content::Encoded(encoded) => encoded[offset as usize..][..chunk_length].to_vec(),
         };
         if object_length > CHUNK_BYTES {
@@ -103,7 +108,9 @@ impl<'a> SyncServer<'a> {
     fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
         Ok(Content::Encoded(match object {
             Object::Snapshot { height } => {
-                return Ok(Content::File(DirectReader::open(&self.directory.get_snapshot_path(*height))?));
+                return Ok(Content::File(SnapshotContent::open_direct(
+                    &self.directory.get_snapshot_path(*height),
+                )?));
             }
             Object::Sidecar { height } => encode(&self.directory.read_stored_snapshot(*height)?.sidecar),
             Object::Blocks { heights } => encode(&self.read_batch(heights.clone())?),
@@ -125,10 +132,9 @@ impl<'a> SyncServer<'a> {
                 let build_offer = |height| {
                     Some(SnapshotOffer {
                         height,
-                        length: DirectReader::open(&self.directory.get_snapshot_path(height))
+                        length: SnapshotContent::open(&self.directory.get_snapshot_path(height))
                             .ok()?
-                            .get_length()
-                            .ok()?,
+                            .get_length(),
                     })
                 };
                 encode(
@@ -137,6 +143,7 @@ impl<'a> SyncServer<'a> {
                         .list_snapshot_heights()?
                         .into_iter()
                         .filter_map(build_offer)
+                        .take(MAX_OFFERS_PER_PEER)
                         .collect::<Vec<_>>(),
                 )
             }

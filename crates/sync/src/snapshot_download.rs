@@ -18,7 +18,7 @@ use crate::protocol::{Object, SnapshotOffer};
 use crate::{ChainConflict, LocalChain};
 
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(200);
-const MAX_OFFERS_PER_PEER: usize = 2;
+pub(crate) const MAX_OFFERS_PER_PEER: usize = 2;
 const MAX_SOURCE_COUNT: usize = 8;
 /// Every offer is tried at the first minimum rate before any is tried at the second. A faulty peer must therefore
 /// serve about as fast as a correct one to be waited for.

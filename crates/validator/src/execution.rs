@@ -38,6 +38,7 @@ impl Execution {
                 genesis_json: &serde_json::to_vec(&genesis)?,
                 tables: &snapshot.tables,
                 result: snapshot.header.get_result(),
+                open_diff: mesa_storage::open_diff_snapshot,
                 snapshot_path,
             },
             move |event| inbox.post_event(Event::Guard(event)),

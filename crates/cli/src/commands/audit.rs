@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_validator, require_compared_answers};
-use mesa_auditor::{Auditor, Genesis};
+use mesa_auditor::Genesis;
 
 use crate::output::OutputFormat;
 
@@ -80,7 +80,8 @@ fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments, json: &[u8]) ->
     let snapshot_path = snapshot.clone().unwrap_or_else(|| genesis.with_file_name("genesis.snapshot"));
     let genesis = Genesis::parse_json(json).with_context(|| format!("cannot use {}", genesis.display()))?;
     let describe_snapshot = || format!("cannot start from {}", snapshot_path.display());
-    let auditor = Auditor::load_snapshot_file(&snapshot_path).with_context(describe_snapshot)?;
+    let auditor = mesa_guard::load_auditor(&snapshot_path, mesa_storage::open_diff_snapshot)
+        .with_context(describe_snapshot)?;
     eprintln!("loaded the state at height {}", auditor.get_head().height);
     Replay::new(genesis, mesa_audit::Clock::from_genesis_json(json)?, auditor).with_context(describe_snapshot)
 }

@@ -70,6 +70,7 @@ impl TestGuard {
             genesis_json: &chain.encode_genesis(),
             tables: &chain.tables,
             result: chain.result,
+            open_diff: |_| Ok(None),
             snapshot_path: &snapshot_path,
         };
         let (sender, events) = crossbeam_channel::unbounded();

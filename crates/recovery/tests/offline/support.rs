@@ -84,8 +84,14 @@ impl Network {
             incident_directory: temporary.path().join("incidents"),
         };
         let (validators, result) = (&GenesisValidators::new(&genesis), genesis.compute_result());
-        let base =
-            BaseState { genesis: validators, genesis_json, tables: &snapshot.tables, result, snapshot_path };
+        let base = BaseState {
+            genesis: validators,
+            genesis_json,
+            tables: &snapshot.tables,
+            result,
+            open_diff: mesa_storage::open_diff_snapshot,
+            snapshot_path,
+        };
         let (sender, events) = crossbeam_channel::bounded(16);
         Self {
             keys: (0..validator_count).map(take_key).collect(),

@@ -233,7 +233,9 @@ impl<'a> Scrub<'a> {
         for &height in &heights {
             let result = directory.read_stored_snapshot(height).and_then(|stored| {
                 let byte_count = Snapshot::check_length(&stored.path)?;
-                if self.snapshot_heights.contains(&height) {
+                // The newest diff depends on the others.
+                let is_covered = height != heights[0] && crate::is_diff_snapshot(&stored.path);
+                if self.snapshot_heights.contains(&height) && !is_covered {
                     let verify = || (self.shared.hooks.verify_snapshot)(&stored.path);
                     run_at_low_priority("storage-verify", verify).add_context("verify", &stored.path)??;
                     self.count_bytes(byte_count, true)?;

@@ -12,6 +12,8 @@ use mesa_types::state::{
 };
 use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot};
 
+use super::content::SnapshotContent;
+use super::diff::DIFF_MAGIC;
 use crate::error::{Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
 
@@ -21,7 +23,7 @@ const BASE_VERSION: u32 = 1;
 pub(super) const EXTENDED_VERSION: u32 = 2;
 /// The version in which the trade sequences follow those.
 pub(super) const TRADE_SEQUENCE_VERSION: u32 = 3;
-const HEADER_BYTES: usize = 188;
+pub(super) const HEADER_BYTES: usize = 188;
 pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 
 /// The block after which a snapshot was taken.
@@ -63,18 +65,38 @@ impl SnapshotHeader {
 
     /// Reads the header of the snapshot at `path`.
     pub fn read(path: &Path) -> Result<Self> {
-        SnapshotReader::open(path)?.read_header()
+        let (version, header) = Self::read_with_version(path)?;
+        check_snapshot_version(path, version).map(|()| header)
     }
 
     /// Reads the header of the snapshot at `path`, whatever version it names.
     pub(crate) fn read_any_version(path: &Path) -> Result<Self> {
-        let mut reader = SnapshotReader::open(path)?;
-        reader.decode_header().map(|(_, header)| header)
+        Self::read_with_version(path).map(|(_, header)| header)
+    }
+
+    /// It opens no ancestor of a diff.
+    fn read_with_version(path: &Path) -> Result<(u32, Self)> {
+        let mut bytes = [0; HEADER_BYTES];
+        NamedFile::open(path)?.read_into(&mut bytes, 0)?;
+        Self::decode(&bytes, &[MAGIC, DIFF_MAGIC], path)
+    }
+
+    fn decode(bytes: &[u8], magic_numbers: &[[u8; 8]], path: &Path) -> Result<(u32, Self)> {
+        let (magic, version, header): ([u8; 8], u32, Self) =
+            borsh::from_slice(bytes).expect("a header has a fixed length and no invalid values");
+        if !magic_numbers.contains(&magic) {
+            return Err(StorageError::from_corruption(path, "the file does not start with MESASNAP"));
+        }
+        Ok((version, header))
     }
 
     pub(super) fn encode(&self, version: u32) -> Vec<u8> {
         encode(&(MAGIC, version, self))
     }
+}
+
+fn check_snapshot_version(path: &Path, version: u32) -> Result<()> {
+    check_version(path, version.clamp(BASE_VERSION, TRADE_SEQUENCE_VERSION), version)
 }
 
 /// Returns the lowest format version that can hold a state.
@@ -182,13 +204,20 @@ impl Snapshot {
     pub(super) fn locate_trade_sequences(path: &Path) -> Result<Range<u64>> {
         let mut reader = SnapshotReader::open(path)?;
         reader.read_header()?;
-        Self::check_layout(reader)
+        Self::check_layout(&mut reader)
+    }
+
+    /// Returns the offset of the records of each table, and of the governance record.
+    pub(super) fn list_table_offsets(path: &Path) -> Result<Vec<u64>> {
+        let mut reader = SnapshotReader::open(path)?;
+        reader.read_header()?;
+        Self::check_layout(&mut reader).map(|_| reader.table_offsets)
     }
 
     /// Whether the file at `path` has the layout of a known version, whatever version its header names.
     pub(crate) fn has_known_layout(path: &Path) -> Result<bool> {
         for version in BASE_VERSION..=TRADE_SEQUENCE_VERSION {
-            match Self::check_layout(SnapshotReader { version, ..SnapshotReader::open(path)? }) {
+            match Self::check_layout(&mut SnapshotReader { version, ..SnapshotReader::open(path)? }) {
                 Err(error) if error.is_damage() => {}
                 result => return result.map(|_| true),
             }
@@ -196,7 +225,7 @@ impl Snapshot {
         Ok(false)
     }
 
-    fn check_layout(mut reader: SnapshotReader) -> Result<Range<u64>> {
+    fn check_layout(reader: &mut SnapshotReader) -> Result<Range<u64>> {
         reader.offset = FIRST_TABLE_OFFSET;
         reader.skip_table::<Wallet>()?;
         reader.skip_table::<Account>()?;
@@ -250,13 +279,15 @@ impl Snapshot {
     }
 }
 
-pub(crate) fn write_table<R: Pod>(records: &[R], append: &mut impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+fn write_table<R: Pod>(records: &[R], append: &mut impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
     append(&(records.len() as u32).to_le_bytes())?;
     append(bytemuck::cast_slice(records))
 }
 
 struct SnapshotReader {
-    file: NamedFile,
+    file: SnapshotContent,
+    /// The offset of the records of each skipped table.
+    table_offsets: Vec<u64>,
     offset: u64,
     length: u64,
     /// The format version, once the header is read.
@@ -265,26 +296,14 @@ struct SnapshotReader {
 
 impl SnapshotReader {
     fn open(path: &Path) -> Result<Self> {
-        let file = NamedFile::open(path)?;
-        Ok(Self { length: file.get_length()?, offset: 0, file, version: 0 })
-    }
-
-    fn decode_header(&mut self) -> Result<(u32, SnapshotHeader)> {
-        let bytes = self.read_records::<u8>(HEADER_BYTES)?;
-        let (magic, version, header): ([u8; 8], u32, SnapshotHeader) =
-            borsh::from_slice(&bytes).expect("a header has a fixed length and no invalid values");
-        if magic != MAGIC {
-            return Err(StorageError::from_corruption(
-                &self.file.path,
-                "the file does not start with MESASNAP",
-            ));
-        }
-        Ok((version, header))
+        let file = SnapshotContent::open(path)?;
+        Ok(Self { length: file.get_length(), offset: 0, file, version: 0, table_offsets: Vec::new() })
     }
 
     fn read_header(&mut self) -> Result<SnapshotHeader> {
-        let (version, header) = self.decode_header()?;
-        check_version(&self.file.path, version.clamp(BASE_VERSION, TRADE_SEQUENCE_VERSION), version)?;
+        let bytes = self.read_records::<u8>(HEADER_BYTES)?;
+        let (version, header) = SnapshotHeader::decode(&bytes, &[MAGIC], &self.file.path)?;
+        check_snapshot_version(&self.file.path, version)?;
         self.version = version;
         Ok(header)
     }
@@ -300,6 +319,7 @@ impl SnapshotReader {
     /// Skips a table and returns its record count.
     fn skip_table<R>(&mut self) -> Result<u32> {
         let record_count = self.read_records::<u32>(1)?[0];
+        self.table_offsets.push(self.offset);
         self.offset += u64::from(record_count) * size_of::<R>() as u64;
         Ok(record_count)
     }

@@ -58,7 +58,16 @@ impl ChainModel {
     }
 
     pub fn with_rules_version(rules_version: u8, block_count: u64, max_entry_count: u32) -> Self {
-        let mut model = Self { blocks: Vec::new(), states: vec![StateTables::default()] };
+        Self::with_genesis(StateTables::default(), rules_version, block_count, max_entry_count)
+    }
+
+    pub fn with_genesis(
+        tables: StateTables,
+        rules_version: u8,
+        block_count: u64,
+        max_entry_count: u32,
+    ) -> Self {
+        let mut model = Self { blocks: Vec::new(), states: vec![tables] };
         let (mut random, mut nonce) = (Random(1), 0);
         for height in 1..=block_count {
             let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());

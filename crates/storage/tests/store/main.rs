@@ -2,6 +2,7 @@
 
 mod chain_model;
 mod damage;
+mod diff_snapshots;
 mod earlier_builds;
 mod fixture;
 mod history;

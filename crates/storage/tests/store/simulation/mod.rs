@@ -73,6 +73,8 @@ impl Simulation {
             empty_confirmation_interval: random.random_range(1..40),
             min_compaction_bytes: if random.random() { 0 } else { u64::MAX },
             prunes_only_archived: random.random(),
+            // From seed 300 on, every snapshot that can be a diff is one.
+            full_snapshot_bytes_per_block: if seed < 300 { u64::MAX } else { 0 },
             scrub_bytes_per_second: u64::MAX,
             scrub_interval: Duration::ZERO,
             ..build_config()
@@ -263,7 +265,7 @@ fn run_seed(seed: u64) -> Option<u64> {
 
 /// `MESA_STORAGE_SEEDS=START..END` selects other seeds.
 fn read_seed_range() -> Range<u64> {
-    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..300 };
+    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..450 };
     let (start, end) = text.split_once("..").expect("MESA_STORAGE_SEEDS has the form START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
