@@ -90,7 +90,11 @@ impl SnapshotTarget for StoreHost<'_> {
     }
 
     fn verify_download(&self) -> Result<(), String> {
-        self.node.verify_snapshot(&self.directory.get_download_path())
+        let path = self.directory.get_download_path();
+        if mesa_storage::is_diff_snapshot(&path) {
+            return Err("the download is a diff, expected a full snapshot".into());
+        }
+        self.node.verify_snapshot(&path)
     }
 
     fn prepare_publication(&self, height: u64) -> anyhow::Result<()> {

@@ -97,7 +97,8 @@ impl SnapshotContent {
             file.read_into(&mut magic, 0)?;
             if magic != DIFF_MAGIC {
                 return Self { path: path.to_owned(), diffs, full_file: file, full_length: length }
-                    .check_length();
+                    .check_length()?
+                    .check_header();
             }
             let diff = Diff::open(file, length, &next_path)?;
             next_path = find_sibling_snapshot(path, diff.parent_height)?;
@@ -113,6 +114,21 @@ impl SnapshotContent {
         if length > max_length {
             let reason = format!("its extents have {length} bytes, expected at most {max_length}");
             return Err(StorageError::from_corruption(&self.path, reason));
+        }
+        Ok(self)
+    }
+
+    /// A sidecar is compared with the header at the start of a diff, and the state with that in the encoding.
+    fn check_header(self) -> Result<Self> {
+        let Some(diff) = self.diffs.first() else { return Ok(self) };
+        let (mut actual, mut expected) = ([0; HEADER_BYTES], [0; HEADER_BYTES]);
+        self.read_into(&mut actual, 0)?;
+        diff.file.read_into(&mut expected, 0)?;
+        if actual[DIFF_MAGIC.len()..] != expected[DIFF_MAGIC.len()..] {
+            return Err(StorageError::from_corruption(
+                &self.path,
+                "its header differs from that of its content",
+            ));
         }
         Ok(self)
     }

@@ -120,3 +120,17 @@ fn a_quarantined_diff_is_readable_and_a_truncation_during_a_read_is_damage() {
     let error = reader.read_to_end(&mut Vec::new()).unwrap_err();
     assert!(StorageError::from_read_error(path.path(), error).is_damage());
 }
+
+/// The sidecar is compared with the first header, and the state with the second.
+#[test]
+fn a_diff_with_the_header_of_another_snapshot_is_damaged() {
+    let (path, model) = (tempfile::tempdir().unwrap(), build_model());
+    let mut node = Node::start(path.path(), &model, build_diff_config());
+    advance_to_snapshot(&mut node, &model, 18);
+    let [content, header] =
+        [12, 18].map(|height| std::fs::read(node.directory.get_snapshot_path(height)).unwrap());
+    let path = node.directory.get_download_path();
+    std::fs::write(&path, [&header[..188], &content[188..]].concat()).unwrap();
+    assert_eq!(SnapshotHeader::read(&path).unwrap().height, 18);
+    assert!(Snapshot::read(&path).is_err_and(|error| error.is_damage()));
+}

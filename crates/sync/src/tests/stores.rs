@@ -196,3 +196,12 @@ fn an_empty_store_reaches_the_confirmed_chain_despite_crashes_damage_and_a_peer_
         simulate_node(&chains[0], &mut servers, seed);
     }
 }
+
+#[test]
+fn a_downloaded_diff_is_refused() {
+    let disk = SimulatedFileSystem::new(0);
+    let node = Node::start(&disk, &Chain::with_height(1), &[]).unwrap();
+    let host = StoreHost::new(&node.stepped.store, &node.directory, &node);
+    host.write_chunk(0, b"MESADIFF").unwrap();
+    assert_eq!(host.verify_download(), Err("the download is a diff, expected a full snapshot".into()));
+}
