@@ -1,45 +1,80 @@
-//! Routes ACKs and votes through a few collectors, who broadcast the certificate.
+//! Routes ACKs and votes to a collector in each site, which sends the certificate to its site.
 //!
-//! This saves the all-to-all messages and costs one hop. A window's last slot is also broadcast within a slot, and
-//! its certificates cover its ancestors, so faulty collectors delay a block at most until then.
+//! This saves the all-to-all messages and costs one hop within a site. A window's last slot is also broadcast within a
+//! slot, and its certificates cover its ancestors, so faulty collectors delay a block at most until then.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use mesa_types::{Slot, ValidatorId};
+use mesa_types::{Hash, Slot, ValidatorId};
 
 use super::Core;
 use crate::config::MAX_FULL_MESH_VALIDATORS;
 use crate::message::Message;
 use crate::statement::{BlockCertificate, Statement};
-use crate::window::{get_window, is_last_slot};
+use crate::window::{Window, get_window, is_last_slot};
 
 /// In a smaller network, collectors save too few messages to be worth their hop.
 const COLLECTING_VALIDATOR_COUNTS: RangeInclusive<usize> = 16..=MAX_FULL_MESH_VALIDATORS;
-/// They are a third of the validators apart, so one site's outage leaves a collector.
+/// The collectors of a network without sites. A site has its share of them, rounded up.
 const COLLECTOR_COUNT: usize = 3;
-/// The distance to a late collector's replacement varies with the slot, so no validator replaces a whole run.
+/// The distance to a collector's replacement varies with the slot, so no validator replaces a whole run.
 const REPLACEMENT_STRIDE_COUNT: usize = 13;
+/// A smaller site has no collector, which bounds the frames that false sites add.
+const MIN_SITE_SIZE: usize = 3;
 /// Later votes are not retained, because their results derive from the retained ones.
 const MAX_RETAINED_VOTES: usize = 64;
 
 impl Core {
-    /// Lists the collectors of `slot`, or none if signatures are broadcast. A late validator is replaced. Validators
-    /// need not agree on who is late, since any one common collector suffices.
+    /// Lists the members of each site that has its own collectors in `window`. Returns no site unless there are several
+    /// that form a quorum, because release ff3b092f is in no site, and sends its signatures to other collectors.
+    fn list_sites(&self, window: Window) -> Vec<Vec<ValidatorId>> {
+        let stakes = self.protocol.get_stakes(window);
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        for member in stakes.list_members() {
+            sites.entry(self.get_peer_status(*member).site).or_default().push(*member);
+        }
+        sites.retain(|_, site| site.len() >= MIN_SITE_SIZE);
+        let is_divided =
+            sites.len() > 1 && stakes.is_quorum(stakes.sum_stake(sites.values().flatten().copied()));
+        sites.into_values().filter(|_| is_divided).collect()
+    }
+
+    /// Lists the collectors of `slot`, or none if signatures are broadcast.
     fn list_collectors(&self, slot: Slot) -> Vec<ValidatorId> {
         let members = self.protocol.get_stakes(get_window(slot)).list_members();
-        let validator_count = members.len();
-        let uses_collectors =
-            self.config.uses_collectors.unwrap_or(COLLECTING_VALIDATOR_COUNTS.contains(&validator_count));
+        if !self.config.uses_collectors.unwrap_or(COLLECTING_VALIDATOR_COUNTS.contains(&members.len())) {
+            return Vec::new();
+        }
+        let sites = self.list_sites(get_window(slot));
+        if sites.is_empty() {
+            return self.list_global_collectors(members, slot);
+        }
+        // With rendezvous hashing, validators that disagree about one member disagree only about that member's slots.
+        let select_collectors = |mut site: Vec<ValidatorId>| {
+            let collector_count = (COLLECTOR_COUNT * site.len()).div_ceil(members.len());
+            site.retain(|member| !self.get_peer_status(*member).is_silent);
+            site.sort_by_cached_key(|member| {
+                let rank = Hash::digest(&[&slot.0.to_le_bytes(), &member.0.to_le_bytes()]);
+                (self.get_peer_status(*member).is_unhealthy, rank)
+            });
+            site.into_iter().take(collector_count)
+        };
+        sites.into_iter().flat_map(select_collectors).collect()
+    }
+
+    /// Lists collectors that are a third of the `members` apart, as release ff3b092f does. Validators need not agree
+    /// on who is unavailable, since any one common collector suffices.
+    fn list_global_collectors(&self, members: &[ValidatorId], slot: Slot) -> Vec<ValidatorId> {
         let stride = 1 + slot.to_index() % REPLACEMENT_STRIDE_COUNT;
         let choose_collector = |index: usize| {
-            let offset = slot.to_index() % validator_count + index * validator_count / COLLECTOR_COUNT;
-            (0..validator_count)
-                .map(|attempt| members[(offset + attempt * stride) % validator_count])
-                .find(|candidate| !self.is_late(*candidate))
+            let offset = slot.to_index() % members.len() + index * members.len() / COLLECTOR_COUNT;
+            (0..members.len())
+                .map(|attempt| members[(offset + attempt * stride) % members.len()])
+                .find(|candidate| self.get_peer_status(*candidate).is_available())
         };
-        let mut collectors: Vec<_> =
-            (0..COLLECTOR_COUNT).filter(|_| uses_collectors).filter_map(choose_collector).collect();
+        let mut collectors = Vec::from_iter((0..COLLECTOR_COUNT).filter_map(choose_collector));
         collectors.sort_unstable();
         collectors.dedup();
         collectors
@@ -83,13 +118,25 @@ impl Core {
         }
     }
 
-    /// Broadcasts a new certificate of a recent window if we are one of its collectors, even if we received it
-    /// whole: a Byzantine collector may have sent it to the other collectors only.
+    /// Sends a new certificate of a recent window if we are one of its collectors, even if we received it whole: a
+    /// Byzantine collector may have sent it to the other collectors only.
     pub(super) fn publish_collected(&mut self, certificate: &Arc<BlockCertificate>) {
-        let slot = certificate.get_slot();
+        let (slot, own_id) = (certificate.get_slot(), self.config.validator);
         let is_recent = self.recovery.is_replayed && get_window(slot) + 1 >= self.state.get_window();
-        if is_recent && self.list_collectors(slot).contains(&self.config.validator) {
-            self.outputs.broadcast_message(Some(Message::Certificate(certificate.clone())));
+        if !is_recent || !self.list_collectors(slot).contains(&own_id) {
+            return;
+        }
+        let message = Message::Certificate(certificate.clone());
+        let mut other_sites = self.list_sites(get_window(slot));
+        other_sites.retain(|site| !site.contains(&own_id));
+        if other_sites.is_empty() {
+            return self.outputs.broadcast_message(Some(message));
+        }
+        // Every collector serves the validators that are in no site, which include joining and removed ones (C5).
+        for peer in self.protocol.get_stakes(Window::MAX).iter_validators() {
+            if peer != own_id && !other_sites.iter().any(|site| site.contains(&peer)) {
+                self.outputs.send_message(peer, message.clone());
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use mesa_network::Channel;
 
 use super::{Behavior, Context, Packet, Transmission, read_shard_leader};
 
-/// Broadcasts none of the certificates that it collects.
+/// Sends none of the certificates that it collects.
 pub(super) struct WithholdingCollector;
 
 impl Behavior for WithholdingCollector {
@@ -15,7 +15,7 @@ impl Behavior for WithholdingCollector {
         _context: &mut Context,
         transmission: Transmission,
     ) -> Vec<Transmission> {
-        let (Packet::Messages(messages), None) = (&transmission.packet, transmission.to) else {
+        let Packet::Messages(messages) = &transmission.packet else {
             return vec![transmission];
         };
         let retained = messages.iter().filter(|message| !matches!(message, Message::Certificate(_)));
