@@ -165,9 +165,10 @@ impl Chain {
         }
     }
 
-    /// Loads the state into the primary's tables.
+    /// Loads the state into the primary's tables from the packed form, as a validator does.
     pub fn load_state(&self) -> mesa_ledger::State {
-        mesa_ledger::State::new(&self.tables, self.genesis.clone()).expect("the primary accepts the state")
+        let packed = mesa_memory::PackedTables::from(self.tables.clone());
+        mesa_ledger::State::new(&packed, self.genesis.clone()).expect("the primary accepts the state")
     }
 
     /// Encodes the fields of `genesis.json` that execution depends on.

@@ -26,7 +26,7 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
-    pub(crate) fn new(records: &[Hold], accounts: &[Account]) -> Self {
+    pub(crate) fn new(records: &[Hold], accounts: &Table<Account>) -> Self {
         let table = Table::from_records(records);
         let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
         let mut vacancies = VacancySet::default();
@@ -34,7 +34,7 @@ impl Holds {
         let (mut count_by_source, mut count_by_wallet) = (BTreeMap::new(), BTreeMap::new());
         for (_, hold) in iter_live() {
             *count_by_source.entry(hold.from).or_default() += 1;
-            *count_by_wallet.entry(accounts[hold.from.to_index()].wallet).or_default() += 1;
+            *count_by_wallet.entry(accounts.read(hold.from.0).wallet).or_default() += 1;
         }
         Self {
             tree: RecordTree::build_tree(&table),

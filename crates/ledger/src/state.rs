@@ -107,6 +107,7 @@ impl State {
         let mut state = Self {
             global: tables.global,
             asset_tree: RecordTree::build_tree(&assets),
+            holds: Mutex::new(Holds::new(&tables.holds, &accounts)),
             wallets,
             accounts,
             assets,
@@ -114,7 +115,6 @@ impl State {
             trade_sequences: Mutex::new(TradeSequences::new(&tables.trade_sequences)),
             governance: tables.governance.clone().map(HashedGovernance::new),
             genesis,
-            holds: Mutex::new(Holds::new(&tables.holds, &tables.accounts)),
             books: books.collect(),
             wallet_tree,
             account_tree,

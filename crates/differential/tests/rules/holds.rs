@@ -89,3 +89,11 @@ fn min_fee_buys_32_holds_of_the_longest_lifetime_and_a_half_full_table_leaves_16
         assert_eq!(codes, [vec![Code::Applied; expected_count], vec![Code::LimitExceeded]].concat());
     }
 }
+
+#[test]
+fn a_packed_state_with_a_live_hold_loads() {
+    let chain = mesa_differential::Chain::new(3, |tables| add_holds(tables, 1, Slot(100)));
+    let packed = mesa_memory::PackedTables::from(chain.tables);
+    let state = mesa_ledger::State::new(&packed, chain.genesis).unwrap();
+    assert_eq!(state.compute_hash(), chain.result.state_hash);
+}
