@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
+use crate::routing::ProbeReply;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(130);
@@ -28,7 +29,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// No call has this id, so the response is discarded.
-const PROBE_ID: u64 = 0;
+pub(crate) const PROBE_ID: u64 = 0;
 
 /// When the validator was last known to run.
 #[derive(Clone, Copy)]
@@ -103,6 +104,20 @@ fn decode_result<T: DeserializeOwned>(text: &str) -> Result<T, ClientError> {
         Reply { error: Some(error), .. } => Err(error.into()),
         Reply { result: Some(response), .. } => Ok(response),
         Reply { .. } => Err(ClientError::InvalidResponse("it has neither result nor error".into())),
+    }
+}
+
+/// Encodes a request that a validator answers at once in every state, with its confirmed height.
+pub(crate) fn encode_probe() -> String {
+    let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
+    Request::encode(PROBE_ID, GetSlot::NAME, ReadParams { method: &GetSlot {}, options })
+}
+
+/// Decodes the response with [`PROBE_ID`]. An error counts as the reply of a stale validator.
+pub(crate) fn decode_probe_reply(text: &str) -> ProbeReply {
+    match decode_result::<ServedResponse<IgnoredAny>>(text) {
+        Ok(response) => ProbeReply { height: response.context.height, is_stale: response.stale.is_some() },
+        Err(_) => ProbeReply { height: 0, is_stale: true },
     }
 }
 

@@ -4,7 +4,8 @@
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
 //! - [`Draft`] collects the signatures of a sponsor, guardians or other payers from several machines.
 //! - [`Connection`] makes typed calls to one validator, without retries.
-//! - [`open_stream`] submits pre-signed transactions at high rates.
+//! - [`start_forwarder`] submits pre-signed transactions at high rates, through the best of several validators.
+//! - [`open_stream`] submits them to one validator.
 //! - [`open_read_pipeline`] reads at high rates.
 //!
 //! `examples/` holds a wallet and a market maker.
@@ -21,6 +22,7 @@ mod draft;
 mod ended_chain;
 mod error;
 mod failover;
+mod forwarder;
 mod headers;
 mod lookup;
 mod nonces;
@@ -31,6 +33,7 @@ mod proof;
 mod read_pipeline;
 mod refusal;
 mod result_proof;
+pub mod routing;
 mod searches;
 mod slot_bound;
 mod socket;
@@ -49,6 +52,9 @@ pub use connection::Connection;
 pub use cursor::Cursor;
 pub use draft::Draft;
 pub use error::ClientError;
+pub use forwarder::{
+    Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, StreamEnding, start_forwarder,
+};
 pub use mesa_api as api;
 pub use orders::LocalOrders;
 pub use proof::{verify_account_proof, verify_receipt_proof};

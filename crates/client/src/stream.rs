@@ -17,7 +17,10 @@ use tokio_tungstenite::tungstenite::Message;
 
 use crate::ClientError;
 use crate::checks::{SentSequences, SentTransaction};
-use crate::connection::{Request, decode_response};
+use crate::connection::{
+    PROBE_ID, Request, decode_probe_reply, decode_response, encode_probe, find_response_id,
+};
+use crate::routing::ProbeReply;
 use crate::socket::{CONNECT_TIMEOUT, SocketReader, SocketWriter, open_socket};
 
 /// A message of this length still has room for the longest transaction.
@@ -74,6 +77,11 @@ pub enum StreamEvent {
     Finalized(Watermark),
 }
 
+pub(crate) enum StreamMessage {
+    Event(StreamEvent),
+    Reply(ProbeReply),
+}
+
 impl StreamSender {
     /// Lets a validator that lags report the outcomes of later transactions before its own state includes their block.
     /// To read what such a transaction wrote, pass the outcome's slot as `min_context_slot`.
@@ -87,6 +95,26 @@ impl StreamSender {
         first_sequence: u64,
         transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(), ClientError> {
+        self.send_batch(first_sequence, transactions, false).await
+    }
+
+    pub(crate) fn check_chain(&self, expected: ChainId) -> Result<(), ClientError> {
+        let (address, actual) = (self.address.clone(), self.chain_id);
+        (actual == expected).then_some(()).ok_or(ClientError::WrongChain { address, expected, actual })
+    }
+
+    async fn send_text(&mut self, text: String) -> Result<(), ClientError> {
+        let result = self.writer.send(Message::text(text)).await;
+        result.map_err(|error| ClientError::from_transport(&self.address, error))
+    }
+
+    /// Like [`Self::send_transactions`]. With `has_probe`, the validator sends one [`StreamMessage::Reply`].
+    pub(crate) async fn send_batch(
+        &mut self,
+        first_sequence: u64,
+        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        mut has_probe: bool,
+    ) -> Result<(), ClientError> {
         let mut transactions = transactions.into_iter().peekable();
         let mut sequence = first_sequence;
         while transactions.peek().is_some() {
@@ -94,7 +122,8 @@ impl StreamSender {
                 String::with_capacity(128 + 256 * transactions.size_hint().0.min(MAX_BATCH_TRANSACTIONS));
             let method = StreamTransactions::NAME;
             let option = if self.early_outcomes { r#""earlyOutcomes":true,"# } else { "" };
-            write!(text, r#"{{"jsonrpc":"2.0","method":"{method}","params":{{{option}"firstSequence":{sequence},"transactions":["#)
+            let id = if std::mem::take(&mut has_probe) { r#""id":0,"# } else { "" };
+            write!(text, r#"{{"jsonrpc":"2.0",{id}"method":"{method}","params":{{{option}"firstSequence":{sequence},"transactions":["#)
                 .expect("writing to a String cannot fail");
             let mut sent = Vec::new();
             for transaction in transactions.by_ref().take(MAX_BATCH_TRANSACTIONS) {
@@ -110,8 +139,10 @@ impl StreamSender {
             self.sequences.lock().record_sent(sent);
             text.pop();
             text.push_str("]}}");
-            let result = self.writer.send(Message::text(text)).await;
-            result.map_err(|error| ClientError::from_transport(&self.address, error))?;
+            self.send_text(text).await?;
+        }
+        if has_probe {
+            self.send_text(encode_probe()).await?;
         }
         Ok(())
     }
@@ -120,7 +151,26 @@ impl StreamSender {
 impl StreamReceiver {
     /// Waits for the next report. It is safe to cancel.
     pub async fn receive_event(&mut self) -> Result<StreamEvent, ClientError> {
-        match serde_json::from_str(&self.reader.read_text().await?)? {
+        loop {
+            if let StreamMessage::Event(event) = self.receive_message().await? {
+                return Ok(event);
+            }
+        }
+    }
+
+    pub(crate) async fn receive_message(&mut self) -> Result<StreamMessage, ClientError> {
+        let text = self.reader.read_text().await?;
+        match serde_json::from_str(&text) {
+            Ok(notification) => self.check_notification(notification).map(StreamMessage::Event),
+            Err(_) if find_response_id(&text) == Ok(PROBE_ID) => {
+                Ok(StreamMessage::Reply(decode_probe_reply(&text)))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn check_notification(&self, notification: ServerMessage) -> Result<StreamEvent, ClientError> {
+        match notification {
             ServerMessage::Outcomes(outcomes) => {
                 self.sequences.lock().check_outcomes(&outcomes).map(|()| StreamEvent::Outcomes(outcomes))
             }

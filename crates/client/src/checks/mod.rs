@@ -9,7 +9,7 @@ mod sequences;
 
 pub(crate) use receipts::check_record;
 pub(crate) use responses::{check_book, check_notification, check_response};
-pub(crate) use sequences::{SentSequences, SentTransaction, peek_transaction};
+pub(crate) use sequences::{SentSequences, SentTransaction, peek_envelope, peek_transaction};
 
 use crate::ClientError;
 

@@ -18,9 +18,14 @@ const COSIGNER_COUNT_OFFSET: usize = 33;
 pub(crate) fn peek_transaction(chain_id: &ChainId, transaction: &[u8]) -> Option<(TransactionId, Envelope)> {
     let signer_count = 1 + usize::from(*transaction.get(COSIGNER_COUNT_OFFSET)?);
     let body = &transaction[..transaction.len().checked_sub(signer_count * size_of::<Authorization>())?];
-    let mut prefix = *body.first_chunk::<COSIGNER_COUNT_OFFSET>()?;
+    Some((TransactionId(chain_id.hash_keyed(body)), peek_envelope(body)?))
+}
+
+/// Returns the envelope of a transaction of any version.
+pub(crate) fn peek_envelope(transaction: &[u8]) -> Option<Envelope> {
+    let mut prefix = *transaction.first_chunk::<COSIGNER_COUNT_OFFSET>()?;
     prefix[0] = TRANSACTION_VERSION;
-    Some((TransactionId(chain_id.hash_keyed(body)), Envelope::peek(&prefix)?))
+    Envelope::peek(&prefix)
 }
 
 /// What a report must agree with.
