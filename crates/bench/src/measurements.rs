@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mesa_emulation::SiteMap;
+use mesa_client::routing::compute_home_index;
 use mesa_types::{Slot, WalletId};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::counters::CounterIncreases;
 use crate::histogram::LatencyHistogram;
-use crate::load::{LoadRecord, SenderRecord, Timeouts, ValidatorUsage};
+use crate::load::{LoadRecord, SenderRecord, ValidatorUsage};
 use crate::operation::Class;
-use crate::routing::{Purpose, select_index};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -19,6 +18,7 @@ macro_rules! define_counts {
     ($($field:ident),* $(,)?) => {
         /// The counters of a report. `docs/benchmarking.md` defines them.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default)]
         pub struct Counts {
             $(pub $field: u64,)*
         }
@@ -41,6 +41,7 @@ define_counts!(
     confirmed_after_refusal,
     confirmed_after_timeout,
     repeated_outcomes,
+    hedged,
     failovers,
     resubmitted_after_failover,
     resubmitted_after_timeout,
@@ -103,7 +104,7 @@ pub(crate) struct Measurements {
     pub payment: Latencies,
     pub market: Latencies,
     pub unaffected: Latencies,
-    /// By the address of the validator that is the sender's first choice.
+    /// By the address of the validator that first reported the outcome, or else by that of the sender's home.
     pub confirm_by_validator: BTreeMap<String, LatencyHistogram>,
     #[serde(default)]
     pub confirm_by_site: BTreeMap<String, LatencyHistogram>,
@@ -125,11 +126,13 @@ pub(crate) struct Measurements {
 }
 
 impl Measurements {
+    /// With sites, each sender has the clients of one of `site_names`.
     pub fn from_record(
         record: &LoadRecord,
         duration_us: u64,
-        timeouts: Timeouts,
+        timeout_us: u64,
         warmup_seconds: u64,
+        site_names: &[String],
     ) -> Self {
         let mut total = Self { duration_us, ..Self::default() };
         let mut times_us = list_confirmation_times(record);
@@ -137,13 +140,18 @@ impl Measurements {
         times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
         total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
         let addresses: Vec<_> = record.validators.iter().map(|validator| &validator.usage.address).collect();
-        let measure_sender = |sender| {
-            let (mut part, histograms) = Self::from_sender(sender, timeouts, warmup_seconds);
+        let measure_sender = |(index, sender): (usize, _)| {
+            let (mut part, histograms) =
+                Self::from_sender(sender, timeout_us, warmup_seconds, addresses.len());
+            if let Some(name) = site_names.get(index) {
+                let site = part.confirm_by_site.entry(name.clone()).or_default();
+                histograms.iter().for_each(|histogram| site.merge_histogram(histogram));
+            }
             part.confirm_by_validator =
                 addresses.iter().map(|address| (*address).clone()).zip(histograms).collect();
             part
         };
-        let parts: Vec<_> = record.senders.par_iter().map(measure_sender).collect();
+        let parts: Vec<_> = record.senders.par_iter().enumerate().map(measure_sender).collect();
         parts.iter().for_each(|part| total.merge_measurements(part));
         for reads in &record.reads {
             total.reads.merge_histogram(&reads.latency);
@@ -160,27 +168,31 @@ impl Measurements {
         total
     }
 
-    /// Also returns the confirmation latencies by home endpoint.
+    /// Also returns the confirmation latencies by endpoint.
     pub fn from_sender(
         sender: &SenderRecord,
-        timeouts: Timeouts,
+        timeout_us: u64,
         warmup_seconds: u64,
+        endpoint_count: usize,
     ) -> (Self, Vec<LatencyHistogram>) {
         let mut total = Self {
             warmup_seconds,
-            refusals_by_reason: sender.refusals_by_reason.clone(),
+            refusals_by_reason: (sender.refusal_counts.iter())
+                .map(|(code, count)| (code.map_or("superseded".into(), |code| code.to_string()), *count))
+                .collect(),
             busiest_wallet: BusiestWallet::from_sender(sender),
             refusal_latency: sender.refusal_latency.clone(),
             scheduling_lag: sender.scheduling_lag.clone(),
             ..Self::default()
         };
         total.counts.repeated_outcomes = sender.repeated_outcome_count;
-        total.counts.failovers = sender.failover_count;
-        total.counts.resubmitted_after_failover = sender.resubmitted_after_failover;
+        total.counts.failovers = sender.statistics.failover_count;
+        total.counts.hedged = sender.statistics.hedged_count;
+        total.counts.resubmitted_after_failover = sender.statistics.failed_over_count;
         total.counts.resubmitted_after_timeout = sender.resubmitted_after_timeout;
-        let mut histograms = vec![LatencyHistogram::default(); sender.finality_logs.len()];
+        let mut histograms = vec![LatencyHistogram::default(); endpoint_count];
         (0..sender.observations.len())
-            .for_each(|index| total.add_transaction(sender, index, timeouts, &mut histograms));
+            .for_each(|index| total.add_transaction(sender, index, timeout_us, &mut histograms));
         (total, histograms)
     }
 
@@ -188,16 +200,15 @@ impl Measurements {
         &mut self,
         sender: &SenderRecord,
         index: usize,
-        timeouts: Timeouts,
-        home_histograms: &mut [LatencyHistogram],
+        timeout_us: u64,
+        endpoint_histograms: &mut [LatencyHistogram],
     ) {
         let (entry, observation) = (sender.schedule.get_entry(index), &sender.observations[index]);
-        let timeout_us = timeouts.transaction_us;
         let compute_latency =
             |time_us: u64| Some(time_us - entry.time_us).filter(|latency| *latency <= timeout_us);
         let (outcome, confirmed_us) = observation.get_confirmation().unzip();
         let confirm_us = confirmed_us.and_then(compute_latency);
-        let finalize_us = sender.find_finalized_time(index, timeouts).and_then(compute_latency);
+        let finalize_us = sender.find_finalized_time(index).and_then(compute_latency);
         let (is_confirmed, counts) = (confirm_us.is_some(), &mut self.counts);
         counts.submitted += 1;
         counts.confirmed += u64::from(is_confirmed);
@@ -214,8 +225,9 @@ impl Measurements {
                 latencies.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
                 latencies.finalize.record_duration(finalize_us.unwrap_or(timeout_us));
             }
-            let home = select_index(entry.wallet, Purpose::Home, home_histograms.len());
-            home_histograms[home].record_duration(confirm_us.unwrap_or(timeout_us));
+            let home = compute_home_index(entry.wallet, endpoint_histograms.len());
+            let endpoint = outcome.map_or(home, |_| observation.endpoint as usize);
+            endpoint_histograms[endpoint].record_duration(confirm_us.unwrap_or(timeout_us));
         }
         let second_index = (entry.time_us / SECOND_US) as usize;
         if let Some(busiest) = self.busiest_wallet.as_mut().filter(|busiest| busiest.wallet == entry.wallet) {
@@ -231,17 +243,6 @@ impl Measurements {
         if let Some(time_us) = confirmed_us {
             self.get_second((time_us / SECOND_US) as usize).arrived += 1;
             self.last_confirmation_us = self.last_confirmation_us.max(if is_confirmed { time_us } else { 0 });
-        }
-    }
-
-    /// Sums the latencies of the validators at `addresses` by their site.
-    pub fn group_by_site(&mut self, sites: &SiteMap, addresses: &[String]) {
-        for (index, address) in addresses.iter().enumerate() {
-            let name = sites.list_names()[sites.get_site(index, addresses.len())].clone();
-            self.confirm_by_site
-                .entry(name)
-                .or_default()
-                .merge_histogram(&self.confirm_by_validator[address]);
         }
     }
 

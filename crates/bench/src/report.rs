@@ -341,10 +341,11 @@ impl fmt::Display for Report {
         if !timeouts.is_empty() {
             write_row("  TIMEOUTs", &timeouts.join(", "))?;
         }
-        let Counts { failovers, resubmitted_after_failover, resubmitted_after_timeout, .. } = self.counts;
-        if failovers + resubmitted_after_timeout > 0 || !self.refusals_by_reason.is_empty() {
+        let Counts { hedged, failovers, resubmitted_after_failover, resubmitted_after_timeout, .. } =
+            self.counts;
+        if hedged + failovers + resubmitted_after_timeout > 0 || !self.refusals_by_reason.is_empty() {
             let resubmitted = format!(
-                "{resubmitted_after_failover} after {failovers} failovers, {resubmitted_after_timeout} unanswered"
+                "{hedged} hedged, {resubmitted_after_failover} after {failovers} failovers, {resubmitted_after_timeout} unanswered"
             );
             write_row("resubmitted", &format!("{resubmitted}, refusals {:?}", self.refusals_by_reason))?;
         }

@@ -1,7 +1,8 @@
-//! Assigns wallets to load machines and to validators.
+//! Assigns wallets to load machines.
 
 use std::str::FromStr;
 
+use mesa_client::routing::hash_to_index;
 use mesa_types::WalletId;
 
 /// The part of a workload that one load machine sends.
@@ -19,7 +20,7 @@ impl Shard {
 
     /// Whether this shard sends the transactions of `wallet`.
     pub fn contains(&self, wallet: WalletId) -> bool {
-        select_index(wallet, Purpose::Shard, self.count) == self.index
+        compute_shard_index(wallet, self.count) == self.index
     }
 }
 
@@ -35,18 +36,7 @@ impl FromStr for Shard {
     }
 }
 
-/// Makes the selections for one wallet independent of each other.
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    Shard,
-    Home,
-    Failover,
-}
-
-/// Maps `wallet` to an index below `count`, uniformly and identically on every machine (SplitMix64).
-pub(crate) fn select_index(wallet: WalletId, purpose: Purpose, count: usize) -> usize {
-    let mut value = (u64::from(wallet.0) << 2 | purpose as u64).wrapping_add(0x9E37_79B9_7F4A_7C15);
-    value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
-    ((u128::from(value) * count as u128) >> 64) as usize
+/// Maps `wallet` to an index below `count`, identically on every machine and independently of its home validator.
+fn compute_shard_index(wallet: WalletId, count: usize) -> usize {
+    hash_to_index(u64::from(wallet.0) << 2, count)
 }

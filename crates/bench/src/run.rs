@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
 use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_client::routing::compute_home_index;
 use mesa_emulation::SiteMap;
 use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
 use mesa_types::{AssetId, Slot, WalletId};
@@ -21,7 +22,6 @@ use crate::history::{HISTORY_VERSION, HistoryHeader};
 use crate::load::{LoadContext, LoadRecord, LoadSettings, SenderPlan, SenderRecord, run_load};
 use crate::measurements::Measurements;
 use crate::report::FaultReport;
-use crate::routing::{Purpose, select_index};
 use crate::schedule::{Schedule, SigningContext};
 use crate::sites::SiteNetwork;
 use crate::subscribers::Subscribers;
@@ -153,17 +153,17 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let subscribe = || Subscribers::start(subscriptions, &addresses[..home_count], genesis.chain_id, layout);
     let subscribers =
         (subscriptions.subscription_count > 0).then(|| run_step("Subscribing", subscribe)).transpose()?;
-    let timeouts = settings.get_timeouts(genesis.genesis.slot_duration_ms);
+    let timeout_us = settings.get_timeout_us(genesis.genesis.slot_duration_ms);
     let load_context = Arc::new(LoadContext {
         settings,
-        timeouts,
+        timeout_us,
+        chain_id: genesis.chain_id,
         addresses: addresses.clone(),
         home_count,
         plan,
         layout,
         start_time: wait_for_start(start_time)?,
         duration_us,
-        progress: Arc::default(),
         finalized_slot: 0.into(),
     });
     let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
@@ -179,17 +179,16 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let TimedPhase { record, faults, environment } = result?;
     let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
     record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
-    let mut measurements = Measurements::from_record(&record, duration_us, timeouts, settings.warmup_seconds);
+    let site_names = running.site_network.as_ref().map_or(&[][..], |network| network.sites.list_names());
+    let mut measurements =
+        Measurements::from_record(&record, duration_us, timeout_us, settings.warmup_seconds, site_names);
     measurements.merge_measurements(&environment);
-    if let Some(network) = &running.site_network {
-        measurements.group_by_site(&network.sites, &addresses);
-    }
     let mut report = Report::new(description, measurements, shard);
     (report.faults, report.heavy_client) = (faults, heavy_client);
-    let timeout = Duration::from_micros(timeouts.transaction_us);
+    let timeout = Duration::from_micros(timeout_us);
     report.notifications =
         subscribers.map(|subscribers| subscribers.finish(&record.senders, timing, timeout, &mut violations));
-    let iter_history = || record.senders.iter().flat_map(|sender| sender.iter_history(timeouts));
+    let iter_history = || record.senders.iter().flat_map(SenderRecord::iter_history);
     if let Some(path) = &history_path {
         let header = HistoryHeader { history_version: HISTORY_VERSION, chain_id: genesis.chain_id, layout };
         run_step("Writing the history", || write_json_lines(path, &header, iter_history()))?;
@@ -337,7 +336,7 @@ fn sign_workload(
         duration_us = operation.time_us + 1;
         if shard.unwrap_or(Shard::WHOLE).contains(operation.wallet) {
             is_sender[operation.wallet.to_index()] = true;
-            groups[plan.thread_indexes[select_index(operation.wallet, Purpose::Home, addresses.len())]]
+            groups[plan.thread_indexes[compute_home_index(operation.wallet, plan.thread_indexes.len())]]
                 .push(operation);
         }
     }
@@ -350,10 +349,7 @@ fn sign_workload(
     })?;
     let description = format!("Signing {} transactions", groups.iter().map(Vec::len).sum::<usize>());
     let sign_group = |operations: Vec<Operation>| {
-        Ok(SenderRecord::new(
-            Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?),
-            plan.thread_indexes.len(),
-        ))
+        Ok(SenderRecord::new(Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?)))
     };
     Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
 }

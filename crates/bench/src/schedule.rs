@@ -1,5 +1,6 @@
 //! Signed transactions with their send times. All signing happens here, before the timed phase.
 
+use bytes::Bytes;
 use mesa_client::api::GenesisInfo;
 use mesa_crypto::SigningKey;
 use mesa_testnet::{StateLayout, derive_wallet_key};
@@ -30,7 +31,7 @@ pub(crate) struct Entry {
 
 struct Chunk {
     entries: Vec<Entry>,
-    bytes: Vec<u8>,
+    bytes: Bytes,
 }
 
 /// What a transaction needs besides its operation and nonce.
@@ -108,6 +109,11 @@ impl Schedule {
         &self.chunks[index / CHUNK_LENGTH].bytes[entry.offset as usize..][..entry.length.into()]
     }
 
+    /// Like [`Self::get_bytes`], with a reference count instead of a lifetime.
+    pub fn share_bytes(&self, index: usize) -> Bytes {
+        self.chunks[index / CHUNK_LENGTH].bytes.slice_ref(self.get_bytes(index))
+    }
+
     pub fn compute_transaction_id(&self, index: usize) -> TransactionId {
         let bytes = self.get_bytes(index);
         let authorization_length =
@@ -118,7 +124,7 @@ impl Schedule {
 
 fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]) -> anyhow::Result<Chunk> {
     let mut keys: FxHashMap<WalletId, SigningKey> = FxHashMap::default();
-    let mut chunk = Chunk { entries: Vec::with_capacity(operations.len()), bytes: Vec::new() };
+    let (mut entries, mut chunk_bytes) = (Vec::with_capacity(operations.len()), Vec::new());
     for (operation, &nonce) in operations.iter().zip(nonces) {
         let Operation { time_us, wallet, unaffected, retry, .. } = *operation;
         let slot = Slot(context.first_slot.0 + time_us / 1_000 / context.slot_duration_ms);
@@ -130,8 +136,8 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
         let (_, bytes) = body.encode_signed(&context.chain_id, |signer, id| {
             keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize_transaction(id)
         });
-        let (offset, length, class) = (chunk.bytes.len() as u32, bytes.len() as u16, operation.get_class());
-        chunk.entries.push(Entry {
+        let (offset, length, class) = (chunk_bytes.len() as u32, bytes.len() as u16, operation.get_class());
+        entries.push(Entry {
             time_us,
             nonce,
             wallet,
@@ -142,8 +148,8 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
             length,
             signer_count,
         });
-        chunk.bytes.extend_from_slice(&bytes);
+        chunk_bytes.extend_from_slice(&bytes);
     }
-    chunk.bytes.shrink_to_fit();
-    Ok(chunk)
+    chunk_bytes.shrink_to_fit();
+    Ok(Chunk { entries, bytes: chunk_bytes.into() })
 }

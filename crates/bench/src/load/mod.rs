@@ -1,16 +1,14 @@
 //! The timed phase: sender threads, readers and the status monitor.
 //!
-//! Each sender thread owns the wallets of some validators, so the per-transaction path has no lock. One
+//! Each sender thread has its own forwarder and the wallets of some validators, so the threads share no lock. One
 //! ticker thread wakes the senders and readers, because the runtime's timers round up to whole milliseconds.
 
 mod dispatcher;
 mod monitor;
-mod progress;
 mod reads;
 mod record;
 mod retry_queue;
 mod sender;
-mod sequences;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,28 +16,26 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use mesa_testnet::StateLayout;
+use mesa_types::ChainId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub(crate) use self::dispatcher::Timeouts;
 pub(crate) use self::monitor::{ValidatorRecord, ValidatorUsage};
-use self::progress::ProgressClock;
 pub(crate) use self::reads::ReadRecord;
 pub(crate) use self::record::SenderRecord;
 use crate::sites::SiteNetwork;
 
-/// Each default is the longer of a number of milliseconds and a number of slots.
-const DEFAULT_TIMEOUT: (u64, u64) = (10_000, 128);
-const DEFAULT_FAILOVER_TIMEOUT: (u64, u64) = (200, 10);
+/// The default timeout is the longer of these.
+const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+const DEFAULT_TIMEOUT_SLOTS: u64 = 128;
 
 /// How the load is sent.
 #[derive(Clone, Copy, Debug)]
 pub struct LoadSettings {
     /// A transaction that takes longer is a miss. The default is 10 s or 128 slots, whichever is longer.
     pub timeout: Option<Duration>,
-    /// A validator that confirms nothing for this long, while others do, loses its wallets. The default is
-    /// 200 ms or 10 slots, whichever is longer.
-    pub failover_timeout: Option<Duration>,
+    /// See [`mesa_client::ForwarderOptions::hedge_delay`].
+    pub hedge_delay: Duration,
     /// The transactions that fall due within this interval share one message per validator.
     pub send_interval: Duration,
     /// Whether the streams ask for early outcomes.
@@ -53,16 +49,9 @@ pub struct LoadSettings {
 }
 
 impl LoadSettings {
-    pub(crate) fn get_timeouts(&self, slot_duration_ms: u64) -> Timeouts {
-        let resolve = |timeout: Option<Duration>, (min_ms, slot_count): (u64, u64)| {
-            timeout.map_or(1000 * min_ms.max(slot_count * slot_duration_ms), |timeout| {
-                timeout.as_micros() as u64
-            })
-        };
-        Timeouts {
-            transaction_us: resolve(self.timeout, DEFAULT_TIMEOUT),
-            failover_us: resolve(self.failover_timeout, DEFAULT_FAILOVER_TIMEOUT),
-        }
+    pub(crate) fn get_timeout_us(&self, slot_duration_ms: u64) -> u64 {
+        let default_ms = DEFAULT_TIMEOUT_MS.max(DEFAULT_TIMEOUT_SLOTS * slot_duration_ms);
+        self.timeout.map_or(1000 * default_ms, |timeout| timeout.as_micros() as u64)
     }
 }
 
@@ -99,7 +88,8 @@ impl SenderPlan {
 /// What the tasks of the timed phase share.
 pub(crate) struct LoadContext {
     pub settings: LoadSettings,
-    pub timeouts: Timeouts,
+    pub timeout_us: u64,
+    pub chain_id: ChainId,
     pub addresses: Vec<String>,
     /// The addresses from this index on are those of replacements.
     pub home_count: usize,
@@ -107,7 +97,6 @@ pub(crate) struct LoadContext {
     pub layout: StateLayout,
     pub start_time: Instant,
     pub duration_us: u64,
-    pub progress: Arc<ProgressClock>,
     /// The highest slot that any validator has reported as finalized.
     pub finalized_slot: AtomicU64,
 }

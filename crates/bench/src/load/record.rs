@@ -1,11 +1,11 @@
 //! What one sender thread observed. Times are microseconds since the start of the timed phase.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use mesa_client::api::ErrorCode;
+use mesa_client::routing::RouterStatistics;
 use mesa_types::Slot;
 
-use super::Timeouts;
 use crate::histogram::LatencyHistogram;
 use crate::history::{HistoryRecord, Outcome};
 use crate::schedule::Schedule;
@@ -30,7 +30,7 @@ pub(crate) struct Observation {
     pub was_refused: bool,
     /// Whether it was last sent at its scheduled time.
     pub is_first_submission: bool,
-    /// The endpoint that confirmed it, or else the one to which it was last sent.
+    /// The endpoint that first reported its outcome.
     pub endpoint: u32,
     outcome: Outcome,
     confirmed_us: u64,
@@ -46,13 +46,9 @@ impl Observation {
         *self = Self { status: Status::Confirmed, endpoint: endpoint as u32, outcome, confirmed_us, ..*self };
     }
 
-    pub fn set_in_flight(&mut self, endpoint: usize) {
+    pub fn set_in_flight(&mut self) {
         self.is_first_submission = self.status == Status::Scheduled;
-        (self.status, self.endpoint) = (Status::InFlight, endpoint as u32);
-    }
-
-    pub fn is_in_flight_at(&self, endpoint: usize) -> bool {
-        self.status == Status::InFlight && self.endpoint == endpoint as u32
+        self.status = Status::InFlight;
     }
 }
 
@@ -67,7 +63,7 @@ impl FinalityLog {
         }
     }
 
-    fn find_time(&self, slot: Slot) -> Option<u64> {
+    pub fn find_time(&self, slot: Slot) -> Option<u64> {
         self.0.get(self.0.partition_point(|(finalized, _)| *finalized < slot)).map(|(_, time_us)| *time_us)
     }
 }
@@ -78,56 +74,43 @@ pub(crate) struct SenderRecord {
     pub observations: Vec<Observation>,
     /// Outcomes that differ from the first one for the same transaction.
     pub conflicting_outcomes: Vec<(u32, Outcome)>,
-    /// One per endpoint.
-    pub finality_logs: Vec<FinalityLog>,
     /// The first report of each slot by any endpoint.
-    pub earliest_finality_log: FinalityLog,
+    pub finality_log: FinalityLog,
     pub scheduling_lag: LatencyHistogram,
     /// From the scheduled time to the refusal of a first submission.
     pub refusal_latency: LatencyHistogram,
-    pub refusals_by_reason: BTreeMap<String, u64>,
+    /// By the error, which is `None` for a superseded transaction.
+    pub refusal_counts: Vec<(Option<ErrorCode>, u64)>,
     /// Outcomes that equal an earlier one for the same transaction.
     pub repeated_outcome_count: u64,
-    pub failover_count: u64,
-    pub resubmitted_after_failover: u64,
+    pub statistics: RouterStatistics,
     pub resubmitted_after_timeout: u64,
 }
 
 impl SenderRecord {
-    pub fn new(schedule: Arc<Schedule>, endpoint_count: usize) -> Self {
+    pub fn new(schedule: Arc<Schedule>) -> Self {
         Self {
             observations: vec![Observation::default(); schedule.len()],
             schedule,
             conflicting_outcomes: Vec::new(),
-            finality_logs: vec![FinalityLog::default(); endpoint_count],
-            earliest_finality_log: FinalityLog::default(),
+            finality_log: FinalityLog::default(),
             scheduling_lag: LatencyHistogram::default(),
             refusal_latency: LatencyHistogram::default(),
-            refusals_by_reason: BTreeMap::new(),
+            refusal_counts: Vec::new(),
             repeated_outcome_count: 0,
-            failover_count: 0,
-            resubmitted_after_failover: 0,
+            statistics: RouterStatistics::default(),
             resubmitted_after_timeout: 0,
         }
     }
 
-    /// Returns when the client learns that `slot` is finalized: from the validator whose reports are in
-    /// `log`, or from another one after the failover timeout.
-    pub fn find_finality_time(&self, log: &FinalityLog, slot: Slot, timeouts: Timeouts) -> Option<u64> {
-        let failover_time_us = self.earliest_finality_log.find_time(slot)? + timeouts.failover_us;
-        Some(log.find_time(slot).map_or(failover_time_us, |time_us| time_us.min(failover_time_us)))
-    }
-
     /// Returns when the client learned that the transaction at `index` is finalized.
-    pub fn find_finalized_time(&self, index: usize, timeouts: Timeouts) -> Option<u64> {
-        let observation = &self.observations[index];
-        let (outcome, confirmed_us) = observation.get_confirmation()?;
-        let log = &self.finality_logs[observation.endpoint as usize];
-        Some(self.find_finality_time(log, outcome.slot, timeouts)?.max(confirmed_us))
+    pub fn find_finalized_time(&self, index: usize) -> Option<u64> {
+        let (outcome, confirmed_us) = self.observations[index].get_confirmation()?;
+        Some(self.finality_log.find_time(outcome.slot)?.max(confirmed_us))
     }
 
     /// Iterates over one record per transaction, and one more per conflicting outcome.
-    pub fn iter_history(&self, timeouts: Timeouts) -> impl Iterator<Item = HistoryRecord> {
+    pub fn iter_history(&self) -> impl Iterator<Item = HistoryRecord> {
         let build_record = move |index: usize| {
             let entry = self.schedule.get_entry(index);
             let (outcome, confirmed_us) = self.observations[index].get_confirmation().unzip();
@@ -137,7 +120,7 @@ impl SenderRecord {
                 nonce: entry.nonce,
                 scheduled_us: entry.time_us,
                 confirmed_us,
-                finalized_us: self.find_finalized_time(index, timeouts),
+                finalized_us: self.find_finalized_time(index),
                 outcome,
             }
         };

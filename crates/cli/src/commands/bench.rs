@@ -10,6 +10,7 @@ use mesa_bench::{
     Benchmark, CheckMode, HeavyClient, LoadSettings, Operation, Report, Shard, SiteMap, Target, Workload,
     WorkloadName,
 };
+use mesa_client::routing::DEFAULT_HEDGE_DELAY;
 use mesa_testnet::{InitialState, StateLayout};
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
@@ -18,6 +19,8 @@ use crate::output::OutputFormat;
 const DEFAULT_WALLET_COUNT: u32 = 100_000;
 const DEFAULT_ACCOUNT_COUNT: u64 = 666_666;
 const MAX_DEFAULT_SENDER_THREADS: usize = 4;
+/// Each further thread costs the validators more and smaller messages.
+const RATE_PER_SENDER_THREAD: u64 = 25_000;
 /// Every transaction is signed in advance and takes about 300 bytes of memory.
 const MAX_TRANSACTION_COUNT: f64 = 1e9;
 
@@ -82,17 +85,16 @@ pub struct Arguments {
     /// A transaction that is not confirmed within this time is a miss [default: 10000, or 128 slots if longer].
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Sending")]
     timeout_ms: Option<u32>,
-    /// A validator that confirms nothing for this long, while others do, loses its wallets [default: 200, or 10
-    /// slots if longer].
-    #[arg(long, value_name = "MS", help_heading = "Sending")]
-    failover_ms: Option<u32>,
+    /// The least delay of a validator at which its transactions also go to another. A large value turns hedging off.
+    #[arg(long, alias = "failover-ms", value_name = "MS", default_value_t = DEFAULT_HEDGE_DELAY.as_millis() as u32, help_heading = "Sending")]
+    hedge_ms: u32,
     /// Transactions that fall due within this interval share one message per validator.
     #[arg(long, value_name = "US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(50..), help_heading = "Sending")]
     send_interval_us: u32,
     /// Takes each outcome only once the validator that reports it has executed its block.
     #[arg(long, help_heading = "Sending")]
     no_early_outcomes: bool,
-    /// [default: half the cores, at most 4]
+    /// [default: one per 25,000 tx/s, at most 4 and half the cores]
     #[arg(long, value_name = "COUNT", help_heading = "Sending")]
     sender_threads: Option<usize>,
 
@@ -154,6 +156,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         time.with_context(|| format!("--start-at is {seconds}, expected a Unix time in seconds"))
     };
     let half_core_count = std::thread::available_parallelism().map_or(1, usize::from) / 2;
+    let needed_thread_count = match arguments.state.trace {
+        Some(_) => usize::MAX,
+        None => arguments
+            .rate
+            .div_ceil(RATE_PER_SENDER_THREAD * arguments.shard.unwrap_or(Shard::WHOLE).count as u64)
+            as usize,
+    };
     let report = mesa_bench::run_benchmark(Benchmark {
         target: build_target(&arguments, state)?,
         description,
@@ -163,14 +172,12 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         start_time: arguments.start_at.map(parse_start_time).transpose()?,
         settings: LoadSettings {
             timeout: arguments.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
-            failover_timeout: arguments
-                .failover_ms
-                .map(|timeout_ms| Duration::from_millis(timeout_ms.into())),
+            hedge_delay: Duration::from_millis(arguments.hedge_ms.into()),
             send_interval: Duration::from_micros(arguments.send_interval_us.into()),
             early_outcomes: !arguments.no_early_outcomes,
             sender_thread_count: arguments
                 .sender_threads
-                .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS)),
+                .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS).min(needed_thread_count)),
             read_rate: arguments.read_rate.unwrap_or(arguments.workload.get_read_rate()).into(),
             warmup_seconds: arguments.warmup_seconds.into(),
         },
