@@ -308,8 +308,8 @@ impl History {
         Ok(())
     }
 
-    /// Volumes grow with the heights that wait for an archive, so their number and their file descriptors are
-    /// logarithmic in the duration of its outage. They grow likewise without a retention, so that setting one frees
+    /// Volumes grow with the heights that wait for an archive or a snapshot, so their number and their file descriptors are
+    /// logarithmic in that delay. They grow likewise without a retention, so that setting one frees
     /// most of the history at once.
     fn compute_max_volume_blocks(&self, height: u64) -> u64 {
         let first_stored_height =
@@ -318,7 +318,9 @@ impl History {
             return MIN_UNPRUNED_VOLUME_BLOCKS.max(height.saturating_sub(first_stored_height) / 3);
         };
         let archived_height = self.retention.get_archive_height().max(first_stored_height);
-        retention_blocks.max(height.saturating_sub(archived_height)) / RETAINED_VOLUME_COUNT
+        let expired_count = height.saturating_sub(first_stored_height).saturating_sub(retention_blocks);
+        retention_blocks.max(height.saturating_sub(archived_height)).max(expired_count)
+            / RETAINED_VOLUME_COUNT
     }
 
     /// Returns the volume whose next height is `height`, creating one if there is none or it is full.

@@ -298,3 +298,15 @@ fn pruning_keeps_a_segment_with_a_damaged_start_while_the_history_reads_its_payl
         assert_eq!(node.store.read_block(height), Ok(Some(model.build_stored_block(height))));
     }
 }
+
+#[test]
+fn volumes_grow_while_pruning_waits_for_a_snapshot() {
+    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(600, 1));
+    let config = StoreConfig { history_retention_blocks: Some(4), ..build_config() };
+    let mut node = Node::start(path.path(), &model, config);
+    node.advance_to(&model, 600);
+    node.store.flush().unwrap();
+    let entries = std::fs::read_dir(path.path().join("history")).unwrap();
+    let volume_count = entries.filter(|entry| entry.as_ref().unwrap().path().is_dir()).count();
+    assert!(volume_count <= 40, "the history has {volume_count} volumes");
+}
