@@ -8,7 +8,7 @@ use super::Core;
 use crate::interface::Output;
 use crate::message::Message;
 use crate::peer_status::round_trip::RoundTripMeter;
-use crate::peer_status::sites::{MAX_SITE_ROUND_TRIP, assign_sites, get_mask_bit};
+use crate::peer_status::sites::{assign_sites, get_mask_bit};
 use crate::peer_status::{Heartbeat, PeerStatus, convert_to_micros};
 
 /// A tick lasts 5 ms by default. A pause of this validator counts as one tick, so it makes no peer silent.
@@ -119,9 +119,8 @@ impl Core {
         }
         // Peers that shared a stall report it within this time.
         let is_slow = self.monitor.last_normal_tick + SILENCE_TICKS < self.monitor.tick;
-        let is_nearby =
-            |status: &PeerStatus| status.round_trip.is_some_and(|time| time <= MAX_SITE_ROUND_TRIP);
-        let nearby = self.monitor.statuses.iter().enumerate().filter(|(_, status)| is_nearby(status));
+        let nearby =
+            self.monitor.records.iter().enumerate().filter(|(_, record)| record.round_trip.is_nearby());
         let heartbeat = Heartbeat {
             delays,
             is_unhealthy: !self.can_sign()
