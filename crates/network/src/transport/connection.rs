@@ -8,6 +8,7 @@ use mesa_types::PublicKey;
 use mio::net::TcpStream;
 
 use super::Channel;
+use super::congestion::{RESTART_INTERVAL, restart_bbr};
 use super::framing::{HEARTBEAT, Reassembler, SendQueue};
 use super::handle::Counters;
 
@@ -34,6 +35,9 @@ pub struct Connection {
     pub open_time: Instant,
     pub last_read_time: Instant,
     pub last_write_time: Instant,
+    next_restart_time: Instant,
+    /// Whether the socket has been full since the last due restart of BBR.
+    had_backlog: bool,
 }
 
 impl Connection {
@@ -70,6 +74,8 @@ impl Connection {
             open_time: now,
             last_read_time: now,
             last_write_time: now,
+            next_restart_time: now,
+            had_backlog: false,
         })
     }
 
@@ -133,6 +139,17 @@ impl Connection {
         Ok(())
     }
 
+    /// Restarts BBR when that is due. A bulk transfer runs it unchanged.
+    pub fn maintain_congestion_control(&mut self, now: Instant) {
+        if now >= self.next_restart_time {
+            let is_first = self.next_restart_time == self.open_time;
+            self.next_restart_time = now + RESTART_INTERVAL;
+            if !std::mem::take(&mut self.had_backlog) || is_first {
+                restart_bbr(&self.socket);
+            }
+        }
+    }
+
     /// Queues a heartbeat, unless earlier bytes are still waiting for the socket.
     pub fn queue_heartbeat(&mut self) -> io::Result<()> {
         if self.session.wants_write() { Ok(()) } else { self.session.writer().write_all(&HEARTBEAT) }
@@ -154,7 +171,9 @@ impl Connection {
                     self.last_write_time = Instant::now();
                     counters.socket_writes.add(1);
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    (self.is_writable, self.had_backlog) = (false, true)
+                }
                 Err(error) => return Err(error),
             }
         }

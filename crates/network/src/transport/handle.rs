@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
-use super::mailbox::{Command, Mailbox};
+use super::mailbox::{Command, Mailbox, OrderedBroadcast, Receivers};
 use super::query::QueryHandler;
 use super::{Channel, PeerRole, PeerTable};
 
@@ -133,23 +133,35 @@ impl NetworkHandle {
     /// Queues `frame` for `peer`. A frame for this validator or for an unknown or retired one is not sent.
     pub fn send_frame(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
         if peer != self.0.own_id {
-            self.post_frame(self.0.get_mailbox(peer), Some(peer), channel, frame);
+            self.post_frame(self.0.get_mailbox(peer), Receivers::Peer(peer), channel, frame);
         }
     }
 
     /// Queues `frame` for every neighbor. It is not delivered to this validator.
     pub fn broadcast_frame(&self, channel: Channel, frame: Bytes) {
         for mailbox in &self.0.mailboxes {
-            self.post_frame(mailbox, None, channel, frame.clone());
+            self.post_frame(mailbox, Receivers::Neighbors, channel, frame.clone());
         }
     }
 
-    fn post_frame(&self, mailbox: &Mailbox, peer: Option<ValidatorId>, channel: Channel, frame: Bytes) {
+    /// Like [`Self::broadcast_frame`], but queues `frame` for `last_peers` only after every I/O thread has offered it to the
+    /// other neighbors' sockets. A full socket delays nobody.
+    pub fn broadcast_frame_in_order(&self, channel: Channel, frame: Bytes, last_peers: Vec<ValidatorId>) {
+        let broadcast = Arc::new(OrderedBroadcast { channel, frame: frame.clone(), last_peers });
+        // The iterator moves `broadcast` into its last item, so the I/O threads hold the only references.
+        for (mailbox, broadcast) in
+            self.0.mailboxes.iter().zip(std::iter::repeat_n(broadcast, self.0.mailboxes.len()))
+        {
+            self.post_frame(mailbox, Receivers::FirstNeighbors(broadcast), channel, frame.clone());
+        }
+    }
+
+    fn post_frame(&self, mailbox: &Mailbox, receivers: Receivers, channel: Channel, frame: Bytes) {
         let (length, limit) = (frame.len(), channel.get_frame_limit());
         if length > limit {
             tracing::error!("{channel:?} frame has {length} bytes, expected at most {limit}; it is not sent");
         }
-        if length > limit || !mailbox.post_command(Command::Send { peer, channel, frame }) {
+        if length > limit || !mailbox.post_command(Command::Send { receivers, channel, frame }) {
             self.0.counters.frames_dropped.add(1);
         }
     }

@@ -16,9 +16,9 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::connection::Connection;
 use super::handle::SharedState;
-use super::mailbox::{Command, WAKE_TOKEN};
+use super::mailbox::{Command, OrderedBroadcast, Receivers, WAKE_TOKEN};
 use super::peer::{MAX_CONNECTIONS, Peer};
-use super::{Channel, FrameHandler, PeerRole, TransportConfig};
+use super::{Channel, FrameHandler, NetworkHandle, PeerRole, TransportConfig};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -31,10 +31,13 @@ pub struct IoThread {
     dial_sender: UnboundedSender<ValidatorId>,
     heartbeat_interval: Duration,
     idle_timeout: Duration,
+    uses_system_congestion_control: bool,
     neighbors: Arc<[ValidatorId]>,
     peers: FxHashMap<ValidatorId, Peer>,
     /// The peers that may have something to read or write.
     scheduled_peers: Vec<ValidatorId>,
+    /// The ordered broadcasts that this turn writes.
+    ordered_broadcasts: Vec<Arc<OrderedBroadcast>>,
 }
 
 fn schedule_peer(scheduled_peers: &mut Vec<ValidatorId>, id: ValidatorId, peer: &mut Peer) {
@@ -82,9 +85,11 @@ impl IoThread {
             dial_sender,
             heartbeat_interval: Duration::from_millis(config.options.heartbeat_interval_ms),
             idle_timeout: Duration::from_millis(config.options.idle_timeout_ms),
+            uses_system_congestion_control: config.options.uses_system_congestion_control,
             neighbors: Arc::default(),
             peers: FxHashMap::default(),
             scheduled_peers: Vec::new(),
+            ordered_broadcasts: Vec::new(),
         }
     }
 
@@ -121,13 +126,21 @@ impl IoThread {
             self.shared.mailboxes[self.index].take_commands(&mut commands);
             for command in commands.drain(..) {
                 match command {
-                    Command::Send { peer: Some(id), channel, frame } => {
+                    Command::Send { receivers: Receivers::Peer(id), channel, frame } => {
                         self.queue_frame(id, channel, &frame, now)
                     }
-                    Command::Send { peer: None, channel, frame } => {
+                    Command::Send { receivers: Receivers::Neighbors, channel, frame } => {
                         for id in self.neighbors.clone().iter() {
                             self.queue_frame(*id, channel, &frame, now);
                         }
+                    }
+                    Command::Send { receivers: Receivers::FirstNeighbors(broadcast), channel, frame } => {
+                        for id in
+                            self.neighbors.clone().iter().filter(|id| !broadcast.last_peers.contains(id))
+                        {
+                            self.queue_frame(*id, channel, &frame, now);
+                        }
+                        self.ordered_broadcasts.push(broadcast);
                     }
                     Command::Adopt { peer, connection } => self.adopt_connection(peer, connection),
                     Command::EndDial(id) => {
@@ -145,6 +158,16 @@ impl IoThread {
                 (last_maintenance_time, maintenance_time) = (now, now + self.heartbeat_interval / 4);
             }
             self.write_connections(&mut batch);
+            self.finish_ordered_broadcasts();
+        }
+    }
+
+    fn finish_ordered_broadcasts(&mut self) {
+        for broadcast in self.ordered_broadcasts.drain(..).filter_map(Arc::into_inner) {
+            let handle = NetworkHandle(self.shared.clone());
+            for peer in broadcast.last_peers {
+                handle.send_frame(peer, broadcast.channel, broadcast.frame.clone());
+            }
         }
     }
 
@@ -265,6 +288,9 @@ impl IoThread {
             serve_connections(&self.shared, id, peer, |connection| {
                 if !was_exhausted && now - connection.last_read_time > self.idle_timeout {
                     return Err(io::ErrorKind::TimedOut.into());
+                }
+                if !self.uses_system_congestion_control {
+                    connection.maintain_congestion_control(now);
                 }
                 // An end that does not use the connection itself answers the other end's traffic.
                 let is_kept_alive = is_in_use

@@ -1,6 +1,7 @@
 //! How other threads pass work to an I/O thread, with at most one wake-up per batch.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_types::ValidatorId;
@@ -15,10 +16,25 @@ pub const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 /// Bounds each channel's frames while the I/O thread is stalled.
 const CHANNEL_LIMIT_BYTES: usize = 128 << 20;
 
+/// A broadcast that reaches `last_peers` last. The I/O thread that releases the last reference sends their copies.
+pub struct OrderedBroadcast {
+    pub channel: Channel,
+    pub frame: Bytes,
+    pub last_peers: Vec<ValidatorId>,
+}
+
+/// Some of one I/O thread's peers.
+pub enum Receivers {
+    Peer(ValidatorId),
+    Neighbors,
+    /// The neighbors other than the broadcast's last peers.
+    FirstNeighbors(Arc<OrderedBroadcast>),
+}
+
 /// A request to an I/O thread.
 pub enum Command {
-    /// Queues a frame for one peer, or for each of the thread's neighbors.
-    Send { peer: Option<ValidatorId>, channel: Channel, frame: Bytes },
+    /// Queues a frame.
+    Send { receivers: Receivers, channel: Channel, frame: Bytes },
     /// Takes over an authenticated connection.
     Adopt { peer: ValidatorId, connection: Box<Connection> },
     /// Reports that a requested dial failed.

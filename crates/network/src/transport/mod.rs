@@ -4,6 +4,7 @@
 //! frame. It passes each established connection to the I/O thread that owns the peer.
 
 mod channel;
+mod congestion;
 mod connection;
 mod connector;
 mod framing;
@@ -52,6 +53,9 @@ pub struct TransportOptions {
     pub idle_timeout_ms: u64,
     /// The limit for the TCP handshake. A new attempt avoids the kernel's SYN backoff.
     pub connect_timeout_ms: u64,
+    /// Keeps the system's TCP congestion control in a mesh, as an overlay always does. It is off because restarted BBR
+    /// has shorter delays between sites (`journal/packet-loss.md`). Turn it on if the network requires another algorithm.
+    pub uses_system_congestion_control: bool,
 }
 
 impl TransportOptions {
@@ -64,6 +68,7 @@ impl TransportOptions {
             *field = default;
         }
         self.io_thread_count = self.io_thread_count.max(1);
+        self.uses_system_congestion_control |= !is_full_mesh;
     }
 }
 

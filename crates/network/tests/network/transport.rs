@@ -49,6 +49,7 @@ pub fn build_configs(validator_count: u8) -> Vec<(TransportConfig, TcpListener)>
             heartbeat_interval_ms: 50,
             idle_timeout_ms: 120_000,
             connect_timeout_ms: 120_000,
+            ..TransportOptions::default()
         },
     };
     (0..validator_count).map(build_config).zip(listeners).collect()
@@ -99,6 +100,30 @@ fn broadcasts_queued_before_connecting_reach_every_peer() {
         );
         assert_eq!(node.handle.get_statistics().bytes_received[Channel::Shard as usize], 500_000);
     }
+}
+
+#[test]
+fn ordered_broadcast_reaches_its_last_peers_after_a_stalled_io_thread_has_resumed() {
+    let mut configs = build_configs(5);
+    let (config, listener) = configs.remove(0);
+    let peers: Vec<_> = configs.into_iter().map(Node::start).collect();
+    let transport = Transport::new(config, listener).unwrap();
+    let (handle, (stall_sender, stalls)) = (transport.get_handle(), crossbeam_channel::bounded(0));
+    let _transport = transport
+        .start(move |_, _, _| (0..2).for_each(|_| _ = stall_sender.send_timeout((), TEST_TIMEOUT)))
+        .unwrap();
+    wait_until(|| handle.get_statistics().connected_peer_count == 4);
+    // One I/O thread serves validators 1 and 3, and the stalled one serves 2 and 4.
+    peers[1].send_text(0, "stall");
+    stalls.recv_timeout(TEST_TIMEOUT).unwrap();
+    handle.broadcast_frame_in_order(Channel::Consensus, "batch".into(), vec![ValidatorId(0), ValidatorId(1)]);
+    peers[2].expect_text(0, "batch");
+    handle.send_frame(ValidatorId(1), Channel::Consensus, "later".into());
+    peers[0].expect_text(0, "later");
+
+    stalls.recv_timeout(TEST_TIMEOUT).unwrap();
+    [0, 1, 3].into_iter().for_each(|index| peers[index].expect_text(0, "batch"));
+    assert_eq!(handle.get_statistics().frames_sent[Channel::Consensus as usize], 5);
 }
 
 #[test]
