@@ -85,6 +85,9 @@ pub enum Destination {
     Leader(ValidatorId),
     /// Every peer of a mesh.
     AllPeers,
+    /// Every peer of a mesh, and these upcoming leaders after the others. If the sender pauses meanwhile, no leader can
+    /// name a batch that the others lack.
+    AllPeersLeadersLast([ValidatorId; 2]),
     /// One peer of a mesh.
     Peer(ValidatorId),
     /// One peer of a mesh. A block waits for the frame, so it should overtake the queued batches.
@@ -132,6 +135,10 @@ pub struct PackedBlock {
 pub struct LaneCounters {
     /// Proposals that were rebuilt from batches.
     pub assembled_block_count: u64,
+    /// Those of them that waited over half a slot for a batch.
+    pub delayed_block_count: u64,
+    /// Batches that were requested from a peer in this validator's site.
+    pub site_requested_batch_count: u64,
     /// Batches that were requested from a leader.
     pub requested_batch_count: u64,
     /// Batches of our blocks that over 1/3 of stake requested.

@@ -53,6 +53,8 @@ pub enum Route {
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
     /// The transport sends `frame` to every peer.
     Broadcast { channel: Channel, frame: Bytes },
+    /// The transport sends `frame` to every peer, and to `last_peers` after the others.
+    OrderedBroadcast { channel: Channel, frame: Bytes, last_peers: Vec<ValidatorId> },
     /// The disseminator sends our proposal.
     Disseminate(OutgoingProposal),
     /// The disseminator receives `frame`. Its proposals go to [`Router::route_disseminated`].
@@ -165,6 +167,12 @@ impl Router {
                     Route::Send { to, channel: Channel::Transaction, frame }
                 }
                 Destination::UrgentPeer(to) => Route::Send { to, channel: Channel::Repair, frame },
+                Destination::AllPeersLeadersLast(leaders) => {
+                    let mut last_peers = leaders.to_vec();
+                    last_peers.dedup();
+                    let batch = Route::OrderedBroadcast { channel: Channel::Transaction, frame, last_peers };
+                    Route::Sequence(vec![self.route_broadcast(Vec::new()), batch])
+                }
                 // The transport writes both frames at once, and a write costs more than its bytes.
                 Destination::AllPeers => Route::Sequence(vec![
                     self.route_broadcast(Vec::new()),

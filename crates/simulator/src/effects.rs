@@ -97,7 +97,8 @@ impl Simulation {
             Effect::SetAdopted(proof) => self.adopt_set(index, &proof)?,
             Effect::CompareSnapshots => self.start_replay_sample(index),
             Effect::VerifyConflict(evidence) => self.check_conflict(index, &evidence)?,
-            Effect::PeersChanged(_) | Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
+            Effect::PeersChanged(statuses) => self.get_running(index).mempool.set_peer_statuses(statuses),
+            Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
         }
         Ok(())
     }

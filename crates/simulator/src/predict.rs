@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use mesa_consensus::TimeoutRule;
 use mesa_emulation::{SiteMap, parse_loss_percent};
+use mesa_mempool::LaneCounters;
 use mesa_replica::{LatencyCause, LatencyStage, LatencyTable};
 use mesa_simulator::{
     Deployment, Fault, LatencySummary, Machine, Prediction, Processor, Scenario, Simulation, from_millis,
@@ -96,7 +97,8 @@ fn print_latency(label: &str, summary: Option<LatencySummary>) {
 pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
     let scenario = build_scenario(arguments)?;
     let (sites, count) = (scenario.sites.clone(), scenario.stakes.len());
-    let prediction = Simulation::new(scenario).predict_latency(Duration::from_secs(arguments.seconds))?;
+    let mut simulation = Simulation::new(scenario);
+    let prediction = simulation.predict_latency(Duration::from_secs(arguments.seconds))?;
 
     println!("{:<20}{:>8}{:>12}{:>8}", "confirm, ms", "p50", "p99", "max");
     print_latency("all clients", prediction.summarize_clients(0..count));
@@ -122,6 +124,17 @@ pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
     println!("\ncauses of the slowest 1%, in percent: {}", format_counts(&mut causes));
     println!("TIMEOUTs: {}", format_counts(&mut rules));
     println!("frames per validator and second: {:.0}", prediction.frame_rate);
+    let block_count = simulation.sum_lane_counter(|counters| counters.assembled_block_count).max(1);
+    let compute_rate = |select_counter: fn(LaneCounters) -> u64| {
+        100.0 * simulation.sum_lane_counter(select_counter) as f64 / block_count as f64
+    };
+    println!(
+        "per 100 rebuilt blocks: {:.1} delayed, {:.1} batches requested in the site, {:.1} from the leader, {:.2} withheld",
+        compute_rate(|counters| counters.delayed_block_count),
+        compute_rate(|counters| counters.site_requested_batch_count),
+        compute_rate(|counters| counters.requested_batch_count),
+        compute_rate(|counters| counters.withheld_batch_count),
+    );
     Ok(())
 }
 

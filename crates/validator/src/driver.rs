@@ -235,7 +235,7 @@ impl Driver {
                 self.health.update_leaders(&view.leaders);
                 self.mempool.notify_view_changed(view);
             }
-            Effect::PeersChanged(_) => {}
+            Effect::PeersChanged(statuses) => self.mempool.set_peer_statuses(statuses),
             Effect::AppendLog(batch) => {
                 self.log_batches.send(batch).map_err(|_| anyhow!("the log is closed"))?
             }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView};
+use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView, PeerStatus};
 use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
 use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
@@ -40,6 +40,7 @@ pub(crate) enum Event {
     InvalidBatch(ValidatorId),
     BlockStored(Block),
     ViewChanged(LeaderView),
+    PeersChanged(Arc<[PeerStatus]>),
     BuildPayload(BlockTemplate),
     CommitteeChanged(Arc<Committee>),
     Confirmed(Arc<ExecutedBlock>),
@@ -101,6 +102,10 @@ impl MempoolHandle {
 
     pub fn notify_view_changed(&self, view: LeaderView) {
         self.post_event(Event::ViewChanged(view));
+    }
+
+    pub fn set_peer_statuses(&self, statuses: Arc<[PeerStatus]>) {
+        self.post_event(Event::PeersChanged(statuses));
     }
 
     pub fn set_committee(&self, committee: Arc<Committee>) {
@@ -262,6 +267,7 @@ impl MempoolService {
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
             Event::ViewChanged(view) => self.mempool.change_view(view),
+            Event::PeersChanged(statuses) => self.mempool.set_peer_statuses(statuses),
             Event::CommitteeChanged(committee) => self.mempool.set_committee(committee),
             Event::BuildPayload(template) => {
                 self.mempool.handle_deadline(start.elapsed());

@@ -8,13 +8,14 @@ use foldhash::HashMap;
 use mesa_types::block::MAX_BLOCK_ENTRIES;
 use mesa_types::{Slot, ValidatorId};
 
+use super::site_routes::SiteRoutes;
 use super::store::BatchStore;
 use super::wire::{Batch, BatchId, FrameHeader, Layout};
 use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters};
 
-/// A request waits for a slot, and for another half per this many missing batches.
+/// The requests start half a slot later per this many missing batches.
 const BATCHES_PER_DELAY_STEP: usize = 8;
-const MAX_DELAY_STEPS: usize = 4;
+const MAX_DELAY_STEPS: usize = 2;
 /// An incomplete proposal whose batches are longer is dropped, and consensus fetches the whole block.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 
@@ -27,8 +28,17 @@ struct IncompleteProposal {
     batches: HashMap<BatchId, Option<Bytes>>,
     missing_count: usize,
     retained_bytes: usize,
-    /// Absent once the request is sent. If that fails too, consensus fetches the whole block.
-    request_time: Option<Duration>,
+    /// When a peer in this site is asked, and when the leader is. If both fail, consensus fetches the whole block.
+    site_request_times: [Option<Duration>; 2],
+    leader_request_time: Option<Duration>,
+}
+
+impl IncompleteProposal {
+    fn build_request(&self, peer: ValidatorId) -> Action {
+        let mut ids = self.layout.batch_ids.clone();
+        ids.retain(|id| self.batches[id].is_none());
+        Action::Send(Destination::UrgentPeer(peer), FrameHeader::Request(ids).encode_frame(&[]))
+    }
 }
 
 pub(super) struct Assembler {
@@ -47,13 +57,20 @@ impl Assembler {
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.proposals.iter().filter_map(|proposal| proposal.request_time).min()
+        let times = self.proposals.iter().flat_map(|proposal| {
+            proposal.site_request_times.into_iter().chain([proposal.leader_request_time])
+        });
+        times.flatten().min()
     }
 
     /// Adds a compact proposal, unless it is malformed. One leader's proposals beyond a window displace its oldest.
+    ///
+    /// The request to a leader with a long `round_trip` waits up to a slot longer. Its reply would rarely precede a
+    /// retransmission, and it delays that leader's next proposals.
     pub fn insert_proposal(
         &mut self,
         leader: ValidatorId,
+        round_trip: Duration,
         bytes: &[u8],
         store: &BatchStore,
         slot: Slot,
@@ -75,8 +92,8 @@ impl Assembler {
         let missing_count = batches.values().filter(|frames| frames.is_none()).count();
         // A batch that the leader has is almost always on its way here too. If many are, this validator is the slow
         // one, and a second copy would slow it further.
-        let delay =
-            self.slot_duration / 2 * (2 + missing_count / BATCHES_PER_DELAY_STEP).min(MAX_DELAY_STEPS) as u32;
+        let start_time = now
+            + self.slot_duration / 2 * (missing_count / BATCHES_PER_DELAY_STEP).min(MAX_DELAY_STEPS) as u32;
         self.proposals.push(IncompleteProposal {
             leader,
             arrival_slot: slot,
@@ -85,7 +102,10 @@ impl Assembler {
             missing_count,
             retained_bytes: batches.values().flatten().map(Bytes::len).sum(),
             batches,
-            request_time: Some(now + delay),
+            site_request_times: [Some(start_time), Some(start_time + self.slot_duration / 2)],
+            leader_request_time: Some(
+                start_time + self.slot_duration + (round_trip / 2).min(self.slot_duration),
+            ),
         });
     }
 
@@ -124,16 +144,23 @@ impl Assembler {
     pub fn send_due_requests(
         &mut self,
         now: Duration,
+        routes: &mut SiteRoutes,
         actions: &mut VecDeque<Action>,
         counters: &mut LaneCounters,
     ) {
         for proposal in &mut self.proposals {
-            if proposal.request_time.take_if(|time| *time <= now).is_some() {
-                let mut ids = proposal.layout.batch_ids.clone();
-                ids.retain(|id| proposal.batches[id].is_none());
-                counters.requested_batch_count += ids.len() as u64;
-                let frame = FrameHeader::Request(ids).encode_frame(&[]);
-                actions.push_back(Action::Send(Destination::UrgentPeer(proposal.leader), frame));
+            let take_due = |time: &mut Option<Duration>| time.take_if(|time| *time <= now).is_some();
+            let [is_first, is_second] = proposal.site_request_times.each_mut().map(take_due);
+            counters.delayed_block_count += u64::from(is_second);
+            if (is_first || is_second)
+                && let Some(peer) = routes.choose_supplier(proposal.leader)
+            {
+                counters.site_requested_batch_count += proposal.missing_count as u64;
+                actions.push_back(proposal.build_request(peer));
+            }
+            if take_due(&mut proposal.leader_request_time) {
+                counters.requested_batch_count += proposal.missing_count as u64;
+                actions.push_back(proposal.build_request(proposal.leader));
             }
         }
     }

@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
+use mesa_consensus::Window;
+use mesa_consensus::window::get_window;
 use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
@@ -20,10 +22,10 @@ use super::{MIN_RELAY_COUNT, MIN_RELAYED_BYTES};
 use crate::BATCH_LIFETIME_SLOTS;
 use crate::pool::Pool;
 
-/// A withheld batch makes its lane suspect for this many slots plus one per byte, so an origin that causes more upload
-/// can do so less often.
-const MIN_SUSPECT_SLOTS: u64 = 4_096;
-const MAX_SUSPECT_SLOTS: u64 = 100_000;
+/// Each window with a withheld batch extends the record of its lane by this many slots plus one per byte, so an origin
+/// that causes more upload can do so less often.
+const PENALTY_SLOTS: u64 = 4_096;
+const MAX_PENALTY_SLOTS: u64 = 100_000;
 /// The number of one lane's batches in a query.
 const MAX_QUERIED_BATCHES: usize = 64;
 /// A lane has a burst if what it sent within one slot, times the validator count, exceeds this many recent blocks.
@@ -57,10 +59,21 @@ struct NamedBatch {
     requesters: PeerSet,
 }
 
+/// The recent withheld batches of one lane.
+struct WithholdingRecord {
+    /// The last of our windows that named one.
+    window: Window,
+    expiry_slot: Slot,
+    /// Whether an earlier window did too. Only then is the lane suspect after `window`, because one pause of an honest
+    /// origin has the same effect as withholding.
+    is_repeated: bool,
+}
+
 pub(crate) struct Availability {
     pub committee: Arc<Committee>,
     named_batches: HashMap<BatchId, NamedBatch>,
-    suspect_until: BTreeMap<ValidatorId, Slot>,
+    records: BTreeMap<ValidatorId, WithholdingRecord>,
+    next_slot: Slot,
     burst_ids: HashSet<BatchId>,
     holders: HashMap<BatchId, PeerSet>,
     pub withheld_batch_count: u64,
@@ -68,8 +81,8 @@ pub(crate) struct Availability {
 
 impl Availability {
     pub fn new(committee: Arc<Committee>) -> Self {
-        let (named_batches, suspect_until, burst_ids, holders) = Default::default();
-        Self { committee, named_batches, suspect_until, burst_ids, holders, withheld_batch_count: 0 }
+        let (named_batches, records, next_slot, burst_ids, holders) = Default::default();
+        Self { committee, named_batches, records, next_slot, burst_ids, holders, withheld_batch_count: 0 }
     }
 
     /// Returns the length that one lane may send within a slot without having a burst.
@@ -88,8 +101,14 @@ impl Availability {
         self.burst_ids = batches.filter_map(|batch| batch.id).collect();
     }
 
+    fn is_suspect(&self, origin: ValidatorId) -> bool {
+        self.records
+            .get(&origin)
+            .is_some_and(|record| record.is_repeated || get_window(self.next_slot) <= record.window)
+    }
+
     fn needs_quorum(&self, origin: ValidatorId, id: BatchId) -> bool {
-        self.suspect_until.contains_key(&origin) || self.burst_ids.contains(&id)
+        self.is_suspect(origin) || self.burst_ids.contains(&id)
     }
 
     pub fn is_available(&self, batch: &Batch) -> bool {
@@ -102,7 +121,8 @@ impl Availability {
 
     /// Whether the suspect lanes have over 1/3 of stake. One of their origins is then honest, so receivers are slow.
     pub fn suspects_honest_origin(&self) -> bool {
-        let stake: u64 = self.suspect_until.keys().map(|origin| self.committee.get_stake(*origin)).sum();
+        let origins = self.records.keys().filter(|origin| self.is_suspect(**origin));
+        let stake: u64 = origins.map(|origin| self.committee.get_stake(*origin)).sum();
         self.committee.get_total_stake() - stake < self.committee.get_quorum_stake()
     }
 
@@ -123,8 +143,17 @@ impl Availability {
         named.requesters.insert(&self.committee, peer).then_some(())?;
         let holder_stake = self.committee.get_total_stake().saturating_sub(named.requesters.stake);
         if let Some(origin) = named.origin.take_if(|_| holder_stake < self.committee.get_quorum_stake()) {
-            let until = self.suspect_until.entry(origin).or_insert(Slot(named.slot.0 + MIN_SUSPECT_SLOTS));
-            until.0 = (until.0 + named.bytes.len() as u64).min(named.slot.0 + MAX_SUSPECT_SLOTS);
+            let window = get_window(named.slot);
+            let record = self.records.entry(origin).or_insert(WithholdingRecord {
+                window,
+                expiry_slot: Slot(named.slot.0 + PENALTY_SLOTS),
+                is_repeated: false,
+            });
+            let is_new_window = record.window < window;
+            record.window = record.window.max(window);
+            record.is_repeated |= is_new_window;
+            let slot_count = named.bytes.len() as u64 + if is_new_window { PENALTY_SLOTS } else { 0 };
+            record.expiry_slot.0 = (record.expiry_slot.0 + slot_count).min(named.slot.0 + MAX_PENALTY_SLOTS);
             self.withheld_batch_count += 1;
         }
         Some(named.bytes.clone())
@@ -158,6 +187,7 @@ impl Availability {
 
     pub fn remove_expired(&mut self, slot: Slot) {
         self.named_batches.retain(|_, named| named.slot.0 + BATCH_LIFETIME_SLOTS >= slot.0);
-        self.suspect_until.retain(|_, until| *until > slot);
+        self.records.retain(|_, record| record.expiry_slot > slot);
+        self.next_slot = slot;
     }
 }

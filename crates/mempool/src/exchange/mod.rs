@@ -4,6 +4,7 @@
 
 mod assembly;
 mod availability;
+mod site_routes;
 mod store;
 pub(crate) mod wire;
 
@@ -13,15 +14,16 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use foldhash::HashSet;
-use mesa_consensus::Window;
+use mesa_consensus::{PeerStatus, Window};
 use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
 use self::assembly::Assembler;
 use self::availability::Availability;
+use self::site_routes::SiteRoutes;
 use self::store::BatchStore;
 use self::wire::{Batch, BatchId, FrameHeader, Layout, is_lane_frame};
-use crate::pool::Pool;
+use crate::pool::{BATCH_OVERHEAD_BYTES, Pool};
 use crate::{Action, BATCH_LIFETIME_SLOTS, Destination, LaneCounters, MempoolConfig, WalletTable};
 
 /// How long a peer's lane is ignored after it sent an invalid signature, and leaders verify after one in a block.
@@ -47,13 +49,12 @@ pub(crate) struct Exchange {
     pub targets: Vec<(Window, ValidatorId)>,
     store: BatchStore,
     assembler: Assembler,
+    routes: SiteRoutes,
     banned_until: BTreeMap<ValidatorId, Slot>,
     /// The lowest slot without a block.
     next_slot: Slot,
     /// Our stored batches that went through relays.
     relayed_ids: HashSet<BatchId>,
-    /// Rotates the relays.
-    relayed_batch_count: usize,
     counters: LaneCounters,
 }
 
@@ -69,10 +70,10 @@ impl Exchange {
             targets: Vec::new(),
             store: BatchStore::default(),
             assembler: Assembler::new(config.max_block_bytes, config.slot_duration),
+            routes: SiteRoutes::new(config.validator),
             banned_until: BTreeMap::new(),
             next_slot: Slot::GENESIS,
             relayed_ids: HashSet::default(),
-            relayed_batch_count: config.validator.to_index(),
             counters: LaneCounters::default(),
             config,
         }
@@ -92,7 +93,12 @@ impl Exchange {
         self.config.committee = committee;
     }
 
-    pub fn set_next_slot(&mut self, slot: Slot) {
+    pub fn set_peer_statuses(&mut self, statuses: Arc<[PeerStatus]>) {
+        self.routes.set_statuses(statuses);
+    }
+
+    pub fn set_next_slot(&mut self, slot: Slot, pool: &Pool) {
+        self.routes.start_slot(pool.get_mean_block_bytes());
         self.next_slot = slot;
         self.store.remove_expired(slot);
         self.relayed_ids.retain(|id| self.store.get(id).is_some());
@@ -118,26 +124,37 @@ impl Exchange {
 
     /// Sends our framed entries to every peer, with one copy for each `group_size` of them. The next leaders depend on
     /// no relay, because a batch that they lack holds back its wallets' later nonces.
-    pub fn broadcast_batch(&mut self, frames: &[u8], group_size: usize) -> BatchId {
+    pub fn broadcast_batch(
+        &mut self,
+        frames: &[u8],
+        group_size: usize,
+        leaders: &[(Window, ValidatorId)],
+    ) -> BatchId {
         let MempoolConfig { committee, validator, authenticator, is_connected, .. } = &self.config;
         let batch = Batch::new(&committee.get_chain_id(), *validator, self.next_slot, frames);
         if group_size <= 1 || frames.len() < MIN_RELAYED_BYTES {
-            self.actions.push_back(build_direct_send(Destination::AllPeers, &batch.bytes));
+            // Serving the leaders last costs about 1.5 ms, so only an origin that is likely to pause does it.
+            let destination = match *leaders {
+                [(_, first), (_, second), ..] if self.routes.get_status(*validator).is_unhealthy => {
+                    Destination::AllPeersLeadersLast([first, second])
+                }
+                _ => Destination::AllPeers,
+            };
+            self.actions.push_back(build_direct_send(destination, &batch.bytes));
         } else {
             let validators = (0..committee.get_validator_count() as u16).map(ValidatorId);
             let mut peers: Vec<_> =
                 validators.filter(|peer| peer != validator && is_connected(*peer)).collect();
             peers.retain(|peer| !self.is_target(*peer));
             self.relayed_ids.insert(batch.id);
-            self.relayed_batch_count += 1;
-            let offset = self.relayed_batch_count % peers.len().max(1);
-            peers.rotate_left(offset);
             let signature = authenticator.sign_proposal(batch.id);
-            self.actions.extend(peers.chunks(group_size).map(|group| {
-                let frame = FrameHeader::Relayed { signature, targets: group[1..].to_vec() }
-                    .encode_frame(&batch.bytes);
-                Action::Send(Destination::Peer(group[0]), frame)
-            }));
+            self.actions.extend(self.routes.build_relay_groups(&peers, group_size).into_iter().map(
+                |group| {
+                    let frame = FrameHeader::Relayed { signature, targets: group[1..].to_vec() }
+                        .encode_frame(&batch.bytes);
+                    Action::Send(Destination::Peer(group[0]), frame)
+                },
+            ));
         }
         let id = batch.id;
         self.store.insert(batch, self.next_slot);
@@ -203,7 +220,14 @@ impl Exchange {
     }
 
     pub fn receive_proposal(&mut self, now: Duration, leader: ValidatorId, bytes: &[u8]) {
-        self.assembler.insert_proposal(leader, bytes, &self.store, self.next_slot, now);
+        self.assembler.insert_proposal(
+            leader,
+            self.routes.get_round_trip(leader),
+            bytes,
+            &self.store,
+            self.next_slot,
+            now,
+        );
         self.assembler.deliver_proposals(&mut self.store, &mut self.actions, &mut self.counters);
     }
 
@@ -216,7 +240,7 @@ impl Exchange {
     }
 
     pub fn handle_deadline(&mut self, now: Duration) {
-        self.assembler.send_due_requests(now, &mut self.actions, &mut self.counters);
+        self.assembler.send_due_requests(now, &mut self.routes, &mut self.actions, &mut self.counters);
     }
 
     /// Handles a frame from the authenticated peer `from`. Returns `None` if it is dropped.
@@ -272,7 +296,14 @@ impl Exchange {
             }
             FrameHeader::Reply => self.assembler.supply_batch(&Batch::decode(&chain_id, body)?),
             FrameHeader::Request(ids) => {
-                let batches = ids.iter().filter_map(|id| self.availability.serve_request(from, id));
+                let batches = ids.iter().filter_map(|id| {
+                    self.availability.serve_request(from, id).or_else(|| {
+                        let bytes = &self.store.get(id)?.bytes;
+                        self.routes
+                            .try_charge_reply(from, bytes.len() + BATCH_OVERHEAD_BYTES)
+                            .then(|| bytes.clone())
+                    })
+                });
                 self.actions.extend(batches.map(|batch| reply(FrameHeader::Reply.encode_frame(&batch))));
             }
             FrameHeader::Query(mut ids) => {

@@ -88,6 +88,21 @@ fn withholding_origin_causes_one_round_of_requests_per_leader() {
 }
 
 #[test]
+fn lane_stays_suspect_after_its_second_window_with_a_withheld_batch() {
+    let mut network = Network::new(4, LANE_VERSION);
+    let mut wallets = 0..;
+    // Each step starts a window of validator 2.
+    let is_packed_at_once = [true, false, true, false].map(|is_withheld| {
+        network.is_lost = if is_withheld { |from, to| from == 0 && to != 2 } else { |_, _| false };
+        network.submit_nonces(0, wallets.next().unwrap(), 0..1);
+        let entry_count = network.run_slot().get_entry_count();
+        network.run_slots(15);
+        entry_count == 1
+    });
+    assert_eq!(is_packed_at_once, [true, true, true, false]);
+}
+
+#[test]
 fn leader_serves_a_batch_once_per_peer() {
     let mut network = Network::new(4, LANE_VERSION);
     network.is_lost = |_, to| to == 1;

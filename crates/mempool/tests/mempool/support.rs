@@ -196,6 +196,10 @@ impl Network {
     /// Advances the clock, and delivers frames until no mempool has one.
     pub fn exchange_frames(&mut self) {
         self.now += 2 * SLOT_DURATION;
+        self.deliver_frames();
+    }
+
+    fn deliver_frames(&mut self) {
         self.mempools.iter_mut().for_each(|mempool| mempool.handle_deadline(self.now));
         while let Some((from, action)) = self
             .mempools
@@ -206,7 +210,7 @@ impl Network {
             match action {
                 Action::Send(destination, frame) => {
                     let receivers = match destination {
-                        Destination::AllPeers => 0..self.mempools.len(),
+                        Destination::AllPeers | Destination::AllPeersLeadersLast(_) => 0..self.mempools.len(),
                         Destination::Leader(to) | Destination::Peer(to) | Destination::UrgentPeer(to) => {
                             to.to_index()..to.to_index() + 1
                         }
@@ -290,6 +294,9 @@ impl Network {
             self.compact_proposal = layout.encode_proposal(&proposal);
             for (_, mempool) in (0..).zip(&mut self.mempools).filter(|(index, _)| *index != leader.0) {
                 mempool.receive_proposal(self.now, leader, &self.compact_proposal);
+            }
+            if self.mempools.iter().any(Mempool::is_assembling) {
+                self.deliver_frames();
             }
             self.exchange_frames();
         }

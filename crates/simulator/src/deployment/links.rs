@@ -41,7 +41,13 @@ impl Simulation {
             || Link { tcp: TcpLink::new(round_trip), write_time: Duration::ZERO, poll_time: None };
         let link = self.deployment.links.entry((from, to)).or_insert_with(create_link);
         let packet_count = u32::from(std::mem::replace(&mut link.write_time, write_time) <= self.now);
-        let send_time = self.charge_network_stack(from, packet_count, byte_count).max(write_time);
+        let mut send_time = self.charge_network_stack(from, packet_count, byte_count).max(write_time);
+        // A pause can interrupt a broadcast.
+        if let Some((_, duration)) =
+            self.deployment.next_pauses.get(&from).filter(|(start, _)| *start < send_time)
+        {
+            send_time += *duration;
+        }
         let (send_time, loss) = (send_time + delay - round_trip / 2, self.get_deployment().packet_loss);
         let link = self.deployment.links.get_mut(&(from, to)).expect("the link exists");
         link.tcp.push_write(send_time, (frame, packet_count), byte_count, loss, &mut self.random);

@@ -102,6 +102,7 @@ impl Simulation {
             self.trace_event_at(index, end, event);
         }
         let (interval, pause) = self.get_machine(index).pauses.draw_cycle(&mut self.random);
+        self.deployment.next_pauses.insert(index, (end + interval, pause));
         self.schedule_event(end + interval, Event::Deployment(DeploymentEvent::Pause(index, pause)));
     }
 

@@ -94,6 +94,8 @@ struct ClientRecord {
 #[derive(Default)]
 pub(crate) struct DeploymentState {
     links: FxHashMap<(usize, usize), Link>,
+    /// The start and the length of each process's next pause.
+    next_pauses: FxHashMap<usize, (Duration, Duration)>,
     clients: Vec<ClientRecord>,
     endpoints: Vec<Endpoint>,
     /// A clock that advances only while some validator confirms transactions.

@@ -58,6 +58,16 @@ pub(super) fn collect_validator(monitor: &Monitor, scrape: &mut Scrape) {
     let lanes = monitor.node.mempool.get_counters();
     for (name, help, value) in [
         ("lane_assembled_blocks", "Proposals rebuilt from batches", lanes.assembled_block_count),
+        (
+            "lane_delayed_blocks",
+            "Proposals that waited over half a slot for a batch",
+            lanes.delayed_block_count,
+        ),
+        (
+            "lane_site_requested_batches",
+            "Batches requested from a peer in this site",
+            lanes.site_requested_batch_count,
+        ),
         ("lane_requested_batches", "Batches requested from a leader", lanes.requested_batch_count),
         (
             "lane_withheld_batches",
