@@ -34,3 +34,22 @@ fn select_algorithm(socket: &TcpStream, name: &str) -> io::Result<()> {
 fn select_algorithm(_socket: &TcpStream, _name: &str) -> io::Result<()> {
     Ok(())
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restart_selects_bbr_if_the_system_allows_it_and_otherwise_changes_nothing() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let get_algorithm = || socket2::SockRef::from(&socket).tcp_congestion().unwrap();
+        let is_allowed = select_algorithm(&socket, "bbr").is_ok();
+        let expected = get_algorithm();
+        if is_allowed {
+            select_algorithm(&socket, "reno").unwrap();
+        }
+        restart_bbr(&socket);
+        assert_eq!(get_algorithm(), expected);
+    }
+}
