@@ -248,6 +248,7 @@ impl Network {
         let leaders = (window..window + 4).map(|window| (window, self.get_leader(window))).collect();
         let view = LeaderView {
             tip_id: self.get_tip_id(),
+            tip_slot: Slot(self.next_slot.0 - 1),
             next_slot: self.next_slot,
             leaders,
             ..LeaderView::default()
