@@ -24,7 +24,7 @@ pub trait Method: Serialize + DeserializeOwned + JsonSchema + Send + Sync + 'sta
 pub trait ReadMethod: Method {}
 
 macro_rules! define_methods {
-    ($describe:ident, $($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {
+    ($describe:ident, $names:ident, $($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {
         $(
             define_objects! {
                 $(#[$attribute])*
@@ -38,6 +38,8 @@ macro_rules! define_methods {
             }
         )*
 
+        const $names: &[&str] = &[$($method),*];
+
         pub(crate) fn $describe(generator: &mut schemars::SchemaGenerator) -> Vec<serde_json::Value> {
             vec![$(crate::openrpc::describe_method::<$name>(generator)),*]
         }
@@ -46,14 +48,20 @@ macro_rules! define_methods {
 
 macro_rules! define_read_methods {
     ($($(#[$attribute:meta])* $method:literal: $name:ident $fields:tt -> $output:ty;)*) => {
-        define_methods! { describe_read_methods, $($(#[$attribute])* $method: $name $fields -> $output;)* }
+        define_methods! { describe_read_methods, READ_METHOD_NAMES, $($(#[$attribute])* $method: $name $fields -> $output;)* }
 
         $(impl ReadMethod for $name {})*
     };
 }
 
+/// Returns the name of every method.
+pub fn iter_method_names() -> impl Iterator<Item = &'static str> {
+    READ_METHOD_NAMES.iter().chain(OTHER_METHOD_NAMES).copied()
+}
+
 define_methods! {
     describe_other_methods,
+    OTHER_METHOD_NAMES,
 
     /// Returns the validator's slots, readiness and counters.
     "getStatus": GetStatus {} -> Status;

@@ -13,6 +13,9 @@ define_objects! {
         /// Whether this node is an archive. The fields about consensus and peers are then zero or empty.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub is_archive: bool,
+        /// Whether this node is a gateway. The fields about consensus and peers are then zero or empty.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_gateway: bool,
         /// On the archive of an ended chain, the chain that continues it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub successor_chain_id: Option<ChainId>,

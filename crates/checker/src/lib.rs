@@ -18,7 +18,7 @@ mod report;
 
 use std::path::Path;
 
-pub use faults::{FaultInjector, FaultKind};
+pub use faults::{FaultInjector, FaultKind, GatewayPartition};
 pub use recorder::{RecorderOptions, record_history};
 pub use report::{CheckReport, Report};
 

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use clap::Parser;
+use mesa_gateway::Role;
 
 use crate::output::OutputFormat;
 
@@ -55,7 +56,9 @@ enum Command {
     /// Runs one validator.
     Validator(commands::validator::Arguments),
     /// Runs a node that verifies, stores and serves the whole chain without voting.
-    Archive(commands::archive::Arguments),
+    Archive(commands::gateway::Arguments),
+    /// Runs a node that serves clients and forwards their transactions without voting.
+    Gateway(commands::gateway::Arguments),
     /// Sends an operator request to a validator on this machine.
     Admin(commands::admin::Arguments),
     /// Restarts the ledger after a loss of disks, or ends a halt.
@@ -119,7 +122,8 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Incident(arguments) => commands::incident::run_command(arguments, output),
         Command::Evidence(arguments) => commands::evidence::run_command(arguments, output),
         Command::Validator(arguments) => commands::validator::run_command(arguments, output),
-        Command::Archive(arguments) => commands::archive::run_command(arguments, output),
+        Command::Archive(arguments) => commands::gateway::run_command(arguments, Role::Archive, output),
+        Command::Gateway(arguments) => commands::gateway::run_command(arguments, Role::Gateway, output),
         Command::Recover(arguments) => commands::recover::run_command(arguments, output),
         Command::Admin(arguments) => commands::admin::run_command(arguments, output),
         // Wallets

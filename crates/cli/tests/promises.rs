@@ -28,6 +28,11 @@ fn promises_hold_under_kills_pauses_and_a_lost_disk() {
     assert_promises_hold("kill,kill-all,pause,wipe");
 }
 
+#[test]
+fn promises_hold_through_gateways_under_faults_of_both_kinds_of_node() {
+    assert_promises_hold("kill,pause,kill-gateway,pause-gateway,wipe-gateway,partition-gateway --gateways 2");
+}
+
 #[cfg(feature = "fault-injection")]
 #[test]
 fn promises_hold_under_shared_bugs_and_byzantine_validators() {

@@ -8,9 +8,13 @@ use mesa_storage::{
 };
 use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 
+use crate::Role;
+
 /// Stands where a validator has its signer state, so that neither kind of node opens the other's directory. The last
 /// byte is the version of the records: a proposal holds `header || result || payload`.
-const FORMAT_MARKER: &[u8] = b"MESAARCH\x01";
+const ARCHIVE_MARKER: &[u8] = b"MESAARCH\x01";
+/// A gateway's log has no other record. The validators have its blocks, so it stores them only in the history.
+const GATEWAY_MARKER: &[u8] = b"MESAGATE\x01";
 
 /// A block with the result that a quorum has confirmed.
 #[allow(missing_docs, reason = "the types name the fields")]
@@ -27,13 +31,17 @@ impl From<StoredBlock> for ConfirmedBlock {
     }
 }
 
-/// Returns why the log is incomplete if it is new or damaged, and fails unless it is an archive's.
-fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::Result<Option<String>> {
+/// Returns why the log is incomplete if it is new or damaged, and fails unless it has `marker`.
+fn check_marker(
+    directory: &DataDirectory,
+    state: StoredSafetyState,
+    marker: &[u8],
+) -> anyhow::Result<Option<String>> {
     match state {
-        StoredSafetyState::Intact(bytes) if bytes == FORMAT_MARKER => Ok(None),
+        StoredSafetyState::Intact(bytes) if bytes == marker => Ok(None),
         StoredSafetyState::Lost { reason } => Ok(Some(reason)),
         _ => bail!(
-            "{} belongs to a validator, or to an archive of a later release",
+            "{} belongs to a validator, to another kind of node or to a later release",
             directory.get_path().display()
         ),
     }
@@ -42,6 +50,7 @@ fn check_marker(directory: &DataDirectory, state: StoredSafetyState) -> anyhow::
 /// The writer of an archive's log.
 pub struct ArchiveLog {
     log: BlockLog,
+    marker: &'static [u8],
     /// A new or damaged log has no marker until the archive has caught up, so a restart does not hide the damage.
     pub has_marker: bool,
     /// Whether the archive started without any block.
@@ -49,15 +58,24 @@ pub struct ArchiveLog {
 }
 
 /// Opens the log and returns its readable records above `height`. The caller fetches the blocks that it lacks.
-pub fn open_log(directory: &DataDirectory, height: u64) -> anyhow::Result<(ArchiveLog, LogReplay)> {
+pub fn open_log(
+    directory: &DataDirectory,
+    height: u64,
+    role: Role,
+) -> anyhow::Result<(ArchiveLog, LogReplay)> {
     let (log, recovered) = BlockLog::open(directory, height)?;
-    let damage = check_marker(directory, recovered.safety_state)?;
-    directory.bind_owner(DirectoryOwner::Archive)?;
+    let marker = if role == Role::Archive { ARCHIVE_MARKER } else { GATEWAY_MARKER };
+    let damage = check_marker(directory, recovered.safety_state, marker)?;
+    // A gateway would prune the history of an archive.
+    directory.bind_owner(match role {
+        Role::Gateway => DirectoryOwner::Gateway,
+        Role::Archive => DirectoryOwner::Archive,
+    })?;
     if let Some(reason) = &damage {
         tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
     }
     let was_empty = height == 0 && recovered.records.len() == 0;
-    Ok((ArchiveLog { log, has_marker: damage.is_none(), was_empty }, recovered.records))
+    Ok((ArchiveLog { log, marker, has_marker: damage.is_none(), was_empty }, recovered.records))
 }
 
 impl ArchiveLog {
@@ -69,7 +87,7 @@ impl ArchiveLog {
     /// Records that the log lacks no block that it once had. Call it once the archive has caught up.
     pub fn mark_complete(&mut self) -> anyhow::Result<()> {
         if !self.has_marker {
-            self.log.append_records(&[LogRecord::SafetyState(FORMAT_MARKER.into())])?;
+            self.log.append_records(&[LogRecord::SafetyState(self.marker.into())])?;
             self.has_marker = true;
         }
         Ok(())
@@ -142,4 +160,19 @@ pub fn decode_block(
         header.height
     );
     Ok(ConfirmedBlock { block, result, confirmation })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_and_an_archive_refuse_each_others_directory() {
+        for (owner, other) in [(Role::Archive, Role::Gateway), (Role::Gateway, Role::Archive)] {
+            let temporary = tempfile::tempdir().unwrap();
+            let directory = DataDirectory::open(temporary.path(), ChainId::default()).unwrap();
+            let results = [owner, other, owner].map(|role| open_log(&directory, 0, role).is_ok());
+            assert_eq!(results, [true, false, true]);
+        }
+    }
 }

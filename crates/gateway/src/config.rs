@@ -1,17 +1,35 @@
-//! The archive's TOML configuration. `docs/archive.md` lists every key.
+//! The TOML configuration of a gateway or an archive. `docs/gateways.md` lists every key.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use mesa_node::{NodeSettings, Tuning};
-use mesa_types::{Genesis, Hash};
-use serde::Deserialize;
+use mesa_types::{Genesis, Hash, ValidatorId};
+use serde::{Deserialize, Serialize};
 
-/// One archive's settings. Relative paths are relative to the configuration file.
-#[derive(Clone, Debug, Deserialize)]
+/// An hour at 10 ms slots.
+const DEFAULT_RETENTION_BLOCKS: u64 = 360_000;
+/// A gateway's defaults in `[tuning.rpc]`. Clients cannot delay a vote there, so they exceed a validator's.
+const GATEWAY_RPC_DEFAULTS: [(&str, i64); 2] = [("max_connections", 20_000), ("max_subscriptions", 100_000)];
+
+/// What a node that does not vote is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    /// It forwards transactions, starts from a snapshot, and keeps recent history.
+    Gateway,
+    /// It refuses transactions, verifies the chain from the genesis with a third-party library, and keeps all of it.
+    #[default]
+    Archive,
+}
+
+/// The settings of a gateway or an archive. Relative paths are relative to the configuration file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ArchiveConfig {
+pub struct GatewayConfig {
+    /// The command selects it.
+    #[serde(skip)]
+    pub role: Role,
     /// The network's `genesis.json`.
     pub genesis_file: PathBuf,
     /// The network's `genesis.snapshot`.
@@ -28,25 +46,25 @@ pub struct ArchiveConfig {
     /// Each validator's RPC address by validator id, or an empty string for one that offers none.
     #[serde(default)]
     pub validator_addresses: Vec<String>,
-    /// The RPC addresses of further sources of blocks, such as other archives.
+    /// The RPC addresses of further sources of blocks, such as gateways and archives.
     #[serde(default)]
     pub source_addresses: Vec<String>,
-    /// The hash of a validator set. The archive starts only from sets that lead to it, whatever retired keys sign.
+    /// The hash of a validator set. The node starts only from sets that lead to it, whatever retired keys sign.
     pub trusted_set: Option<Hash>,
     /// Results that the operator knows to be on the chain. Their ancestors are stored even if no later block links to them.
     #[serde(default)]
     pub trusted_results: Vec<mesa_sync::TrustedResult>,
-    /// A validator's tuning. The keys about the mempool and peers have no effect.
+    /// A validator's tuning. The keys about lanes and peers have no effect.
     #[serde(default)]
     pub tuning: Tuning,
 }
 
-impl ArchiveConfig {
+impl GatewayConfig {
     /// Reads the file at `path` and resolves its relative paths.
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
+    pub fn load(path: &Path, role: Role) -> anyhow::Result<Self> {
         let context = || format!("cannot read config file {}", path.display());
-        let mut config =
-            Self::parse_text(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?;
+        let mut config = Self::parse_text(&std::fs::read_to_string(path).with_context(context)?, role)
+            .with_context(context)?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [&mut config.genesis_file, &mut config.genesis_snapshot_file, &mut config.data_directory]
             .into_iter()
@@ -69,12 +87,37 @@ impl ArchiveConfig {
         }
     }
 
-    fn parse_text(text: &str) -> anyhow::Result<Self> {
-        let mut config: Self = toml::from_str(text)?;
+    /// Lists the addresses of the validators with their ids, and then `source_addresses`.
+    pub(crate) fn iter_sources(&self) -> impl Iterator<Item = (Option<ValidatorId>, &str)> {
+        let validators = (0..).map(|id| Some(ValidatorId(id))).zip(&self.validator_addresses);
+        let sources = validators.chain(self.source_addresses.iter().map(|address| (None, address)));
+        sources.map(|(id, address)| (id, address.as_str())).filter(|(_, address)| !address.is_empty())
+    }
+
+    fn parse_text(text: &str, role: Role) -> anyhow::Result<Self> {
+        let mut config = Self { role, ..toml::from_str(text)? };
+        config.tuning.rpc.check_values().map_err(|cause| anyhow!("in [tuning.rpc], {cause}"))?;
+        if role == Role::Gateway {
+            ensure!(
+                config.successor_genesis_file.is_none() && config.tuning.archive_addresses.is_empty(),
+                "a gateway takes neither successor_genesis_file nor archive_addresses in [tuning]"
+            );
+            let table: toml::Table = text.parse()?;
+            let rpc = table.get("tuning").and_then(|tuning| tuning.get("rpc")?.as_table());
+            let read_threads = ("read_threads", config.tuning.get_core_count().max(4) as i64);
+            let defaults = GATEWAY_RPC_DEFAULTS
+                .into_iter()
+                .chain([read_threads])
+                .map(|(key, value)| (key.to_owned(), value.into()));
+            config.tuning.rpc =
+                toml::Table::from_iter(defaults.chain(rpc.cloned().unwrap_or_default())).try_into()?;
+            config.tuning.history_retention_blocks.get_or_insert(DEFAULT_RETENTION_BLOCKS);
+            config.tuning.prunes_without_archive = true;
+            return Ok(config);
+        }
         if config.successor_genesis_file.is_some() {
             (config.validator_addresses, config.trusted_set) = Default::default();
         }
-        config.tuning.rpc.check_values().map_err(|cause| anyhow!("in [tuning.rpc], {cause}"))?;
         ensure!(
             config.tuning.history_retention_blocks.is_none() && config.tuning.archive_addresses.is_empty(),
             "an archive keeps all history, so [tuning] must have neither history_retention_blocks nor archive_addresses"
@@ -88,11 +131,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_retention_is_refused() {
+    fn only_a_gateway_has_a_retention() {
         let text = "genesis_file = 'a'\ngenesis_snapshot_file = 'b'\ndata_directory = 'c'\n\
             rpc_listen = '127.0.0.1:8900'\nvalidator_addresses = []\n[tuning]\n";
-        ArchiveConfig::parse_text(text).unwrap();
-        let error = ArchiveConfig::parse_text(&format!("{text}history_retention_blocks = 9")).unwrap_err();
+        GatewayConfig::parse_text(text, Role::Archive).unwrap();
+        let error = GatewayConfig::parse_text(&format!("{text}history_retention_blocks = 9"), Role::Archive)
+            .unwrap_err();
         assert!(error.to_string().contains("keeps all history"), "{error}");
+        let text = format!("{text}rpc.max_connections = 7");
+        let tuning = GatewayConfig::parse_text(&text, Role::Gateway).unwrap().tuning;
+        assert_eq!((tuning.history_retention_blocks, tuning.prunes_only_archived()), (Some(360_000), false));
+        assert_eq!((tuning.rpc.max_connections, tuning.rpc.max_subscriptions), (7, 100_000));
     }
 }

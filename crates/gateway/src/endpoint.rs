@@ -63,6 +63,7 @@ impl Endpoint {
                 status.chain_id
             );
             ensure!(!status.node.is_archive, "{address} is an archive, expected validator {validator}");
+            ensure!(!status.node.is_gateway, "{address} is a gateway, expected validator {validator}");
             let actual = status.node.validator;
             ensure!(actual == validator, "{address} is validator {actual}, expected validator {validator}");
         }

@@ -1,26 +1,38 @@
-//! Runs confirmed blocks through both executors, and compares the results with the confirmed ones.
+//! Runs blocks through both executors, possibly before their confirmation, and compares the results with the confirmed ones.
 
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use anyhow::bail;
 use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
 use mesa_node::NodeSettings;
 use mesa_node::store::load_newest_snapshot;
 use mesa_storage::{DataDirectory, PackedSnapshot, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
-use mesa_types::{ExecutedBlock, GenesisValidators};
+use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock, GenesisValidators};
 
+use crate::Role;
 use crate::block_log::ConfirmedBlock;
+use crate::publisher::ReceivedBlock;
 
 /// The blocks that may be started and not yet finished.
 pub(crate) const MAX_RUNNING_BLOCKS: usize = 32;
-/// A block causes at most a veto, a settlement and a result, so the guard never waits for the receiver.
+/// A block after a longer outage waits for its confirmation.
+const MAX_SPECULATIVE_SLOT_GAP: u64 = 1024;
+/// A block causes at most a veto, a settlement and a result.
 const EVENT_CAPACITY: usize = 4 * MAX_RUNNING_BLOCKS;
+
+/// The agreed result of a block, or the reason to halt.
+type Outcome = Result<Arc<ExecutedBlock>, String>;
 
 pub(crate) struct Execution {
     pub guard: Arc<Guard>,
-    events: Receiver<GuardEvent>,
+    pub events: Receiver<GuardEvent>,
+    /// The last finished block and the started ones above it, on every fork.
+    started: HashMap<BlockId, (BlockHeader, Option<Outcome>)>,
+    confirmed: VecDeque<ConfirmedBlock>,
+    halt_reason: Option<String>,
 }
 
 impl Execution {
@@ -29,11 +41,12 @@ impl Execution {
         settings: &NodeSettings<'_>,
         directory: &DataDirectory,
         max_height: u64,
+        role: Role,
     ) -> anyhow::Result<(Self, PackedSnapshot, Option<StoredSnapshot>)> {
         let ((execution, snapshot), stored) =
             load_newest_snapshot(settings, directory, max_height, |snapshot, snapshot_path| {
                 let config = GuardConfig {
-                    uses_library_verifier: true,
+                    uses_library_verifier: role == Role::Archive,
                     strategy: settings.tuning.execution_strategy,
                     incident_directory: settings.get_incident_directory(),
                 };
@@ -49,51 +62,98 @@ impl Execution {
                 let guard = Guard::start(config, directory.get_chain_id(), base, move |event| {
                     drop(sender.send(event))
                 })?;
-                Ok((Self { guard: Arc::new(guard), events }, snapshot))
+                let (started, confirmed, halt_reason) = Default::default();
+                Ok((Self { guard: Arc::new(guard), events, started, confirmed, halt_reason }, snapshot))
             })?;
         Ok((execution, snapshot, stored))
     }
 
-    /// Starts the child of the last started block.
-    pub fn start_block(&self, confirmed: &ConfirmedBlock) -> anyhow::Result<()> {
-        // `finish_block` reports an unsupported version, after the blocks before it have finished.
-        if confirmed.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION {
-            self.guard.execute_block(confirmed.block.clone())?;
+    /// Returns the number of confirmed blocks that [`Self::take_finished_block`] has yet to return.
+    pub fn count_confirmed(&self) -> usize {
+        self.confirmed.len()
+    }
+
+    /// Starts each block of `received` and calls `handle_start`, unless it has started before or may not.
+    pub fn add_blocks(
+        &mut self,
+        received: ReceivedBlock,
+        handle_start: impl Fn(&Block),
+    ) -> anyhow::Result<()> {
+        match received {
+            ReceivedBlock::Unconfirmed(chain) => {
+                for block in chain {
+                    let parent = self.started.get(&block.get_header().parent_id);
+                    if self.started.len() < MAX_RUNNING_BLOCKS
+                        && parent.is_some_and(|(parent, _)| is_plausible_child(parent, block.get_header()))
+                    {
+                        self.start_block(block, &handle_start)?;
+                    }
+                }
+            }
+            ReceivedBlock::Confirmed(confirmed) => {
+                // `take_finished_block` reports an unsupported version, after the blocks before it have finished.
+                if confirmed.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION {
+                    self.start_block(confirmed.block.clone(), handle_start)?;
+                }
+                self.confirmed.push_back(confirmed);
+            }
         }
         Ok(())
     }
 
-    /// Waits for the oldest started block, which is `confirmed`. No block can be finished after an error.
-    pub fn finish_block(&self, confirmed: &ConfirmedBlock) -> anyhow::Result<Arc<ExecutedBlock>> {
-        let version = confirmed.block.get_header().rules_version;
-        if version > MAX_SUPPORTED_RULES_VERSION {
-            bail!(
-                "the rules version is {version}, expected at most {MAX_SUPPORTED_RULES_VERSION}; restart on a newer build"
-            );
+    fn start_block(&mut self, block: Block, handle_start: impl Fn(&Block)) -> anyhow::Result<()> {
+        if let Entry::Vacant(entry) = self.started.entry(block.get_id()) {
+            entry.insert((*block.get_header(), None));
+            handle_start(&block);
+            self.guard.execute_block(block)?;
         }
-        loop {
-            match self.events.recv()? {
-                GuardEvent::Executed(executed) if executed.result == confirmed.result => {
-                    // A confirmed block is never rolled back.
-                    self.guard.finalize_block(executed.block.get_id())?;
-                    return Ok(executed);
-                }
-                GuardEvent::Executed(executed) => bail!(
-                    "both executors computed the result {}, but a quorum confirmed {}",
-                    executed.result.compute_hash(),
-                    confirmed.result.compute_hash()
-                ),
-                GuardEvent::Veto { block_id, .. } => tracing::error!(%block_id, "the executors disagree"),
-                GuardEvent::RerunAgreed { block_id, .. } => {
-                    tracing::warn!(%block_id, "a serial re-run agrees with the auditor")
-                }
-                GuardEvent::Discarded { block_id } => {
-                    bail!("block {block_id} does not extend the executed chain")
-                }
-                GuardEvent::Halted(reason) => bail!(reason),
-            }
-        }
+        Ok(())
     }
+
+    /// Processes one of `events`.
+    pub fn handle_event(&mut self, event: GuardEvent) {
+        let (block_id, result) = match event {
+            GuardEvent::Executed(executed) => (executed.block.get_id(), Ok(executed)),
+            GuardEvent::Discarded { block_id } => {
+                (block_id, Err(format!("block {block_id} does not extend the executed chain")))
+            }
+            GuardEvent::Veto { block_id, .. } => return tracing::error!(%block_id, "the executors disagree"),
+            GuardEvent::RerunAgreed { block_id, .. } => {
+                return tracing::warn!(%block_id, "a serial re-run agrees with the auditor");
+            }
+            GuardEvent::Halted(reason) => {
+                self.halt_reason = Some(reason);
+                return;
+            }
+        };
+        self.started.entry(block_id).and_modify(|(_, outcome)| *outcome = Some(result));
+    }
+
+    /// Returns the oldest confirmed block once it has an outcome. No block can be finished after an error.
+    pub fn take_finished_block(&mut self) -> Option<(ConfirmedBlock, Outcome)> {
+        let ConfirmedBlock { block, result, .. } = self.confirmed.front()?;
+        let BlockHeader { rules_version: version, height, .. } = *block.get_header();
+        let outcome = match self.started.get(&block.get_id()).and_then(|(_, outcome)| outcome.clone()) {
+            _ if version > MAX_SUPPORTED_RULES_VERSION => Err(format!(
+                "the rules version is {version}, expected at most {MAX_SUPPORTED_RULES_VERSION}; restart on a newer build"
+            )),
+            Some(Ok(executed)) if executed.result != *result => Err(format!(
+                "both executors computed the result {}, but a quorum confirmed {}",
+                executed.result.compute_hash(),
+                result.compute_hash()
+            )),
+            Some(outcome) => outcome,
+            None => Err(self.halt_reason.clone()?),
+        };
+        self.started.retain(|id, (header, _)| header.height > height || *id == block.get_id());
+        Some((self.confirmed.pop_front()?, outcome))
+    }
+}
+
+/// Whether the executors may get the unconfirmed `child`. They expect only headers that consensus would accept.
+fn is_plausible_child(parent: &BlockHeader, child: &BlockHeader) -> bool {
+    (child.height, child.rules_version) == (parent.height + 1, parent.rules_version)
+        && (1..=MAX_SPECULATIVE_SLOT_GAP).contains(&child.slot.0.saturating_sub(parent.slot.0))
 }
 
 #[cfg(test)]
@@ -117,10 +177,11 @@ mod tests {
             stagger_index: 0,
         };
         let directory = DataDirectory::open(settings.data_directory, genesis.compute_chain_id()).unwrap();
-        let checker = Execution::start(&settings, &directory, u64::MAX).unwrap().0.guard.get_checker();
+        let checker =
+            Execution::start(&settings, &directory, u64::MAX, Role::Archive).unwrap().0.guard.get_checker();
         // The text includes the address of the verifying function.
         assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
-        let sets = StoredSets::open(&genesis, settings.data_directory).unwrap();
+        let sets = StoredSets::open(&genesis, settings.data_directory, Role::Archive).unwrap();
         assert_eq!(sets.history.get_latest().quorum_backend.get_name(), "ed25519-zebra");
     }
 }

@@ -2,22 +2,37 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
 use mesa_files::replace_file;
-use mesa_storage::{ChainPosition, ChainStore};
+use mesa_storage::{ChainPosition, ChainStore, StoredBlock};
 use mesa_sync::{ChainConflict, ChainVerifier, check_adjacent_blocks};
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::Receiver;
 
+use crate::Role;
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
 use crate::freshness::Freshness;
+use crate::link::LinkEvent;
+use crate::publisher::ReceivedBlock;
 use crate::sources::Sources;
+use crate::upstream::{Delivery, Upstream};
 
 /// The existence of this file keeps the archive halted. Its content only informs the operator.
 const CONFLICT_FILE_NAME: &str = "abandoned-chain";
+/// A gateway also polls once no block was pushed for this long.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The confirmed blocks that have arrived in each way.
+#[derive(Default)]
+pub(crate) struct BlockCounters {
+    pub pushed: AtomicU64,
+    pub polled: AtomicU64,
+}
 
 pub(crate) struct Follower {
     pub data_directory: PathBuf,
@@ -27,11 +42,14 @@ pub(crate) struct Follower {
     pub runtime: Handle,
     /// The last block that was sent to the publisher.
     pub tip: ChainPosition,
-    pub blocks: Sender<ConfirmedBlock>,
+    pub blocks: Sender<ReceivedBlock>,
+    /// `None` on an archive, which only polls.
+    pub upstream: Option<(Upstream, Receiver<LinkEvent>)>,
+    pub counters: Arc<BlockCounters>,
 }
 
 impl Follower {
-    /// Sends `logged_blocks` to the publisher, and then each new block once it is durable. Returns after a halt.
+    /// Sends `logged_blocks` to the publisher, and then each new block, which an archive logs first. Returns after a halt.
     pub fn follow_chain(
         mut self,
         logged_blocks: impl Iterator<Item = anyhow::Result<ConfirmedBlock>>,
@@ -44,22 +62,25 @@ impl Follower {
         tracing::info!(height = self.tip.height, "replayed the block log");
         let (mut verifier, mut is_tip_recent) = (ChainVerifier::default(), false);
         verifier.insert_trusted_results(&self.sources.config.trusted_results);
+        let mut poll_time = Instant::now();
         while self.freshness.get_halt_reason().is_none() {
             if self.freshness.is_current() {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
             self.sources.tip_finder.has_been_current = self.log.has_marker;
-            let fetch = self.sources.fetch_next_blocks(&self.tip, is_tip_recent, &mut verifier);
-            let blocks = match self.runtime.block_on(fetch) {
+            let blocks = match self.receive_blocks(is_tip_recent, &mut verifier, &mut poll_time) {
                 Some(Ok(blocks)) => blocks,
                 Some(Err(conflict)) => {
                     return record_conflict(&self.data_directory, &self.freshness, &conflict);
                 }
                 None => continue,
             };
+            self.upstream.iter_mut().for_each(|(upstream, _)| upstream.advance_tip(&blocks));
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
-            self.log.append_blocks(&blocks).context("cannot write the block log")?;
+            if self.sources.config.role == Role::Archive {
+                self.log.append_blocks(&blocks).context("cannot write the block log")?;
+            }
             let has_reached_reports =
                 self.freshness.has_reached_first_reports(self.tip.height + blocks.len() as u64);
             // From a block that was the validators' latest during this process, confirmations suffice.
@@ -75,17 +96,58 @@ impl Follower {
         Ok(())
     }
 
+    /// Returns pushed descendants of the tip, or from `poll_time` on the result of [`Sources::fetch_next_blocks`].
+    fn receive_blocks(
+        &mut self,
+        is_tip_recent: bool,
+        verifier: &mut ChainVerifier,
+        poll_time: &mut Instant,
+    ) -> Option<Result<Vec<StoredBlock>, ChainConflict>> {
+        let accepts_pushes = is_tip_recent && self.sources.find_unproven_set().is_none();
+        let Self { sources, upstream, tip, blocks, counters, runtime, .. } = self;
+        let receive_pushed = async {
+            let (upstream, events) = upstream.as_mut().filter(|_| accepts_pushes)?;
+            loop {
+                match upstream.handle_event(events.recv().await?, tip, Instant::now()) {
+                    Some(Delivery::Confirmed(blocks)) => return Some(blocks),
+                    Some(Delivery::Unconfirmed(chain)) => {
+                        drop(blocks.try_send(ReceivedBlock::Unconfirmed(chain)))
+                    }
+                    None => {}
+                }
+            }
+        };
+        let poll_sources = async {
+            if Instant::now() < *poll_time {
+                tokio::time::sleep_until((*poll_time).into()).await;
+            }
+            sources.fetch_next_blocks(tip, is_tip_recent, verifier).await
+        };
+        let (result, is_pushed) = runtime.block_on(async {
+            tokio::select! {
+                Some(blocks) = receive_pushed => (Some(Ok(blocks)), true),
+                result = poll_sources => (result, false),
+            }
+        });
+        if is_pushed {
+            *poll_time = Instant::now() + PUSH_TIMEOUT;
+        }
+        let counter = if is_pushed { &counters.pushed } else { &counters.polled };
+        counter.fetch_add(result.iter().flatten().flatten().count() as u64, Ordering::Relaxed);
+        result
+    }
+
     /// Returns false if the publisher has stopped.
     fn send_block(&mut self, confirmed: ConfirmedBlock) -> bool {
         let header = confirmed.block.get_header();
         (self.tip.height, self.tip.slot, self.tip.block_id) =
             (header.height, header.slot, confirmed.block.get_id());
-        self.blocks.send(confirmed).is_ok()
+        self.blocks.send(ReceivedBlock::Confirmed(confirmed)).is_ok()
     }
 }
 
 /// Halts the archive, also after its next start.
-fn record_conflict(
+pub fn record_conflict(
     data_directory: &Path,
     freshness: &Freshness,
     conflict: &ChainConflict,

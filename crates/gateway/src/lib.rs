@@ -1,11 +1,13 @@
-//! An archive: a node without a key that follows the chain through other nodes' public API (`docs/archive.md`).
+//! A node without a key that follows the chain: a gateway (`docs/gateways.md`) or an archive (`docs/archive.md`).
 //!
 //! A block passes through the modules in this order:
 //!
-//! 1. `sources` fetches it, links it to the stored chain or to a result from `trusted_tip`, and verifies it.
-//! 2. `follower` syncs it to the `block_log`.
+//! 1. `sources` fetches it, links it to the stored chain or to a result from `trusted_tip`, and verifies it. A current
+//!    gateway has it pushed instead, over a `link` to `upstream`.
+//! 2. `follower` passes it on. An archive first syncs it to the `block_log`.
 //! 3. `execution` runs both executors on it, and `publisher` passes it to the chain store and to clients.
 //!
+//! A gateway skips blocks with `state_sync`, and passes transactions on with `forwarding`, which records them in `pending`.
 //! `freshness` decides whether the published chain is current, `node` reports that to the RPC server, and `startup`
 //! connects them.
 #![forbid(unsafe_code)]
@@ -15,15 +17,20 @@ mod config;
 mod endpoint;
 mod execution;
 mod follower;
+mod forwarding;
 mod freshness;
+mod link;
 mod monitor;
 mod node;
+mod pending;
 mod publisher;
 mod sealed;
 mod sets;
 mod sources;
 mod startup;
+mod state_sync;
 mod trusted_tip;
+mod upstream;
 
-pub use config::ArchiveConfig;
-pub use startup::run_archive;
+pub use config::{GatewayConfig, Role};
+pub use startup::run_gateway;

@@ -1,4 +1,4 @@
-//! The archive as the RPC server sees it.
+//! A gateway or an archive as the RPC server sees it.
 
 use std::sync::Arc;
 
@@ -7,34 +7,50 @@ use futures_util::future::BoxFuture;
 use mesa_api::{ChainEnd, DiskStatus, NodeStatus};
 use mesa_guard::Guard;
 use mesa_node::api::{collect_process_status, request_proof};
-use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
+use mesa_node::feed::BlockFeed;
+use mesa_rpc::{Admission, FollowerSocket, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::state::AccountProof;
 use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::follower::BlockCounters;
+use crate::forwarding::Forwarding;
 use crate::freshness::Freshness;
 
-pub(crate) struct ArchiveNode {
+pub(crate) struct GatewayNode {
     pub disk: Mutex<Option<DiskStatus>>,
     pub genesis_snapshot: GenesisSnapshot,
     pub guard: Arc<Guard>,
     pub store: Arc<ChainStore>,
     pub freshness: Arc<Freshness>,
+    pub feed: Arc<BlockFeed>,
+    /// `None` on an archive.
+    pub forwarding: Option<Arc<Forwarding>>,
+    pub block_counters: Arc<BlockCounters>,
     pub proof_permits: Arc<Semaphore>,
 }
 
-impl Node for ArchiveNode {
+impl Node for GatewayNode {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        let refusal = self
-            .get_chain_end()
-            .map_or(Refusal::ReadOnly, |end| Refusal::ChainEnded { successor: end.successor_chain_id });
+        let refusal = match (&self.forwarding, self.get_chain_end(), self.freshness.check_readable()) {
+            (None, None, _) => Refusal::ReadOnly,
+            (None, Some(end), _) => Refusal::ChainEnded { successor: end.successor_chain_id },
+            (Some(_), _, Err(cause)) => Refusal::Unavailable(cause),
+            // A gateway that is cut off from the validators sends its clients to another one.
+            (Some(_), ..) if !self.freshness.is_current() => Refusal::Unavailable(Unavailable::CatchingUp),
+            (Some(forwarding), ..) => return forwarding.forward_transactions(transactions),
+        };
         vec![Err(refusal); transactions.len()]
     }
 
-    fn find_pending(&self, _id: &TransactionId) -> Option<PendingStatus> {
-        None
+    fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {
+        self.forwarding.as_ref()?.pending.lock().find_status(id)
+    }
+
+    fn serve_follower(&self, socket: FollowerSocket) -> BoxFuture<'_, ()> {
+        Box::pin(self.feed.serve_follower(socket))
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {
@@ -75,12 +91,15 @@ impl Node for ArchiveNode {
     fn get_status(&self) -> NodeStatus {
         let (guard, halt_reason) = (self.guard.get_status(), self.freshness.get_halt_reason().cloned());
         NodeStatus {
-            is_archive: true,
+            is_archive: self.forwarding.is_none(),
+            is_gateway: self.forwarding.is_some(),
+            pending_transaction_count: (self.forwarding.as_ref())
+                .map_or(0, |forwarding| forwarding.pending.lock().count_transactions() as u64),
             successor_chain_id: self.get_chain_end().map(|end| end.successor_chain_id),
             disk: *self.disk.lock(),
             halt_reason,
             current_slot: self.store.get_position(ReadLevel::Confirmed).slot,
-            ..collect_process_status(&guard, crate::monitor::get_archive_condition(self))
+            ..collect_process_status(&guard, crate::monitor::get_gateway_condition(self))
         }
     }
 }

@@ -1,48 +1,59 @@
-//! Runs both executors on each logged block, and publishes it if they compute the confirmed result.
+//! Runs both executors on each block, and publishes it once they have computed its confirmed result.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, never, select};
 use mesa_node::served_check::ServedCheck;
 use mesa_rpc::RpcServer;
 use mesa_storage::ReadLevel;
-use mesa_types::{Confirmation, ExecutedBlock};
+use mesa_types::{Block, Confirmation, ExecutedBlock};
 
 use crate::block_log::ConfirmedBlock;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
-use crate::node::ArchiveNode;
+use crate::node::GatewayNode;
+
+/// The publisher's input.
+#[allow(clippy::large_enum_variant, reason = "the queue is short")]
+pub(crate) enum ReceivedBlock {
+    /// A chain that an untrusted source expects to be confirmed, oldest first.
+    Unconfirmed(Vec<Block>),
+    /// The child of the previous confirmed block.
+    Confirmed(ConfirmedBlock),
+}
 
 pub(crate) struct Publisher {
-    pub node: Arc<ArchiveNode>,
+    pub node: Arc<GatewayNode>,
     pub server: RpcServer,
     pub served_check: ServedCheck,
-    pub blocks: Receiver<ConfirmedBlock>,
+    pub blocks: Receiver<ReceivedBlock>,
     pub execution: Execution,
 }
 
 impl Publisher {
     /// Returns after a block has failed, or after the last block of a follower that has halted.
-    pub fn publish_blocks(self) -> anyhow::Result<()> {
-        let (mut running, freshness) = (VecDeque::new(), &self.node.freshness);
-        loop {
-            while running.len() < MAX_RUNNING_BLOCKS {
-                let next =
-                    if running.is_empty() { self.blocks.recv().ok() } else { self.blocks.try_recv().ok() };
-                let Some(confirmed) = next else { break };
-                self.execution.start_block(&confirmed)?;
-                running.push_back(confirmed);
+    pub fn publish_blocks(mut self) -> anyhow::Result<()> {
+        let (no_blocks, mut is_open) = (never(), true);
+        while is_open || self.execution.count_confirmed() > 0 {
+            let has_capacity = is_open && self.execution.count_confirmed() < MAX_RUNNING_BLOCKS;
+            select! {
+                recv(if has_capacity { &self.blocks } else { &no_blocks }) -> received => match received {
+                    Ok(received) => self.execution.add_blocks(received, |block| self.node.feed.publish_block(block))?,
+                    Err(_) => is_open = false,
+                },
+                recv(self.execution.events) -> event => self.execution.handle_event(event?),
             }
-            let Some(confirmed) = running.pop_front() else { return Ok(()) };
-            match self.execution.finish_block(&confirmed) {
-                Ok(executed) => self.publish_block(executed, confirmed.confirmation)?,
-                Err(reason) => {
-                    freshness
-                        .record_halt(format!("at height {}, {reason}", confirmed.block.get_header().height));
-                    return Ok(());
+            while let Some((confirmed, result)) = self.execution.take_finished_block() {
+                match result {
+                    Ok(executed) => self.publish_block(executed, confirmed.confirmation)?,
+                    Err(reason) => {
+                        let height = confirmed.block.get_header().height;
+                        self.node.freshness.record_halt(format!("at height {height}, {reason}"));
+                        return Ok(());
+                    }
                 }
             }
         }
+        Ok(())
     }
 
     fn publish_block(
@@ -50,12 +61,16 @@ impl Publisher {
         executed: Arc<ExecutedBlock>,
         confirmation: Option<Confirmation>,
     ) -> anyhow::Result<()> {
-        let ArchiveNode { store, freshness, .. } = &*self.node;
+        let GatewayNode { store, freshness, guard, feed, forwarding, .. } = &*self.node;
+        // A confirmed block is never rolled back.
+        guard.finalize_block(executed.block.get_id())?;
+        feed.publish_result(&executed, confirmation.as_ref());
         freshness.record_progress();
         self.served_check.confirm_block(&executed);
         store.confirm_block(executed.clone())?;
         confirmation.iter().for_each(|confirmation| store.record_confirmation(confirmation));
-        self.server.notify_confirmed(executed);
+        self.server.notify_confirmed(executed.clone());
+        forwarding.iter().for_each(|forwarding| forwarding.handle_confirmed(&executed));
         if let Some(Confirmation { vote, .. }) = confirmation {
             self.served_check.finalize_block(vote.root_id);
             store.finalize_block(&vote.root_id)?;

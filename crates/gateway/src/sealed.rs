@@ -16,7 +16,7 @@ use mesa_types::{BlockResult, ChainId, Genesis, Hash};
 use tokio::runtime::Handle;
 
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
-use crate::publisher::Publisher;
+use crate::publisher::{Publisher, ReceivedBlock};
 use crate::sources::Sources;
 
 /// The most blocks that are searched for the last confirmation. Their results are part of every `getGenesis`.
@@ -33,7 +33,7 @@ pub(crate) struct Replay {
     /// The last block that was sent, or the snapshot's.
     pub height: u64,
     pub result: BlockResult,
-    pub blocks: Sender<ConfirmedBlock>,
+    pub blocks: Sender<ReceivedBlock>,
     pub log: ArchiveLog,
     pub sources: Sources,
     pub runtime: Handle,
@@ -145,7 +145,7 @@ impl Replay {
 
     fn send_block(&mut self, block: ConfirmedBlock) -> anyhow::Result<()> {
         (self.height, self.result) = (block.block.get_header().height, block.result);
-        self.blocks.send(block).ok().context("the publisher has stopped")
+        self.blocks.send(ReceivedBlock::Confirmed(block)).ok().context("the publisher has stopped")
     }
 }
 

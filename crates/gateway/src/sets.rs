@@ -1,4 +1,4 @@
-//! The validator sets that the archive has verified, and their file.
+//! The validator sets that the node has verified, and their file.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use mesa_sync::select_trusted_sets;
 use mesa_types::{Genesis, Hash, SetProof, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
-use crate::ArchiveConfig;
 use crate::endpoint::Endpoint;
+use crate::{GatewayConfig, Role};
 
 /// Limits one source's history, which retired keys can extend without end.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,10 +28,12 @@ pub(crate) struct StoredSets {
 }
 
 impl StoredSets {
-    /// Verifies the proofs in `data_directory`, with a third-party library.
-    pub fn open(genesis: &Genesis, data_directory: &Path) -> anyhow::Result<Self> {
+    /// Verifies the proofs in `data_directory`. An archive uses a third-party library.
+    pub fn open(genesis: &Genesis, data_directory: &Path, role: Role) -> anyhow::Result<Self> {
         let mut committee = Committee::new(genesis)?;
-        committee.quorum_backend = Backend::LIBRARY;
+        if role == Role::Archive {
+            committee.quorum_backend = Backend::LIBRARY;
+        }
         let history = SetHistory::new(committee.into());
         for proof in read_set_proofs(data_directory)? {
             history.append_proof(proof)?;
@@ -42,7 +44,7 @@ impl StoredSets {
 
     /// Returns once the sets include `config.trusted_set`, if there is one. See [`wait_for_trusted_set`].
     /// It fails if every validator answers without that set.
-    pub fn wait_for_trusted_set(&self, config: &ArchiveConfig) -> anyhow::Result<()> {
+    pub fn wait_for_trusted_set(&self, config: &GatewayConfig) -> anyhow::Result<()> {
         let Some(hash) = config.trusted_set else { return Ok(()) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let fetch_sets = || runtime.block_on(self.fetch_trusted_sets(config, hash));
@@ -54,7 +56,7 @@ impl StoredSets {
     /// Asks every node of `config` for the sets up to the one with `hash`.
     async fn fetch_trusted_sets(
         &self,
-        config: &ArchiveConfig,
+        config: &GatewayConfig,
         hash: Hash,
     ) -> anyhow::Result<Option<SetHistory>> {
         let fetch_history = async |(id, address): (Option<ValidatorId>, &String)| {
@@ -80,7 +82,7 @@ impl StoredSets {
     /// Adds the proof of `set`, which the executed blocks have scheduled, once that is finalized.
     pub async fn fetch_scheduled_set(
         &self,
-        config: &ArchiveConfig,
+        config: &GatewayConfig,
         source: &mut Endpoint,
         set: &ValidatorSet,
     ) -> anyhow::Result<()> {

@@ -14,9 +14,9 @@ use mesa_storage::{BlockSummary, ChainPosition, ChainStore, ReadLevel, StoredBlo
 use mesa_sync::{
     BatchBlock, ChainConflict, ChainVerifier, ReceiptCheck, ResultSource, TrustedResult, verify_linked_blocks,
 };
-use mesa_types::{BlockResult, Slot};
+use mesa_types::{BlockHeader, BlockResult, Slot, ValidatorSet};
 
-use crate::ArchiveConfig;
+use crate::GatewayConfig;
 use crate::endpoint::Endpoint;
 use crate::sets::StoredSets;
 use crate::trusted_tip::TipFinder;
@@ -35,7 +35,7 @@ const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
 
 pub(crate) struct Sources {
     pub sets: Arc<StoredSets>,
-    pub config: ArchiveConfig,
+    pub config: GatewayConfig,
     store: Arc<ChainStore>,
     endpoints: Vec<Endpoint>,
     pub tip_finder: TipFinder,
@@ -55,7 +55,7 @@ impl Sources {
     pub fn new(
         sets: Arc<StoredSets>,
         store: Arc<ChainStore>,
-        config: &ArchiveConfig,
+        config: &GatewayConfig,
         receipt_check: ReceiptCheck,
     ) -> Self {
         let addresses = config.validator_addresses.iter().chain(&config.source_addresses);
@@ -109,13 +109,7 @@ impl Sources {
             let comparison =
                 ChainConflict::compare_ids(tip.height, Some(tip.block_id), page[0].header.parent_id);
             if is_tip_recent && comparison.is_ok() {
-                // With an earlier slot, a retired set could confirm a descendant of any block.
-                let slots = std::iter::once(tip.slot).chain(page.iter().map(|block| block.header.slot));
-                ensure!(
-                    slots.is_sorted_by(|slot, next| slot < next),
-                    "its slots do not rise from {}",
-                    tip.slot
-                );
+                check_slots(tip, page.iter().map(|block| &block.header))?;
                 return sources.verify_page(first_height, &page).await.map(Ok);
             }
             let page = match trusted_height {
@@ -136,6 +130,13 @@ impl Sources {
     pub fn has_reached_latest_set(&self) -> bool {
         let start_slot = self.tip_finder.get_sets().get_latest().get_set().start_slot;
         self.store.get_position(ReadLevel::Confirmed).slot >= start_slot
+    }
+
+    /// Returns the set that the executed blocks have scheduled, unless its proof is stored.
+    pub fn find_unproven_set(&self) -> Option<ValidatorSet> {
+        let governance = self.store.read_state(ReadLevel::Confirmed).get_governance()?;
+        (governance.set.number > self.sets.history.get_latest().get_set().number)
+            .then(|| governance.set.clone())
     }
 
     /// Calls `fetch` with each source as the current one, until it succeeds.
@@ -243,12 +244,9 @@ impl Sources {
         first_height: u64,
         page: &[RawBlock],
     ) -> anyhow::Result<Vec<StoredBlock>> {
+        let scheduled_set = self.find_unproven_set();
         let (sets, endpoint) = (&self.sets, &mut self.endpoints[self.index]);
         let get_known_number = || sets.history.get_latest().get_set().number;
-        let scheduled_set =
-            self.store.read_state(ReadLevel::Confirmed).get_governance().and_then(|governance| {
-                (governance.set.number > get_known_number()).then(|| governance.set.clone())
-            });
         if let Some(set) = scheduled_set {
             sets.fetch_scheduled_set(&self.config, endpoint, &set).await?;
             ensure!(
@@ -350,6 +348,16 @@ impl ResultSource for Sources {
         }
         false
     }
+}
+
+/// Checks the descendants of `tip`. With an earlier slot, a retired set could confirm a descendant of any block.
+pub(crate) fn check_slots<'a>(
+    tip: &ChainPosition,
+    headers: impl Iterator<Item = &'a BlockHeader>,
+) -> anyhow::Result<()> {
+    let slots = std::iter::once(tip.slot).chain(headers.map(|header| header.slot));
+    ensure!(slots.is_sorted_by(|slot, next| slot < next), "its slots do not rise from {}", tip.slot);
+    Ok(())
 }
 
 async fn read_blocks(

@@ -15,7 +15,7 @@ use mesa_storage::ChainPosition;
 use mesa_sync::{StakeTally, TrustedResult, get_current_committee};
 use mesa_types::{Hash, Slot, ValidatorId};
 
-use crate::ArchiveConfig;
+use crate::GatewayConfig;
 use crate::endpoint::Endpoint;
 
 /// The validators are asked for their sets again after this time.
@@ -32,7 +32,7 @@ pub(crate) struct TipFinder {
 }
 
 impl TipFinder {
-    pub fn new(config: &ArchiveConfig, stored_sets: SetHistory) -> Self {
+    pub fn new(config: &GatewayConfig, stored_sets: SetHistory) -> Self {
         let chain_id = stored_sets.get_latest().get_chain_id();
         let validators = ((0..).map(ValidatorId).zip(&config.validator_addresses))
             .filter(|(_, address)| !address.is_empty())
@@ -83,7 +83,7 @@ impl TipFinder {
 
     /// Returns the set whose stakes count. The stored sets may have retired, so a new archive without `trusted_set`
     /// relies on a majority of the addresses that the operator has listed.
-    async fn fetch_committee(&mut self, tip: &ChainPosition) -> anyhow::Result<Arc<Committee>> {
+    pub async fn fetch_committee(&mut self, tip: &ChainPosition) -> anyhow::Result<Arc<Committee>> {
         if self.reported_sets.as_ref().is_none_or(|(_, time)| time.elapsed() > SET_REPORT_LIFETIME) {
             let (genesis_sets, trusted_set) = (&self.stored_sets.copy_prefix(0), self.trusted_set);
             let fetch_sets = |connection: Connection| async move {

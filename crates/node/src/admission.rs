@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
-use mesa_mempool::{Outbox, OutboxError, PendingTransaction, SenderState};
+pub use mesa_mempool::SenderState;
+use mesa_mempool::{Outbox, OutboxError, PendingTransaction};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::block::LATEST_RULES_VERSION;
@@ -148,7 +149,7 @@ fn append_checks(
 
 /// Returns the state's slot, and each valid entry with its sender.
 /// The outbox checks nonces that are not yet consumed, and fees.
-fn validate_transactions<'a>(
+pub fn validate_transactions<'a>(
     committee: &Committee,
     store: &ChainStore,
     rules_version: u8,

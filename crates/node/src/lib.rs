@@ -5,6 +5,7 @@
 
 pub mod admission;
 pub mod api;
+pub mod feed;
 pub mod incident_log;
 pub mod monitoring;
 mod restart;

@@ -45,7 +45,7 @@ pub(crate) fn write_archive(
     mesa_storage::write_set_proofs(settings.data_directory, &proofs)?;
 
     let base = chain.snapshots.last().expect("the replay had a snapshot");
-    let (mut log, _) = open_log(&directory, 0)?;
+    let (mut log, _) = open_log(&directory, 0, mesa_gateway::Role::Archive)?;
     let read_block = |height| {
         read_confirmed_block(index, height)?.with_context(|| format!("block {height} was not replayed"))
     };

@@ -62,7 +62,7 @@ async fn handle_call(
     call: Call<'_>,
     refusal: Option<&RpcError>,
 ) -> Option<Bytes> {
-    let responder = Responder::new(client, call.id);
+    let responder = Responder::from_call(client, &call);
     let result = match refusal {
         None => Route { backend, responder: &responder, call: &call }.answer_call().await,
         Some(error) => Err(error.clone()),
@@ -89,7 +89,7 @@ pub(crate) fn start_small_read(
     ) -> Option<SmallRead> {
         let params = Some(call.get_params()).filter(|params| params.len() <= MAX_INLINE_PARAMS_BYTES)?;
         let (method, options) = parse_read_params::<M>(params).ok()?;
-        let responder = Responder::new(client, Some(call.id?));
+        let responder = call.id.map(|_| Responder::from_call(client, call))?;
         let is_readable = backend.is_readable(method.is_immutable(), options);
         let respond = move |backend: &Backend, barrier: RpcResult<()>| {
             let barrier = backend.check_chain_end(&method, options).and(barrier);

@@ -138,7 +138,12 @@ async fn upgrade_to_websocket(
     Extension(registration): Extension<Arc<Registration>>,
     request: Request,
 ) -> Response {
-    accept_websocket(request, |socket| async move {
+    let is_follower =
+        request.uri().query().is_some_and(|query| query.split('&').any(|part| part == crate::FOLLOWER_QUERY));
+    accept_websocket(request, move |socket| async move {
+        if is_follower {
+            return crate::follower::serve_follower(&backend, &registration.0, socket).await;
+        }
         let (writer, reader) = socket.split();
         run_session(backend, registration.0.clone(), reader, writer).await;
         drop(registration);

@@ -45,6 +45,11 @@ pub trait Node: Send + Sync + 'static {
         None
     }
 
+    /// Serves a gateway that follows this node, until its connection ends.
+    fn serve_follower(&self, _socket: crate::FollowerSocket) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns how the chain ended, if the store has finalized its last block.
     fn get_chain_end(&self) -> Option<&mesa_api::ChainEnd> {
         None

@@ -11,6 +11,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::freshness::ReadSemantics;
 use crate::large_messages::LargeMessage;
+use crate::method_metrics::CallTimer;
 
 /// A result up to this length is sent even if the connection has used its share of the response memory.
 const SMALL_RESPONSE_BYTES: usize = 8 << 10;
@@ -92,11 +93,17 @@ pub(crate) struct Responder {
     pub client: Arc<ClientConnection>,
     /// `None` if the request's id could not be read.
     id: Option<Box<RawValue>>,
+    timer: Option<CallTimer>,
 }
 
 impl Responder {
     pub fn new(client: &Arc<ClientConnection>, id: Option<&RawValue>) -> Self {
-        Self { client: client.clone(), id: id.map(ToOwned::to_owned) }
+        Self { client: client.clone(), id: id.map(ToOwned::to_owned), timer: None }
+    }
+
+    /// Like [`Self::new`], and counts the response in the metrics of the method of `call`.
+    pub fn from_call(client: &Arc<ClientConnection>, call: &crate::request::Call<'_>) -> Self {
+        Self { timer: Some(CallTimer::start(&call.method)), ..Self::new(client, call.id) }
     }
 
     /// Encodes the result of `read`, which a stale validator marks, or withholds if it denies an existence.
@@ -145,12 +152,14 @@ impl Responder {
         let result = result.map(|Response { context, value }| ServedResponse { context, value, stale });
         let (result, error) = (result.as_ref().ok(), result.as_ref().err());
         let buffer = encode_json(&Envelope { jsonrpc: "2.0", id: self.id.as_deref(), result, error });
-        match result {
-            Some(_) => {
-                try_charge_buffer(&self.client, buffer).unwrap_or_else(|error| self.encode_error(error))
-            }
-            None => charge_buffer(&self.client, buffer),
+        let response = match result {
+            Some(_) => try_charge_buffer(&self.client, buffer),
+            None => Ok(charge_buffer(&self.client, buffer)),
+        };
+        if let (Ok(_), Some(timer)) = (&response, self.timer) {
+            timer.record_response(&self.client.table.method_metrics, error);
         }
+        response.unwrap_or_else(|error| self.encode_error(error))
     }
 }
 

@@ -124,6 +124,11 @@ impl RpcServer {
         self.backend.get_statistics()
     }
 
+    /// Returns the latency and the errors of clients' calls.
+    pub fn get_method_metrics(&self) -> crate::MethodMetrics {
+        self.backend.clients.method_metrics.clone()
+    }
+
     /// Answers `method`, a result of [`mesa_served_check::format_subject`], with `internal_error` until the process
     /// ends. Clients need `getStatus` and `getGenesis` to connect, so those stay.
     pub fn withdraw_method(&self, method: &str) {
@@ -178,7 +183,12 @@ impl RpcServer {
     /// Sends `overloaded` to the clients that await `transactions`, which the mempool admitted and then dropped. That is
     /// no ending: a forwarded copy may still apply. It does not wait for any client.
     pub fn notify_dropped(&self, transactions: &[Admission]) {
-        self.backend.tracker.handle_dropped(transactions);
+        self.notify_refused(transactions, &crate::tracker::build_drop_error());
+    }
+
+    /// Like [`Self::notify_dropped`], with another `error`.
+    pub fn notify_refused(&self, transactions: &[Admission], error: &mesa_api::RpcError) {
+        self.backend.tracker.handle_dropped(transactions, error);
     }
 
     /// Reports the store's finalized block. Call it after the store has finalized one.

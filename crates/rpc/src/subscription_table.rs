@@ -56,7 +56,7 @@ impl QueuedCall {
         let charge = is_charged
             .then(|| client.try_charge(Resource::RequestBytes, permit.num_permits()))
             .transpose()?;
-        let responder = Responder::new(client, call.id);
+        let responder = Responder::from_call(client, call);
         Ok(Self { request, responder, has_id: call.id.is_some(), _permits: (permit, charge) })
     }
 

@@ -240,6 +240,10 @@ impl Table {
     }
 }
 
+pub(crate) fn build_drop_error() -> RpcError {
+    RpcError::from_full_queue("the mempool", RETRY_AFTER_MS)
+}
+
 pub(crate) struct Tracker {
     table: Mutex<Table>,
     /// The number of calls of [`Self::handle_dropped`].
@@ -375,9 +379,9 @@ impl Tracker {
         }
     }
 
-    pub fn handle_dropped(&self, transactions: &[Admission]) {
+    pub fn handle_dropped(&self, transactions: &[Admission], error: &RpcError) {
         self.drop_count.fetch_add(1, Ordering::SeqCst);
-        self.refuse_transactions(transactions);
+        self.refuse_transactions(transactions, error);
     }
 
     /// Refuses those of `admitted` whose drop was reported before `target` watched them.
@@ -385,13 +389,12 @@ impl Tracker {
         if self.drop_count.load(Ordering::SeqCst) != target.drop_count {
             // A transaction that left the mempool because of a confirmed block has no watcher any more.
             admitted.retain(|admission| node.find_pending(&admission.id).is_none());
-            self.refuse_transactions(&admitted);
+            self.refuse_transactions(&admitted, &build_drop_error());
         }
     }
 
-    /// Removes the watchers of `transactions`, and sends each a retryable error.
-    fn refuse_transactions(&self, transactions: &[Admission]) {
-        let error = RpcError::from_full_queue("the mempool", RETRY_AFTER_MS);
+    /// Removes the watchers of `transactions`, and sends each `error`.
+    fn refuse_transactions(&self, transactions: &[Admission], error: &RpcError) {
         let (mut table, mut refused) = (self.table.lock(), Vec::new());
         for &Admission { id, envelope: Envelope { wallet, nonce, .. } } in transactions {
             let shard = table.get_shard(wallet, nonce);

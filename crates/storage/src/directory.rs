@@ -28,12 +28,15 @@ pub enum DirectoryOwner {
     Validator(ValidatorId),
     /// Any archive.
     Archive,
+    /// Any gateway.
+    Gateway,
 }
 
 impl DirectoryOwner {
     fn format_name(self) -> String {
         match self {
             Self::Validator(validator) => format!("validator-{validator}"),
+            Self::Gateway => "gateway".to_owned(),
             Self::Archive => "archive".to_owned(),
         }
     }

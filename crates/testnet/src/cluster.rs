@@ -1,10 +1,10 @@
 //! Runs the validators of a network directory as child processes.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -16,10 +16,10 @@ use mesa_validator::admin::{AdminRequest, send_admin_request};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::ports::PortReservation;
-use crate::process::spawn_child;
+use crate::process::spawn_logged_child;
 use crate::temporary::TemporaryDirectory;
 use crate::test_network::PORTS_PER_VALIDATOR;
-use crate::{JoiningValidator, NetworkDirectory, TestNetwork};
+use crate::{JoiningValidator, LocalGateway, NetworkDirectory, PORTS_PER_GATEWAY, TestNetwork};
 
 const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +42,7 @@ pub struct LocalCluster {
     program: PathBuf,
     directory: NetworkDirectory,
     validators: Vec<Validator>,
+    gateways: Vec<LocalGateway>,
     wait_timeout: Duration,
     _temporary_resources: Option<(TemporaryDirectory, PortReservation)>,
 }
@@ -120,6 +121,7 @@ impl LocalCluster {
             program,
             directory,
             validators,
+            gateways: Vec::new(),
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
             _temporary_resources: None,
         })
@@ -148,6 +150,53 @@ impl LocalCluster {
             _ports: Some(ports),
         });
         Ok(self.validators.len() - 1)
+    }
+
+    /// Adds a gateway that lists every validator and has the first one's tuning, on free ports or from `base_port` on.
+    /// An existing configuration is kept. It starts no process.
+    pub fn add_gateway(&mut self, base_port: Option<u16>) -> anyhow::Result<&mut LocalGateway> {
+        let (base_port, ports) = match base_port {
+            Some(port) => (port, None),
+            None => PortReservation::reserve_ports(PORTS_PER_GATEWAY.into())
+                .map(|ports| (ports.base_port, Some(ports)))?,
+        };
+        let (directory, tuning) =
+            (self.directory.get_gateway_path(self.gateways.len()), &self.get_config(0).tuning);
+        let mut gateway =
+            LocalGateway::open(&self.program, directory, base_port, self.list_rpc_addresses(), tuning)?;
+        gateway.ports = ports;
+        Ok(self.gateways.push_mut(gateway))
+    }
+
+    /// Returns the gateways in the order of [`Self::add_gateway`].
+    pub fn get_gateways(&self) -> &[LocalGateway] {
+        &self.gateways
+    }
+
+    /// Like [`Self::get_gateways`], to control their processes.
+    pub fn get_gateways_mut(&mut self) -> &mut [LocalGateway] {
+        &mut self.gateways
+    }
+
+    /// Returns the gateways' RPC addresses or, if there is no gateway, the validators'.
+    pub fn list_client_addresses(&self) -> Vec<String> {
+        match self.gateways.is_empty() {
+            true => self.list_rpc_addresses(),
+            false => self.gateways.iter().map(LocalGateway::get_rpc_address).collect(),
+        }
+    }
+
+    /// Copies the log of every validator and gateway to `output_directory`.
+    pub fn copy_logs(&self, output_directory: &Path) -> anyhow::Result<()> {
+        let validators = (0..self.validators.len())
+            .map(|index| (format!("validator-{index}.log"), self.get_log_path(index)));
+        let gateways = (0..)
+            .zip(&self.gateways)
+            .map(|(index, gateway)| (format!("gateway-{index}.log"), gateway.get_log_path()));
+        let copy_log = |(name, path)| fs::copy(path, output_directory.join(name)).map(drop);
+        (fs::create_dir_all(output_directory)
+            .and_then(|()| validators.chain(gateways).try_for_each(copy_log)))
+        .with_context(|| format!("cannot copy the logs to {}", output_directory.display()))
     }
 
     /// Makes a validator dial the genesis validators at `addresses`, from its next start on.
@@ -193,9 +242,7 @@ impl LocalCluster {
 
     /// Returns a validator's RPC address as `host:port`.
     pub fn get_rpc_address(&self, index: usize) -> String {
-        let address = self.get_config(index).rpc_listen;
-        let host = if address.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { address.ip() };
-        SocketAddr::new(host, address.port()).to_string()
+        format_local_address(self.get_config(index).rpc_listen)
     }
 
     /// Returns every validator's RPC address.
@@ -213,22 +260,19 @@ impl LocalCluster {
         self.wait_timeout = timeout;
     }
 
-    /// Starts every validator that is neither running nor retired, on its existing data.
+    /// Starts every validator and gateway that is neither running nor retired, on its existing data.
     pub fn start_stopped(&mut self) -> anyhow::Result<()> {
         for index in 0..self.validators.len() {
             if self.validators[index].child.is_none() && !self.is_retired(index) {
                 self.restart_validator(index)?;
             }
         }
-        Ok(())
+        self.gateways.iter_mut().try_for_each(LocalGateway::start_process)
     }
 
     /// Kills a validator if it is running, and starts it on its existing data and configuration file.
     pub fn restart_validator(&mut self, index: usize) -> anyhow::Result<()> {
         self.kill_validator(index)?;
-        let log_path = self.get_log_path(index);
-        let log = (File::options().create(true).append(true).open(&log_path))
-            .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&self.program);
         command
             .args(["validator", "--config"])
@@ -241,8 +285,7 @@ impl LocalCluster {
                 command.env("MESA_TRUSTED_SET", hash.to_string())
             }
         };
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = spawn_child(command).with_context(|| format!("cannot run {}", self.program.display()))?;
+        let child = spawn_logged_child(command, &self.get_log_path(index))?;
         self.validators[index].child = Some(child);
         self.validators[index].is_retired = false;
         Ok(())
@@ -321,9 +364,17 @@ impl LocalCluster {
         Ok(status)
     }
 
-    /// Fails with the end of its log if a validator has exited with an error.
+    /// Fails with the end of its log if a validator or a gateway has exited with an error.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
         anyhow::ensure!(!crate::is_interrupted(), "interrupted by a signal");
+        for (index, gateway) in self.gateways.iter_mut().enumerate() {
+            if let Some(status) = gateway.take_exit_status()? {
+                bail!(
+                    "gateway {index} exited with {status}; its log ends with:\n{}",
+                    read_file_tail(&gateway.get_log_path())
+                );
+            }
+        }
         for index in 0..self.validators.len() {
             if let Some(status) = self.take_exit_status(index)?.filter(|status| !status.success()) {
                 bail!(
@@ -337,17 +388,18 @@ impl LocalCluster {
 
     /// Returns the last lines of a validator's output.
     pub fn read_log_tail(&self, index: usize) -> String {
-        let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_else(|error| error.to_string());
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+        read_file_tail(&self.get_log_path(index))
     }
 
     /// Calls `getStatus` on a validator.
     pub fn fetch_status(&self, index: usize) -> anyhow::Result<Status> {
-        let address = self.get_rpc_address(index);
+        Self::fetch_node_status(&self.get_rpc_address(index))
+    }
+
+    fn fetch_node_status(address: &str) -> anyhow::Result<Status> {
         let fetch = || {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-                let connection = Connection::connect(&address).await?.with_timeout(STATUS_TIMEOUT);
+                let connection = Connection::connect(address).await?.with_timeout(STATUS_TIMEOUT);
                 Ok(connection.call(&GetStatus {}).await?.value)
             })
         };
@@ -355,7 +407,7 @@ impl LocalCluster {
         std::thread::scope(|scope| scope.spawn(fetch).join().expect("the status thread does not panic"))
     }
 
-    /// Waits until every validator that is running and not paused accepts transactions and has finalized a block.
+    /// Waits until every node that is running and not paused accepts transactions and has finalized a block.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         for index in 0..self.validators.len() {
             if self.validators[index].child.is_some() && !self.validators[index].is_paused {
@@ -369,6 +421,13 @@ impl LocalCluster {
                 }
             }
         }
+        for index in 0..self.gateways.len() {
+            if self.gateways[index].is_running() {
+                self.wait_until_gateway_status(index, |status| {
+                    status.node.readiness == Readiness::Ready && status.finalized_height > 0
+                })?;
+            }
+        }
         Ok(())
     }
 
@@ -378,21 +437,58 @@ impl LocalCluster {
         index: usize,
         condition: impl Fn(&Status) -> bool,
     ) -> anyhow::Result<Status> {
+        self.poll_status(Some(index), &self.get_rpc_address(index), &self.get_log_path(index), condition)
+    }
+
+    /// Like [`Self::wait_until_status`], for a gateway.
+    pub fn wait_until_gateway_status(
+        &mut self,
+        index: usize,
+        condition: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<Status> {
+        let (address, log_path) =
+            (self.gateways[index].get_rpc_address(), self.gateways[index].get_log_path());
+        self.poll_status(None, &address, &log_path, condition)
+    }
+
+    fn poll_status(
+        &mut self,
+        validator_index: Option<usize>,
+        address: &str,
+        log_path: &Path,
+        condition: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<Status> {
+        let name = validator_index.map_or(format!("gateway {address}"), |index| format!("validator {index}"));
         let start_time = Instant::now();
         loop {
             self.check_processes()?;
-            ensure!(!self.is_retired(index), "validator {index} has left the validator set");
-            match self.fetch_status(index) {
+            ensure!(
+                validator_index.is_none_or(|index| !self.is_retired(index)),
+                "{name} has left the validator set"
+            );
+            match Self::fetch_node_status(address) {
                 Ok(status) if condition(&status) => return Ok(status),
                 last_result if start_time.elapsed() > self.wait_timeout => bail!(
-                    "validator {index} did not reach the expected status within {:?}\nlast status: {last_result:?}\n{}",
+                    "{name} did not reach the expected status within {:?}\nlast status: {last_result:?}\n{}",
                     self.wait_timeout,
-                    self.read_log_tail(index)
+                    read_file_tail(log_path)
                 ),
                 _ => std::thread::sleep(POLL_INTERVAL),
             }
         }
     }
+}
+
+/// Returns the `host:port` at which this machine reaches a listener on `address`.
+pub(crate) fn format_local_address(address: SocketAddr) -> String {
+    let host = if address.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { address.ip() };
+    SocketAddr::new(host, address.port()).to_string()
+}
+
+pub(crate) fn read_file_tail(path: &Path) -> String {
+    let log = fs::read_to_string(path).unwrap_or_else(|error| error.to_string());
+    let lines: Vec<_> = log.lines().collect();
+    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
 }
 
 impl Drop for LocalCluster {

@@ -3,6 +3,7 @@
 //! ```text
 //! genesis.json, genesis.snapshot, peers.json    public, and identical on every host
 //! validator-<index>/                            config.toml, key.json, validator.log, data/
+//! gateway-<index>/                              config.toml, gateway.log, data/
 //! wallets/<name>.json                           the demo wallets' keys
 //! ```
 
@@ -19,8 +20,8 @@ use mesa_validator::{Config, Tuning};
 
 use crate::ChainParameters;
 
-const GENESIS_FILE: &str = "genesis.json";
-const SNAPSHOT_FILE: &str = "genesis.snapshot";
+pub(crate) const GENESIS_FILE: &str = "genesis.json";
+pub(crate) const SNAPSHOT_FILE: &str = "genesis.snapshot";
 pub(crate) const DATA_DIRECTORY: &str = "data";
 const PEERS_FILE: &str = "peers.json";
 const VALIDATOR_PREFIX: &str = "validator-";
@@ -53,6 +54,11 @@ impl NetworkDirectory {
     /// Returns the directory of a validator. `index` is its genesis index, or a higher number if it joined later.
     pub fn get_validator_path(&self, index: usize) -> PathBuf {
         self.0.join(format!("{VALIDATOR_PREFIX}{index}"))
+    }
+
+    /// Returns the directory of a gateway.
+    pub fn get_gateway_path(&self, index: usize) -> PathBuf {
+        self.0.join(format!("gateway-{index}"))
     }
 
     /// Returns the path of a validator's configuration.

@@ -2,7 +2,7 @@
 //!
 //! - [`InitialState`] builds the ledger's first state.
 //! - [`TestNetwork`] and [`NetworkDescription`] write a [`NetworkDirectory`] for a test or a production network.
-//! - [`LocalCluster`] runs the validators of such a directory as child processes.
+//! - [`LocalCluster`] runs the validators and gateways of such a directory as child processes.
 //!
 //! ```no_run
 //! # use mesa_testnet::{LocalCluster, TestNetwork};
@@ -19,6 +19,7 @@
 mod cluster;
 mod description;
 mod directory;
+mod gateway;
 mod hosts;
 mod interrupt;
 mod joining;
@@ -34,6 +35,7 @@ mod test_network;
 pub use cluster::LocalCluster;
 pub use description::NetworkDescription;
 pub use directory::NetworkDirectory;
+pub use gateway::{LocalGateway, PORTS_PER_GATEWAY};
 pub use hosts::{parse_hosts, read_hosts_file};
 pub use interrupt::{defer_interrupts, handle_interrupt, is_interrupted};
 pub use joining::JoiningValidator;

@@ -1,8 +1,12 @@
 //! Starts child processes that do not outlive this process.
 
+use std::fs::File;
 use std::io;
-use std::process::{Child, Command};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, mpsc};
+
+use anyhow::Context;
 
 type SpawnRequest = (Command, mpsc::SyncSender<io::Result<Child>>);
 
@@ -23,6 +27,15 @@ pub fn spawn_child(mut command: Command) -> io::Result<Child> {
     let (sender, reply) = mpsc::sync_channel(1);
     SPAWNER.send((command, sender)).expect("the spawner thread never ends");
     reply.recv().expect("the spawner thread never ends")
+}
+
+/// Like [`spawn_child`], and appends the child's output to the file at `log_path`.
+pub(crate) fn spawn_logged_child(mut command: Command, log_path: &Path) -> anyhow::Result<Child> {
+    let log = (File::options().create(true).append(true).open(log_path))
+        .with_context(|| format!("cannot open {}", log_path.display()))?;
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    let context = format!("cannot run {}", command.get_program().display());
+    spawn_child(command).context(context)
 }
 
 #[cfg(target_os = "linux")]

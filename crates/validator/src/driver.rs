@@ -66,6 +66,7 @@ pub(crate) struct Driver {
     pub peer_sender: PeerSender,
     pub membership: Arc<Membership>,
     pub execution: Execution,
+    pub feed: Arc<mesa_node::feed::BlockFeed>,
     pub mempool: MempoolHandle,
     pub sync: SyncHandle,
     pub receipts: ReceiptHandle,
@@ -239,7 +240,10 @@ impl Driver {
             Effect::AppendLog(batch) => {
                 self.log_batches.send(batch).map_err(|_| anyhow!("the log is closed"))?
             }
-            Effect::Execute(block) => self.execution.guard.execute_block(block)?,
+            Effect::Execute(block) => {
+                self.feed.publish_block(&block);
+                self.execution.guard.execute_block(block)?
+            }
             Effect::Recheck(block_id) => self.execution.guard.recheck_block(block_id)?,
             Effect::DropUndo(block_id) => self.execution.guard.finalize_block(block_id)?,
             Effect::NotifyReceipts(event) => self.receipts.post_event(event),

@@ -28,6 +28,7 @@ pub(crate) struct ValidatorNode {
     pub metrics: Arc<crate::metrics::Metrics>,
     pub execution: Execution,
     pub served_check: crate::served_check::ServedCheck,
+    pub feed: Arc<mesa_node::feed::BlockFeed>,
     pub health: Arc<Health>,
     #[cfg(feature = "fault-injection")]
     pub inbox: crate::inbox::Inbox,
@@ -101,6 +102,10 @@ impl Node for ValidatorNode {
     fn sign_height(&self, digest: &[u8; 32]) -> Option<mesa_types::Signature> {
         let key = self.membership.identity.keys.get_signing_key();
         Some(key.sign_digest(mesa_types::SigningDomain::Height, digest))
+    }
+
+    fn serve_follower(&self, socket: mesa_rpc::FollowerSocket) -> BoxFuture<'_, ()> {
+        Box::pin(self.feed.serve_follower(socket))
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -112,6 +112,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         mempool: mempool.clone(),
         execution: execution.clone(),
         metrics: metrics.clone(),
+        feed: mesa_node::feed::BlockFeed::start(&store, &directory, &supervisor)?,
         served_check: ServedCheck::new(&settings, &execution.guard)?,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
@@ -162,6 +163,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
     };
     let committer = Committer {
+        feed: node.feed.clone(),
         store: store.clone(),
         server: server.clone(),
         served_check: node.served_check.clone(),
@@ -192,6 +194,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         validator,
         start: Instant::now(),
         stored_records: Some(records),
+        feed: node.feed.clone(),
         log_progress: LogProgress::default(),
         log_end_height: Arc::default(),
         replay_filter: mesa_sync::ReplayFilter::new(&identity.sets, trusted_set).into(),

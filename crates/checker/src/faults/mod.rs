@@ -1,6 +1,7 @@
-//! Applies a seeded sequence of faults to a local cluster, through signals, files and `mesa admin` only.
+//! Applies a seeded sequence of faults to a local cluster, through signals, files, proxies and `mesa admin` only.
 
 mod disk;
+mod partition;
 
 use std::ops::Range;
 use std::path::Path;
@@ -13,6 +14,8 @@ use mesa_testnet::LocalCluster;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+
+pub use self::partition::GatewayPartition;
 
 /// The distance from the current slot to the first slot of an injected fault.
 const INJECTION_SLOT_OFFSET: u64 = 40;
@@ -32,6 +35,14 @@ pub enum FaultKind {
     StaleDisk,
     /// Waits until no validator is repairing, and restarts under 1/3 of them after damaging one of their files.
     CorruptDisk,
+    /// Kills any number of gateways, and restarts them on their data.
+    KillGateway,
+    /// Stops any number of gateways with SIGSTOP, and continues them.
+    PauseGateway,
+    /// Kills any number of gateways, and restarts them without data.
+    WipeGateway,
+    /// Silently cuts any number of gateways off from the validators and from each other, but not from their clients.
+    PartitionGateway,
     /// Stalls every executor at the same slot.
     Stall,
     /// Stalls the executors of under 1/3 of the validators, which then report early outcomes.
@@ -53,6 +64,7 @@ pub enum FaultKind {
 /// Applies faults to one cluster.
 pub struct FaultInjector<'a> {
     cluster: &'a mut LocalCluster,
+    partitions: &'a [GatewayPartition],
     program: &'a Path,
     rng: StdRng,
     duration_range_ms: Range<u64>,
@@ -61,10 +73,18 @@ pub struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     /// Each fault, and each pause between two, lasts up to `max_duration`. `program` is the `mesa` binary.
-    pub fn new(cluster: &'a mut LocalCluster, program: &'a Path, seed: u64, max_duration: Duration) -> Self {
+    /// `partitions` has one entry per gateway.
+    pub fn new(
+        cluster: &'a mut LocalCluster,
+        partitions: &'a [GatewayPartition],
+        program: &'a Path,
+        seed: u64,
+        max_duration: Duration,
+    ) -> Self {
         let duration_range_ms = 0..max_duration.as_millis() as u64 + 1;
         Self {
             cluster,
+            partitions,
             program,
             rng: StdRng::seed_from_u64(seed),
             duration_range_ms,
@@ -89,7 +109,36 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
+    fn run_gateway_fault(&mut self, kind: FaultKind) -> anyhow::Result<()> {
+        ensure!(!self.partitions.is_empty(), "the fault requires --gateways");
+        let mut targets = Vec::from_iter(0..self.partitions.len());
+        targets.shuffle(&mut self.rng);
+        targets.truncate(self.rng.random_range(1..=targets.len()));
+        self.cluster.check_processes()?;
+        eprintln!("{:8.3} s: {kind:?} on gateways {targets:?}", self.start_time.elapsed().as_secs_f64());
+        for is_active in [true, false] {
+            for &index in &targets {
+                let gateway = &mut self.cluster.get_gateways_mut()[index];
+                match kind {
+                    FaultKind::PauseGateway => gateway.set_paused(is_active)?,
+                    FaultKind::PartitionGateway => self.partitions[index].set_active(is_active),
+                    _ if !is_active => gateway.start_process()?,
+                    FaultKind::WipeGateway => gateway.wipe_data()?,
+                    _ => gateway.kill_process()?,
+                }
+            }
+            if is_active {
+                self.sleep_randomly();
+            }
+        }
+        Ok(())
+    }
+
     fn run_fault(&mut self, kind: FaultKind) -> anyhow::Result<()> {
+        use FaultKind::{KillGateway, PartitionGateway, PauseGateway, WipeGateway};
+        if matches!(kind, KillGateway | PauseGateway | WipeGateway | PartitionGateway) {
+            return self.run_gateway_fault(kind);
+        }
         let targets = self.select_targets(kind);
         // Kills and pauses may hit a validator that is still recovering. The other faults count against the 1/3 bound.
         if !matches!(kind, FaultKind::Kill | FaultKind::KillAll | FaultKind::Pause) {
@@ -125,6 +174,7 @@ impl<'a> FaultInjector<'a> {
                     eprintln!("            {damage}");
                 }
             }
+            KillGateway | PauseGateway | WipeGateway | PartitionGateway => unreachable!("handled above"),
             FaultKind::Stall => self.inject_fault("stall:500", &targets)?,
             FaultKind::StallMinority => self.inject_fault("stall:1000", &targets)?,
             FaultKind::SchedulerRace => {

@@ -5,7 +5,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use mesa_checker::{FaultInjector, FaultKind, RecorderOptions, check_history, record_history};
+use clap::builder::ArgPredicate;
+use mesa_checker::{
+    FaultInjector, FaultKind, GatewayPartition, RecorderOptions, check_history, record_history,
+};
 use mesa_crypto::KeyFile;
 use mesa_testnet::{
     ChainParameters, InitialState, LocalCluster, StateLayout, TestNetwork, parse_tuning,
@@ -16,6 +19,16 @@ use crate::output::OutputFormat;
 
 const LOCAL_WALLET_COUNT: u32 = 3_000;
 const LOCAL_ACCOUNT_COUNT: u64 = 20_000;
+const DEFAULT_FAULTS_WITH_GATEWAYS: [&str; 8] = [
+    "kill",
+    "kill-all",
+    "pause",
+    "wipe",
+    "kill-gateway",
+    "pause-gateway",
+    "wipe-gateway",
+    "partition-gateway",
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,7 +75,11 @@ struct LocalArguments {
     /// Starts a temporary cluster of this many validators, and applies --faults to it.
     #[arg(long, value_name = "COUNT", conflicts_with = "rpc")]
     local: Option<usize>,
-    /// The kinds of fault. Each occurs at least once.
+    /// Adds this many gateways, which the clients use instead of the validators. Every second one follows the one before.
+    #[arg(long, value_name = "COUNT", requires = "local")]
+    gateways: Option<std::num::NonZeroUsize>,
+    /// The kinds of fault. Each occurs at least once. With --gateways, the default includes the gateways' faults.
+    #[arg(default_values_if("gateways", ArgPredicate::IsPresent, DEFAULT_FAULTS_WITH_GATEWAYS))]
     #[arg(long, value_delimiter = ',', default_value = "kill,kill-all,pause,wipe", requires = "local")]
     faults: Vec<FaultKind>,
     /// The longest fault, and the longest pause between two.
@@ -131,9 +148,19 @@ fn record_local_cluster(arguments: &Arguments, validator_count: usize) -> anyhow
         tuning: parse_tuning(&local.tuning)?,
         ..TestNetwork::new_local(validator_count)
     };
-    let mut cluster = LocalCluster::start(&program, network)?;
+    let mut cluster = LocalCluster::create(&program, network)?;
+    let mut partitions = Vec::new();
+    for index in 0..local.gateways.map_or(0, usize::from) {
+        let source =
+            cluster.get_gateways().last().filter(|_| index % 2 == 1).map(|gateway| gateway.get_rpc_address());
+        let gateway = cluster.add_gateway(None)?;
+        gateway.set_config_value("source_addresses", source.as_slice())?;
+        partitions.push(GatewayPartition::install_proxies(gateway)?);
+    }
+    cluster.start_stopped()?;
+    cluster.wait_until_ready()?;
     cluster.set_wait_timeout(Duration::from_secs(arguments.recovery_seconds));
-    let addresses = cluster.list_rpc_addresses();
+    let addresses = cluster.list_client_addresses();
     let start_load = |rate: u64| {
         let settings = format!(
             "bench --check skip --wallets {LOCAL_WALLET_COUNT} --accounts {LOCAL_ACCOUNT_COUNT} --rate {rate} --seconds {} --rpc {}",
@@ -152,7 +179,8 @@ fn record_local_cluster(arguments: &Arguments, validator_count: usize) -> anyhow
     let mut fault_result = Ok(());
     let record_result = record_during(arguments, addresses, || {
         let max_duration = Duration::from_millis(local.max_fault_ms);
-        let mut injector = FaultInjector::new(&mut cluster, &program, arguments.seed, max_duration);
+        let mut injector =
+            FaultInjector::new(&mut cluster, &partitions, &program, arguments.seed, max_duration);
         fault_result = injector.run_faults(&local.faults, Duration::from_secs(arguments.seconds));
     });
     if let Some(load) = &mut load {
@@ -162,10 +190,7 @@ fn record_local_cluster(arguments: &Arguments, validator_count: usize) -> anyhow
             fault_result.and(failure.map_or(Ok(()), |status| Err(anyhow!("mesa bench ended with {status}"))));
     }
     if let Some(directory) = &local.log_dir {
-        std::fs::create_dir_all(directory)?;
-        for index in 0..validator_count {
-            std::fs::copy(cluster.get_log_path(index), directory.join(format!("validator-{index}.log")))?;
-        }
+        cluster.copy_logs(directory)?;
     }
     record_result?;
     Ok(fault_result.and_then(|()| cluster.check_processes()))

@@ -1,12 +1,13 @@
 //! `mesa cluster`: runs a directory's validators as child processes, creating a local network if needed.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
-use mesa_testnet::{DEMO_WALLET_NAMES, LocalCluster, NetworkDirectory, TestNetwork};
-use serde_json::json;
+use anyhow::{Context, ensure};
+use mesa_testnet::{DEMO_WALLET_NAMES, LocalCluster, NetworkDirectory, PORTS_PER_GATEWAY, TestNetwork};
+use serde_json::{Value, json};
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
 use crate::output::OutputFormat;
@@ -19,6 +20,9 @@ pub struct Arguments {
     /// The number of validator processes [default: 4].
     #[arg(long, value_name = "COUNT")]
     validators: Option<usize>,
+    /// The number of gateway processes. Each takes 2 ports after the validators'.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    gateways: usize,
     /// Holds the genesis, the validators' data and the demo wallets' keys. An existing network resumes.
     #[arg(long = "data-dir", value_name = "DIR", default_value = "mesa-data")]
     directory: PathBuf,
@@ -48,6 +52,16 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     }
     let mut cluster = LocalCluster::open(std::env::current_exe()?, directory)?;
     check_arguments(&arguments, &cluster)?;
+    let configs = (0..cluster.get_validator_count()).map(|index| cluster.get_config(index));
+    let listeners = configs
+        .flat_map(|config| [Some(config.rpc_listen), Some(config.peer_listen), config.monitoring_listen]);
+    let last_port = listeners.flatten().map(|address| address.port()).max().unwrap_or(0);
+    let mut ports = (last_port..u16::MAX).skip(1).step_by(PORTS_PER_GATEWAY.into());
+    for index in 0..arguments.gateways {
+        let port =
+            ports.next().with_context(|| format!("no port below 65536 is left for gateway {index}"))?;
+        cluster.add_gateway(Some(port))?;
+    }
     mesa_testnet::defer_interrupts()?;
     cluster.start_stopped()?;
     // On a network of several hosts, readiness depends on when the others start.
@@ -69,21 +83,48 @@ fn check_arguments(arguments: &Arguments, cluster: &LocalCluster) -> anyhow::Res
     Ok(())
 }
 
+/// Returns a node's line of text and its JSON object.
+fn describe_node(
+    rpc_address: &str,
+    monitoring_address: Option<SocketAddr>,
+    process_id: Option<u32>,
+    log: PathBuf,
+) -> (String, Value) {
+    let (rpc, process_id) = (format!("http://{rpc_address}"), process_id.unwrap_or_default());
+    let monitoring = monitoring_address.map(|address| format!("http://{address}"));
+    let monitoring_text = monitoring.as_deref().unwrap_or("off");
+    (
+        format!("{rpc}  monitoring {monitoring_text}  pid {process_id}  log {}", log.display()),
+        json!({"rpc": rpc, "monitoring": monitoring, "pid": process_id, "log": log}),
+    )
+}
+
 fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result<()> {
     let chain_id = cluster.get_directory().read_genesis()?.compute_chain_id();
     let mut lines = vec![format!("chain {chain_id}")];
     let mut validators = Vec::new();
     for index in (0..cluster.get_validator_count()).filter(|index| !cluster.is_retired(*index)) {
-        let (rpc, log) = (format!("http://{}", cluster.get_rpc_address(index)), cluster.get_log_path(index));
-        let monitoring =
-            cluster.get_config(index).monitoring_listen.map(|address| format!("http://{address}"));
-        let process_id = cluster.get_process_id(index).unwrap_or_default();
-        let monitoring_text = monitoring.as_deref().unwrap_or("off");
-        lines.push(format!(
-            "rpc {rpc}  monitoring {monitoring_text}  pid {process_id}  log {}",
-            log.display()
-        ));
-        validators.push(json!({"rpc": rpc, "monitoring": monitoring, "pid": process_id, "log": log}));
+        let listener = cluster.get_config(index).monitoring_listen;
+        let (line, object) = describe_node(
+            &cluster.get_rpc_address(index),
+            listener,
+            cluster.get_process_id(index),
+            cluster.get_log_path(index),
+        );
+        lines.push(format!("rpc {line}"));
+        validators.push(object);
+    }
+    let mut gateways = Vec::new();
+    for gateway in cluster.get_gateways() {
+        let listener = gateway.get_config().monitoring_listen;
+        let (line, object) = describe_node(
+            &gateway.get_rpc_address(),
+            listener,
+            gateway.get_process_id(),
+            gateway.get_log_path(),
+        );
+        lines.push(format!("gateway {line}"));
+        gateways.push(object);
     }
     let wallet_paths = DEMO_WALLET_NAMES.map(|name| cluster.get_directory().get_wallet_path(name));
     let wallets: Vec<_> = wallet_paths.into_iter().filter(|path| path.exists()).collect();
@@ -94,7 +135,7 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
         lines.push(format!("wallet {id}  key {}  address {address}", path.display()));
     }
     output.print_result(
-        &json!({"chain_id": chain_id, "validators": validators, "wallets": wallets, "addresses": addresses}),
+        &json!({"chain_id": chain_id, "validators": validators, "gateways": gateways, "wallets": wallets, "addresses": addresses}),
         || lines.join("\n"),
     )?;
     eprintln!("The cluster is ready. Press Ctrl-C to stop it.");
@@ -116,6 +157,15 @@ fn report_exits(cluster: &mut LocalCluster) -> anyhow::Result<()> {
                     std::io::stderr(),
                     "A validator {cause}; see {}",
                     cluster.get_log_path(index).display()
+                );
+            }
+        }
+        for gateway in cluster.get_gateways_mut() {
+            if let Some(status) = gateway.take_exit_status()? {
+                let _ = writeln!(
+                    std::io::stderr(),
+                    "A gateway exited with {status}; see {}",
+                    gateway.get_log_path().display()
                 );
             }
         }

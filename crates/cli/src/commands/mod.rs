@@ -1,7 +1,6 @@
 //! One module per subcommand.
 
 pub mod admin;
-pub mod archive;
 pub mod asset;
 pub mod audit;
 pub mod balance;
@@ -15,6 +14,7 @@ pub mod demo;
 pub mod draft;
 pub mod evidence;
 pub mod export;
+pub mod gateway;
 pub mod genesis;
 pub mod history;
 pub mod hold;

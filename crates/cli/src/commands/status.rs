@@ -72,9 +72,15 @@ fn format_status(status: &Status) -> String {
             ),
         ),
     ];
-    if node.is_archive {
+    if node.is_archive || node.is_gateway {
         rows.retain(|(name, _)| !["Validator", "Current slot", "Tower", "Peers"].contains(name));
-        rows.insert(1, ("Archive", format!("version {}, {}", node.version, get_state_name(node))));
+        rows.insert(
+            1,
+            (
+                if node.is_archive { "Archive" } else { "Gateway" },
+                format!("version {}, {}", node.version, get_state_name(node)),
+            ),
+        );
     }
     rows.extend(
         node.disk.map(|disk| ("Disk", format!("{}{disk}", if disk.is_low() { "LOW: " } else { "" }))),

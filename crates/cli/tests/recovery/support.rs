@@ -61,15 +61,17 @@ impl PaymentCluster {
 
     /// Sends a batch of payments of one cent through validator `index` and waits for their confirmation.
     pub fn confirm_payments(&mut self, index: usize) {
+        self.confirm_payments_at(self.cluster.get_rpc_address(index));
+    }
+
+    pub fn confirm_payments_at(&mut self, address: String) {
         let key_file = self.cluster.get_directory().read_wallet("alice").unwrap();
         let transfer = Instruction::Transfer {
             leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
             reference: Reference::default(),
         };
         self.runtime.block_on(async {
-            let client = Client::connect(&[self.cluster.get_rpc_address(index)], ClientOptions::default())
-                .await
-                .unwrap();
+            let client = Client::connect(&[address], ClientOptions::default()).await.unwrap();
             let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
             let transactions = wallet.sign_instructions(vec![transfer; PAYMENTS_PER_BATCH]).await.unwrap();
             let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();

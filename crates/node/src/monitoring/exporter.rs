@@ -183,6 +183,9 @@ fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
         "The distance of the system clock from the latest block's time",
         offset_seconds,
     );
+    let mesa_rpc::MethodMetrics { durations, errors } = sources.server.get_method_metrics();
+    scrape.0.register("rpc_request_seconds", "The time from the start of a call to its response", durations);
+    scrape.0.register("rpc_errors", "Calls whose response is an error", errors);
     let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
     let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));
     scrape.add_family("rpc_used", "What all connections hold of a resource", "resource", used);

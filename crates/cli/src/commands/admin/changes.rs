@@ -243,6 +243,7 @@ async fn submit_approvals(sender: &Sender, paths: &[PathBuf], allows_repairing: 
     let (genesis, current) = (&state.client.get_genesis().genesis, state.latest.get_set());
     let next = check_change(genesis, &state.latest, &change, state.slot)?;
     let status = state.client.call(&GetStatus {}).await?.value;
+    ensure!(!status.node.is_gateway, "--rpc names a gateway, expected a validator");
     ensure!(!status.node.is_archive, "--rpc names an archive, expected a validator");
     check_running_stake(genesis, current, &next, &status)?;
     if !allows_repairing {

@@ -8,7 +8,9 @@ use super::*;
 /// Returns the error of `mesa recover successor`, if it fails.
 pub fn find_restore_error(archive: &Archive, output_name: &str) -> Option<String> {
     let mut command = Command::new(PROGRAM);
-    let config = mesa_gateway::ArchiveConfig::load(&archive.get_path("config.toml")).unwrap();
+    let config =
+        mesa_gateway::GatewayConfig::load(&archive.get_path("config.toml"), mesa_gateway::Role::Archive)
+            .unwrap();
     command
         .args(["recover", "successor", "data", "--output-dir", output_name, "--genesis"])
         .arg(config.genesis_file);

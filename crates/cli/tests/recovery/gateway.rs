@@ -1,0 +1,105 @@
+//! Gateway processes in front of real validators. `tests/promises.rs` checks their answers under faults.
+
+use mesa_client::api::methods::GetRawBlocks;
+use mesa_client::api::{ErrorCode, ReadOptions, Readiness};
+use mesa_client::{ClientError, Connection};
+use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
+
+use crate::replacement::{schedule_change, wait_for_set};
+use crate::support::*;
+
+fn fetch_metric(network: &PaymentCluster, index: usize, series: &str) -> u64 {
+    let address = network.cluster.get_gateways()[index].get_config().monitoring_listen.unwrap();
+    let request = ureq::get(format!("http://{address}/metrics")).config().proxy(None).build();
+    let text = request.call().unwrap().body_mut().read_to_string().unwrap();
+    text.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0)
+}
+
+/// Waits until gateway `index` has accepted 100 further pushed blocks.
+fn wait_for_pushed_blocks(network: &mut PaymentCluster, index: usize) {
+    let count_blocks = |network: &_| fetch_metric(network, index, "mesa_gateway_pushed_blocks_total");
+    let expected_count = count_blocks(network) + 100;
+    let has_blocks = (0..200).any(|_| {
+        network.wait_for_blocks(0, 1);
+        count_blocks(network) >= expected_count
+    });
+    assert!(has_blocks, "gateway {index} only polls");
+}
+
+fn confirm_payments(network: &mut PaymentCluster, index: usize) {
+    network.confirm_payments_at(network.cluster.get_gateways()[index].get_rpc_address());
+}
+
+fn assert_has_payments(network: &mut PaymentCluster, index: usize) {
+    let height = network.get_last_payment_height();
+    network.cluster.wait_until_ready().unwrap();
+    network
+        .cluster
+        .wait_until_gateway_status(index, |status| status.finalized_height >= height && !status.is_repairing)
+        .unwrap();
+    network.assert_serves_payments(&network.cluster.get_gateways()[index].get_rpc_address());
+}
+
+#[test]
+fn payments_through_chained_gateways_apply_once_whichever_node_is_silent() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let source = network.cluster.add_gateway(None).unwrap().get_rpc_address();
+    network.cluster.add_gateway(None).unwrap().set_config_value("source_addresses", [source]).unwrap();
+    network.cluster.start_stopped().unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        network.cluster.wait_until_ready().unwrap();
+        network.cluster.pause_validator(index).unwrap();
+        confirm_payments(&mut network, index % 2);
+        network.cluster.resume_validator(index).unwrap();
+    }
+    network.cluster.get_gateways_mut()[0].set_paused(true).unwrap();
+    confirm_payments(&mut network, 1);
+    wait_for_pushed_blocks(&mut network, 1);
+    network.cluster.get_gateways_mut()[0].kill_process().unwrap();
+    network.cluster.start_stopped().unwrap();
+    (0..2).for_each(|index| assert_has_payments(&mut network, index));
+    let lookup_count =
+        fetch_metric(&network, 1, r#"mesa_rpc_request_seconds_count{method="getTransaction"}"#);
+    assert_eq!(lookup_count, network.payments.len() as u64);
+}
+
+#[test]
+fn a_gateway_starts_from_a_snapshot_of_a_later_set_follows_a_change_and_prunes() {
+    let parameters =
+        ChainParameters { slot_duration_ms: Some(4), epoch_length_windows: Some(16), ..Default::default() };
+    let tuning = mesa_validator::Tuning {
+        history_retention_blocks: Some(200),
+        prunes_without_archive: true,
+        ..build_tuning()
+    };
+    let network = TestNetwork { parameters, tuning, ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    schedule_change(&network.cluster, "first", "--min-fee 2", &[0]);
+    let start_slot = wait_for_set(&mut network.cluster, 1);
+    let address = network.cluster.get_rpc_address(0);
+    wait_until_pruned(&mut network, &address, start_slot.0);
+
+    let address = network.cluster.add_gateway(None).unwrap().get_rpc_address();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_ready().unwrap();
+    schedule_change(&network.cluster, "second", "--min-fee 1", &[0]);
+    let start_slot = wait_for_set(&mut network.cluster, 2);
+    network.cluster.wait_until_gateway_status(0, |status| status.finalized_slot > start_slot).unwrap();
+    wait_for_pushed_blocks(&mut network, 0);
+    confirm_payments(&mut network, 0);
+    let height = network.get_last_payment_height();
+    wait_until_pruned(&mut network, &address, height);
+    let series = r#"mesa_rpc_errors_total{method="getRawBlocks",error="history_unavailable"}"#;
+    assert_eq!(fetch_metric(&network, 0, series), 1);
+}
+
+fn wait_until_pruned(network: &mut PaymentCluster, address: &str, first_height: u64) {
+    let (method, runtime) =
+        (GetRawBlocks { first_height, limit: Some(1), omit_receipts: false }, &network.runtime);
+    let is_pruned = |status: &mesa_api::Status| {
+        let read = async { Connection::connect(address).await?.read(&method, ReadOptions::CONFIRMED).await };
+        status.node.readiness == Readiness::Ready
+            && matches!(runtime.block_on(read), Err(ClientError::Rpc(error)) if error.get_name() == ErrorCode::HistoryUnavailable)
+    };
+    network.cluster.wait_until_status(0, is_pruned).unwrap();
+}

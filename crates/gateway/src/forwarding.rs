@@ -1,0 +1,110 @@
+//! Checks clients' transactions as a validator does, and passes them to the client library's forwarder.
+//!
+//! Outcomes come only from the gateway's own chain. Of the validators' reports, it uses just the refusals.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use bytes::Bytes;
+use mesa_api::{ErrorCode, RpcError};
+use mesa_client::{Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, start_forwarder};
+use mesa_crypto::SetHistory;
+use mesa_node::admission::{OVERLOADED, validate_transactions};
+use mesa_rpc::{Admission, Refusal, RpcServer};
+use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::{Envelope, ExecutedBlock};
+use parking_lot::Mutex;
+
+use crate::GatewayConfig;
+use crate::pending::{PendingTable, compute_tag};
+
+const SWEEP_INTERVAL_HEIGHTS: u64 = 64;
+
+pub(crate) struct Forwarding {
+    pub forwarder: Forwarder,
+    pub pending: Mutex<PendingTable>,
+    store: Arc<ChainStore>,
+    sets: SetHistory,
+    /// That of the last published block.
+    rules_version: AtomicU8,
+}
+
+impl Forwarding {
+    /// Connects to the validators of `config` on the current runtime. Pass the events to [`Self::report_refusals`].
+    pub fn start(
+        config: &GatewayConfig,
+        store: Arc<ChainStore>,
+        sets: SetHistory,
+    ) -> anyhow::Result<(Arc<Self>, ForwarderEvents)> {
+        let validators = config.iter_sources().filter(|(validator, _)| validator.is_some());
+        let addresses = Vec::from_iter(validators.map(|(_, address)| address.to_owned()));
+        let capacity = config.tuning.mempool_capacity;
+        let options = ForwarderOptions { capacity, ..Default::default() };
+        let (forwarder, events) = start_forwarder(&addresses, sets.get_latest().get_chain_id(), options)?;
+        let (pending, rules_version) = (PendingTable::new(capacity).into(), LATEST_RULES_VERSION.into());
+        Ok((Arc::new(Self { forwarder, pending, store, sets, rules_version }), events))
+    }
+
+    pub fn forward_transactions(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+        let committee = self.sets.get_committee(self.store.get_position(ReadLevel::Confirmed).slot);
+        let (entries, rules_version) =
+            (transactions.iter().map(AsRef::as_ref), self.rules_version.load(Ordering::Relaxed));
+        let (slot, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
+        let (mut pending, mut results) = (self.pending.lock(), Vec::with_capacity(verdicts.len()));
+        for verdict in verdicts {
+            results.push(verdict.and_then(|(transaction, sender)| {
+                let (admission, tag) = (
+                    Admission { id: transaction.id, envelope: transaction.envelope },
+                    compute_tag(&transaction.id),
+                );
+                if pending.insert_transaction(admission, sender, slot)?
+                    && self.forwarder.submit_transaction(tag, transaction.bytes).is_err()
+                {
+                    pending.remove_transaction(tag);
+                    return Err(Refusal::Unavailable(OVERLOADED));
+                }
+                Ok(admission)
+            }));
+        }
+        results
+    }
+
+    /// Call it after the store has `executed`.
+    pub fn handle_confirmed(&self, ExecutedBlock { block, receipts, .. }: &ExecutedBlock) {
+        let (header, mut pending) = (block.get_header(), self.pending.lock());
+        self.rules_version.store(header.rules_version, Ordering::Relaxed);
+        for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
+            if let Some(envelope) = Envelope::peek(entry).filter(|_| !receipt.get_code().is_rejection()) {
+                pending.advance_sequence(envelope.get_sequence(), envelope.nonce.saturating_add(1));
+            }
+        }
+        if header.height.is_multiple_of(SWEEP_INTERVAL_HEIGHTS) {
+            let state = self.store.read_state(ReadLevel::Confirmed);
+            pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
+        }
+    }
+
+    /// Tells waiting clients which transactions the forwarder has given up. It never returns.
+    pub async fn report_refusals(self: Arc<Self>, mut events: ForwarderEvents, server: RpcServer) {
+        loop {
+            for event in events.receive_events().await {
+                let (tag, error) = match event {
+                    ForwarderEvent::Refused { tag, error } if depends_on_mempool(&error) => (tag, error),
+                    // The gateway's own admission contradicts any other refusal, so that validator lags or lies.
+                    ForwarderEvent::Refused { tag, .. } | ForwarderEvent::TimedOut { tag } => {
+                        (tag, OVERLOADED.into())
+                    }
+                    _ => continue,
+                };
+                let admission = self.pending.lock().remove_transaction(tag);
+                server.notify_refused(admission.as_slice(), &error);
+            }
+        }
+    }
+}
+
+/// Whether a validator's other pending transactions can be the cause of `error`.
+fn depends_on_mempool(error: &RpcError) -> bool {
+    matches!(error.get_name(), ErrorCode::Overloaded | ErrorCode::NonceConflict | ErrorCode::FeeUnaffordable)
+}

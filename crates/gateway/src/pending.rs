@@ -1,0 +1,193 @@
+//! The transactions that a gateway has forwarded, and that its chain has not ended.
+
+use std::collections::{BTreeMap, HashMap};
+
+use mesa_node::admission::{OVERLOADED, SenderState};
+use mesa_rpc::{Admission, PendingStatus, Refusal};
+use mesa_types::{SequenceId, Slot, TransactionId};
+
+/// Returns the forwarder's tag for `id`. Of two transactions with one tag, the second is refused as overloaded.
+pub(crate) fn compute_tag(id: &TransactionId) -> u64 {
+    u64::from_le_bytes(*id.0.first_chunk().expect("an id has 32 bytes"))
+}
+
+#[derive(Default)]
+struct PendingSequence {
+    /// By nonce.
+    tags: BTreeMap<u64, u64>,
+    /// The lowest nonce that is neither consumed nor in `tags`.
+    missing_nonce: u64,
+}
+
+impl PendingSequence {
+    fn advance_missing_nonce(&mut self, next_nonce: u64) {
+        self.missing_nonce = self.missing_nonce.max(next_nonce);
+        while self.tags.contains_key(&self.missing_nonce) {
+            self.missing_nonce += 1;
+        }
+    }
+}
+
+pub(crate) struct PendingTable {
+    /// By tag.
+    transactions: HashMap<u64, Admission>,
+    sequences: HashMap<SequenceId, PendingSequence>,
+    capacity: usize,
+}
+
+impl PendingTable {
+    pub fn new(capacity: usize) -> Self {
+        Self { transactions: HashMap::new(), sequences: HashMap::new(), capacity }
+    }
+
+    pub fn count_transactions(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// Adds `admission`, with the state of its sender after `slot`. Returns false if it is pending already.
+    pub fn insert_transaction(
+        &mut self,
+        admission: Admission,
+        SenderState { nonce: next_nonce, fee_funds }: SenderState,
+        slot: Slot,
+    ) -> Result<bool, Refusal> {
+        let (sequence, nonce, tag) =
+            (admission.envelope.get_sequence(), admission.envelope.nonce, compute_tag(&admission.id));
+        match self.find_tag(sequence, nonce).map(|tag| self.transactions[&tag]) {
+            Some(pending) if pending.id == admission.id => return Ok(false),
+            Some(pending) if pending.envelope.expiry_slot > slot => {
+                return Err(Refusal::NonceConflict { nonce, pending_id: pending.id });
+            }
+            Some(expired) => drop(self.remove_transaction(compute_tag(&expired.id))),
+            None => {}
+        }
+        let max_nonce = next_nonce.saturating_add(self.capacity as u64);
+        if nonce > max_nonce {
+            return Err(Refusal::NonceTooFarAhead { nonce, max_nonce });
+        }
+        if admission.envelope.fee > fee_funds {
+            return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available: fee_funds });
+        }
+        // A sender may hold as much as remains free, and transactions behind a nonce gap leave half of the capacity free.
+        let pending = self.sequences.get(&sequence);
+        let reserved_count = match pending.map_or(0, |pending| pending.tags.len()) {
+            _ if nonce == next_nonce => 0,
+            count if pending.is_some_and(|pending| nonce <= pending.missing_nonce) => count,
+            count => count + self.capacity / 2,
+        };
+        if self.transactions.len() + reserved_count >= self.capacity || self.transactions.contains_key(&tag) {
+            return Err(Refusal::Unavailable(OVERLOADED));
+        }
+        self.transactions.insert(tag, admission);
+        let pending = self.sequences.entry(sequence).or_default();
+        pending.tags.insert(nonce, tag);
+        pending.advance_missing_nonce(next_nonce);
+        Ok(true)
+    }
+
+    fn find_tag(&self, sequence: SequenceId, nonce: u64) -> Option<u64> {
+        self.sequences.get(&sequence)?.tags.get(&nonce).copied()
+    }
+
+    pub fn find_status(&self, id: &TransactionId) -> Option<PendingStatus> {
+        let envelope = self.transactions.get(&compute_tag(id)).filter(|pending| pending.id == *id)?.envelope;
+        let missing_nonce = self.sequences[&envelope.get_sequence()].missing_nonce;
+        Some(PendingStatus { missing_nonce: (missing_nonce < envelope.nonce).then_some(missing_nonce) })
+    }
+
+    /// Removes a transaction whose nonce is not consumed.
+    pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
+        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?;
+        let pending =
+            self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
+        pending.tags.remove(&envelope.nonce);
+        pending.missing_nonce = pending.missing_nonce.min(envelope.nonce);
+        if pending.tags.is_empty() {
+            self.sequences.remove(&envelope.get_sequence());
+        }
+        Some(admission)
+    }
+
+    /// Removes the transactions of `sequence` below `next_nonce`.
+    pub fn advance_sequence(&mut self, sequence: SequenceId, next_nonce: u64) {
+        let Some(pending) = self.sequences.get_mut(&sequence) else { return };
+        while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
+            self.transactions.remove(&first.remove());
+        }
+        pending.advance_missing_nonce(next_nonce);
+        if pending.tags.is_empty() {
+            self.sequences.remove(&sequence);
+        }
+    }
+
+    /// Removes the transactions that have expired by `slot`, and those that were admitted just after their block.
+    pub fn remove_ended(&mut self, slot: Slot, get_nonce: impl Fn(SequenceId) -> u64) {
+        for sequence in Vec::from_iter(self.sequences.keys().copied()) {
+            self.advance_sequence(sequence, get_nonce(sequence));
+        }
+        let expired = self.transactions.iter().filter(|(_, pending)| pending.envelope.expiry_slot <= slot);
+        for tag in Vec::from_iter(expired.map(|(tag, _)| *tag)) {
+            self.remove_transaction(tag);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::{AccountId, Envelope, WalletId};
+
+    use super::*;
+
+    const SENDER: SenderState = SenderState { nonce: 0, fee_funds: 1 };
+
+    fn build_admission(wallet: u32, nonce: u64) -> Admission {
+        let envelope = Envelope {
+            wallet: WalletId(wallet),
+            nonce,
+            expiry_slot: Slot(9),
+            fee: 1,
+            fee_account: AccountId(0),
+        };
+        Admission { id: TransactionId(rand::random()), envelope }
+    }
+
+    #[test]
+    fn a_nonce_has_one_transaction_until_that_ends() {
+        let mut table = PendingTable::new(100);
+        let [first, rival, second, third] = [0, 0, 1, 2].map(|nonce| build_admission(1, nonce));
+        let results = [first, third, first, rival]
+            .map(|admission| table.insert_transaction(admission, SENDER, Slot(1)));
+        assert_eq!(
+            results,
+            [Ok(true), Ok(true), Ok(false), Err(Refusal::NonceConflict { nonce: 0, pending_id: first.id })]
+        );
+        assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: Some(1) }));
+        table.insert_transaction(second, SENDER, Slot(1)).unwrap();
+        assert_eq!(table.insert_transaction(rival, SENDER, Slot(9)), Ok(true));
+        assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: None }));
+        table.remove_ended(Slot(8), |_| 2);
+        assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
+        table.remove_ended(Slot(9), |_| 2);
+        assert!(table.transactions.is_empty() && table.sequences.is_empty());
+    }
+
+    #[test]
+    fn a_sender_without_the_fee_takes_no_capacity() {
+        let (mut table, sender) = (PendingTable::new(100), SenderState { fee_funds: 0, ..SENDER });
+        let result = table.insert_transaction(build_admission(1, 0), sender, Slot(1));
+        assert_eq!(result, Err(Refusal::FeeUnaffordable { fee: 1, available: 0 }));
+        assert_eq!(table.count_transactions(), 0);
+    }
+
+    #[test]
+    fn neither_one_sender_nor_nonce_gaps_take_over_half_of_the_capacity() {
+        let floods: [fn(u32) -> Admission; 2] =
+            [|index| build_admission(1, index.into()), |index| build_admission(index, 5)];
+        for build_flood in floods {
+            let mut table = PendingTable::new(100);
+            (0..100).for_each(|index| drop(table.insert_transaction(build_flood(index), SENDER, Slot(1))));
+            assert_eq!(table.count_transactions(), 50);
+            assert_eq!(table.insert_transaction(build_admission(200, 0), SENDER, Slot(1)), Ok(true));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Runs the sync engine over feed connections, so that a gateway installs snapshots and backfills like a validator.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mesa_consensus::Protocol;
+use mesa_crypto::SetHistory;
+use mesa_node::RestartRequired;
+use mesa_node::feed::protocol::{FeedMessage, FeedRequest};
+use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_sync::protocol::Reply;
+use mesa_sync::{HostStatus, Input, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode};
+use mesa_types::{Genesis, Slot, ValidatorId};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::GatewayConfig;
+use crate::follower::record_conflict;
+use crate::freshness::Freshness;
+use crate::link::start_links;
+use crate::sets::StoredSets;
+use crate::trusted_tip::TipFinder;
+
+/// No validator has this id, or those just below it, which stand for `source_addresses`.
+const OWN_ID: ValidatorId = ValidatorId(u16::MAX);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct StateSync {
+    pub config: GatewayConfig,
+    pub directory: DataDirectory,
+    pub store: Arc<ChainStore>,
+    pub sets: Arc<StoredSets>,
+    pub freshness: Arc<Freshness>,
+}
+
+impl StateSync {
+    /// Fails with [`RestartRequired`] once a snapshot is installed.
+    pub fn run_engine(self: Arc<Self>, genesis: &Genesis, runtime: &Handle) -> anyhow::Result<()> {
+        let (peers, addresses) = (self.list_peers(), self.config.iter_sources().map(|(_, address)| address));
+        let (links, mut events) = start_links(addresses, IDLE_TIMEOUT, runtime);
+        let (sets, lag) = (self.sets.history.copy_prefix(0), Arc::new(Notify::new()));
+        sets.replace_sets(&self.sets.history);
+        let mut lag_task = runtime.spawn(self.clone().report_lag(sets.clone(), lag.clone()));
+        let config = SyncConfig {
+            own_id: OWN_ID,
+            protocol: Protocol::new(genesis).with_proofs(sets.list_proofs(1)).into(),
+            replay_filter: ReplayFilter::new(&sets, None).into(),
+            sets,
+            trusted_set: self.config.trusted_set,
+            trusted_results: self.config.trusted_results.clone(),
+            seed: rand::random(),
+        };
+        let host = StoreHost::new(&self.store, &self.directory, &*self);
+        let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());
+        let mut last_request_ids = vec![0; links.len()];
+        loop {
+            let input = runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    result = &mut lag_task => Err(result?),
+                    Some((index, message)) = events.recv() => Ok(Input::Reply(peers[index], match message {
+                        Some(FeedMessage::Sync(reply)) => reply,
+                        // The engine then need not wait for a node that is down.
+                        _ => Reply { id: last_request_ids[index], chunk: None },
+                    })),
+                    () = lag.notified() => Ok(Input::Lag),
+                    () = tokio::time::sleep_until((start_time + engine.get_next_deadline()).into()) => Ok(Input::Tick),
+                }
+            })?;
+            engine.handle_input(start_time.elapsed(), input);
+            while let Some(output) = engine.poll_output() {
+                match output {
+                    Output::Request(peer, request) => {
+                        if let Some(index) = peers.iter().position(|listed| *listed == peer) {
+                            last_request_ids[index] = request.id;
+                            links[index].send_request(FeedRequest::Sync(request));
+                        }
+                    }
+                    Output::Halt(conflict) => {
+                        record_conflict(self.directory.get_path(), &self.freshness, &conflict)?
+                    }
+                    Output::ReadClock => engine.handle_input(start_time.elapsed(), Input::Tick),
+                    Output::Finished(height) => {
+                        return Err(RestartRequired::Snapshot { height: height? }.into());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Notifies `lag` while the gateway is behind, once `engine_sets` end with the validators' current set. The keys of
+    /// an earlier set could finalize any snapshot. Returns a fatal error.
+    async fn report_lag(self: Arc<Self>, engine_sets: SetHistory, lag: Arc<Notify>) -> anyhow::Error {
+        let (stored_sets, get_number) =
+            (&self.sets.history, |sets: &SetHistory| sets.get_latest().get_set().number);
+        let mut tip_finder = TipFinder::new(&self.config, stored_sets.clone());
+        loop {
+            if let Err(error) = self.sets.discard_unscheduled_proofs(&self.store) {
+                return error;
+            }
+            let tip = self.store.get_position(ReadLevel::Confirmed);
+            let has_lag = !self.freshness.is_current() && tip_finder.fetch_committee(&tip).await.is_ok();
+            let reported_sets = tip_finder.get_sets();
+            let is_reported_later = get_number(reported_sets) > get_number(stored_sets);
+            engine_sets.replace_sets(if is_reported_later { reported_sets } else { stored_sets });
+            if has_lag {
+                lag.notify_one();
+            }
+            tokio::time::sleep(LAG_CHECK_INTERVAL).await;
+        }
+    }
+}
+
+impl SyncNode for StateSync {
+    fn get_status(&self) -> HostStatus {
+        let is_halted = self.freshness.get_halt_reason().is_some();
+        // That slot selects the latest set. A gateway has no block that only it could replay.
+        HostStatus { is_halted, certified_slot: Slot(u64::MAX), is_log_replayed: true }
+    }
+
+    fn list_peers(&self) -> Vec<ValidatorId> {
+        let sources = (1..).zip(self.config.iter_sources());
+        sources.map(|(number, (validator, _))| validator.unwrap_or(ValidatorId(OWN_ID.0 - number))).collect()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        !self.freshness.is_current()
+    }
+
+    fn verify_snapshot(&self, path: &Path) -> Result<(), String> {
+        mesa_node::store::verify_snapshot_file(path)
+    }
+}
