@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mesa_types::{Hash, ReceiptList};
 
-use crate::{BlockTimeRule, StorageError};
+use crate::{BlockTimeRule, HistoryStoreConfig, StorageError};
 
 pub(crate) type ReceiptsHasher = fn(&ReceiptList) -> Hash;
 
@@ -32,6 +32,8 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_heights`].
     pub prunes_only_archived: bool,
+    /// Where old history is kept.
+    pub history_store: Option<HistoryStoreConfig>,
     /// Gives the time that [`crate::ChainStore::get_pruned_time`] returns.
     pub block_time_rule: BlockTimeRule,
     /// Computes a result's `receipts_hash`. With it, receipts that have another hash count as damage.
@@ -50,6 +52,12 @@ pub struct StoreConfig {
     pub scrub_interval: Duration,
 }
 
+impl StoreConfig {
+    pub(crate) fn prunes_only_sealed(&self) -> bool {
+        self.history_store.as_ref().is_some_and(|store| store.limits_pruning)
+    }
+}
+
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
@@ -62,6 +70,7 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,
+            history_store: None,
             block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },
             compute_receipts_hash: None,
             empty_confirmation_interval: 128,

@@ -41,6 +41,7 @@ pub use files::{create_directory, replace_file};
 pub use history::height_set::HeightSet;
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::receipt_groups::ReceiptGroup;
+pub use history::sealed::objects::{HistoryStoreConfig, HistoryStoreStatus, ObjectStore};
 pub use history_reader::HistoryReader;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use mesa_types::block_time::BlockTimeRule;

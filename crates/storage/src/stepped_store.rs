@@ -4,6 +4,8 @@ use mesa_types::BlockId;
 
 use crate::error::Result;
 use crate::history::scrub::Scrub;
+use crate::history::sealed::merge::IndexMerger;
+use crate::history::sealed::verification::StoreVerifier;
 use crate::store::BackgroundQueues;
 use crate::{ChainStore, DataDirectory, LogReader, Snapshot, SnapshotSidecar, StoreConfig, StoreHooks};
 
@@ -46,6 +48,25 @@ impl SteppedStore {
     /// Prunes, merges and rebuilds runs and compacts the log, if the store has requested that.
     pub fn run_maintenance(&self) -> Result<()> {
         self.store.shared.run_maintenance_thread(self.queues.maintenance_requests.try_recv())
+    }
+
+    /// Polls the history store, seals the due volumes and reads the expired blocks back.
+    pub fn run_sealing(&self) -> Result<()> {
+        let shared = &*self.store.shared;
+        let mut verifier =
+            StoreVerifier::new(shared.history_store.as_ref().expect("it is configured"), shared);
+        while verifier.run_step()? {}
+        Ok(())
+    }
+
+    /// Rebuilds and merges the indexes of the history store, and removes the replaced ones at once.
+    pub fn run_merges(&self) -> Result<()> {
+        let shared = &*self.store.shared;
+        let mut merger =
+            IndexMerger::new(shared.history_store.as_ref().expect("it is configured"), &shared.stop);
+        while merger.run_step()? {}
+        merger.remove_replaced_indexes()?;
+        merger.remove_replaced_indexes()
     }
 
     /// Runs the scrub until `pass_count` passes have ended. The second one verifies the snapshots' content.

@@ -15,6 +15,9 @@ use crate::error::{IoContext, Result, StorageError};
 use crate::history::History;
 use crate::history::block_file::BlockParts;
 use crate::history::scrub::Scrub;
+use crate::history::sealed::HistoryStore;
+use crate::history::sealed::merge::IndexMerger;
+use crate::history::sealed::verification::StoreVerifier;
 use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
@@ -73,7 +76,26 @@ impl ChainStore {
         if store.shared.history.config.scrub_bytes_per_second > 0 {
             store.spawn_thread("storage-scrub", |shared| Scrub::new(shared).run_passes())?;
         }
+        store.start_history_store_threads()?;
         Ok(Arc::new(store))
+    }
+
+    fn start_history_store_threads(&self) -> Result<()> {
+        let Some(store) = &self.shared.history_store else { return Ok(()) };
+        StoreVerifier::new(store, &self.shared).free_full_disk()?;
+        self.spawn_thread("storage-seal", |shared| {
+            let store = shared.history_store.as_ref().expect("it is configured");
+            let mut verifier = StoreVerifier::new(store, shared);
+            store.run_steps(&shared.stop, || verifier.run_step())
+        })?;
+        if !store.get_config().is_writer {
+            return Ok(());
+        }
+        self.spawn_thread("storage-merge", |shared| {
+            let store = shared.history_store.as_ref().expect("it is configured");
+            let mut merger = IndexMerger::new(store, &shared.stop);
+            store.run_steps(&shared.stop, || merger.run_step())
+        })
     }
 
     /// Opens the store with only the two threads that consume finalized blocks.
@@ -108,6 +130,11 @@ impl ChainStore {
         let shared = Shared {
             directory: directory.clone(),
             history: stored_history,
+            history_store: (config.history_store.clone())
+                .map(|store_config| {
+                    HistoryStore::new(store_config, header.chain_id, config.compute_receipts_hash)
+                })
+                .transpose()?,
             median_bounds: Default::default(),
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,
             log,
@@ -290,9 +317,9 @@ impl ChainStore {
         Some(self.shared.chain.lock().get_entry(height)?.executed.clone())
     }
 
-    /// Returns the ranges of finalized heights that the history lacks, pruned and unlinked ones included, ascending.
+    /// Returns the ranges of finalized heights that are not served, pruned and unlinked ones included, ascending.
     pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
-        self.shared.history.list_unavailable_heights(self.shared.get_history_height())
+        self.shared.list_history_gaps()
     }
 
     /// Whether the unavailable `heights` are the pruned history.

@@ -86,7 +86,7 @@ impl TimeDescents {
         let mut skipped = self.record.lock().scanned_heights.clone();
         let stored_height = shared.get_history_height();
         let [damaged, _] = shared.history.list_defects(stored_height);
-        for gap in shared.history.list_unavailable_heights(stored_height).into_iter().chain(damaged) {
+        for gap in shared.list_history_gaps().into_iter().chain(damaged) {
             skipped.insert_interval((gap.start, gap.end + self.get_input_count()), 0);
         }
         let end_height = shared.median_bounds.get_max_end_height().min(last_height + 1);
@@ -127,6 +127,9 @@ impl TimeDescents {
         let mut unsaved_count = 0;
         loop {
             for heights in self.list_unscanned(shared, shared.get_history_height()) {
+                if heights.start >= shared.median_bounds.get_max_end_height() {
+                    break;
+                }
                 // The scrub repairs damage, and a later pass then succeeds.
                 if self.scan_heights(shared, heights.clone()).is_ok() {
                     unsaved_count += heights.end - heights.start;

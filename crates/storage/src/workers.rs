@@ -48,6 +48,7 @@ pub(crate) struct Shared {
     pub base: BaseState,
     pub chain: Mutex<Arc<Chain>>,
     pub history: History,
+    pub history_store: Option<crate::history::sealed::HistoryStore>,
     pub median_bounds: crate::history::block_time::MedianBounds,
     pub time_descents: TimeDescents,
     pub pins: HeightPins,

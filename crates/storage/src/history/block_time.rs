@@ -40,7 +40,11 @@ impl Shared {
         let chain = self.load_chain();
         let summary = match chain.get_entry(height) {
             Some(entry) => entry.get_summary(),
-            None => self.read_linked_row(height, |volume, row| volume.files.read_metadata(row))?.summary,
+            None => self.read_finalized(
+                height,
+                |volume, row| Ok(volume.files.read_metadata(row)?.summary),
+                |reader| Ok(reader.read_head(height)?.summary),
+            )?,
         };
         let is_median = summary.header.get_time_ms().is_none();
         match is_median {

@@ -54,6 +54,7 @@ fn mix_bits(value: u64) -> u64 {
 }
 
 impl Query<'_> {
+    #[inline]
     pub fn compute_key(&self) -> u32 {
         let (prefix, hash) = match *self {
             Self::Account(account) => return account.0,
@@ -69,6 +70,22 @@ impl Query<'_> {
         prefix | (hash >> 34) as u32
     }
 
+    /// Returns the 56-bit key of the history store, which extends [`Self::compute_key`].
+    pub fn compute_wide_key(&self) -> u64 {
+        let hash = match *self {
+            Self::Account(_) | Self::Trader(_) => 0,
+            Self::AccountEvent(account) => account.0.into(),
+            Self::HoldEnding(AccountId(id), number) | Self::Nonce(WalletId(id), number) => {
+                mix_bits(mix_bits(id.into()) ^ number)
+            }
+            Self::Id(id) => bytemuck::pod_read_unaligned(&id.0[..8]),
+            Self::Reference(reference) => {
+                bytemuck::pod_read_unaligned(&mesa_types::Hash::digest(&[reference]).0[..8])
+            }
+        };
+        u64::from(self.compute_key()) << 24 | hash & 0xff_ffff
+    }
+
     /// Whether only builds with [`EXTENDED_INDEX_RULES_VERSION`] write this query's keys.
     pub fn is_extended(&self) -> bool {
         matches!(self, Self::Trader(_) | Self::HoldEnding(..))
@@ -81,7 +98,9 @@ impl Query<'_> {
             return Ok(Some(record));
         }
         let (expected_key, mut has_key) = (self.compute_key(), false);
-        visit_keys(Some(&record.entry), record.get_receipt(), u8::MAX, |key| has_key |= key == expected_key);
+        visit_queries(Some(&record.entry), record.get_receipt(), u8::MAX, |query| {
+            has_key |= query.compute_key() == expected_key
+        });
         match has_key {
             true => Ok(None),
             false => Err(StorageError::Inconsistent {
@@ -145,51 +164,54 @@ fn peek_transfer_reference(entry: &[u8]) -> Option<&[u8]> {
     entry.get(reference_offset + 1..skip_list(reference_offset, 1)?)
 }
 
-/// Returns the key of the payment reference of `entry`, if it has one.
-fn compute_reference_key(entry: &[u8]) -> Option<u32> {
-    let compute_key =
-        |reference: &[u8]| (!reference.is_empty()).then(|| Query::Reference(reference).compute_key());
+/// Calls `visit` with the query of the payment reference of `entry`, if it has one.
+fn visit_reference(entry: &[u8], mut visit: impl FnMut(Query<'_>)) -> Option<()> {
+    let mut visit_bytes =
+        |reference: &[u8]| (!reference.is_empty()).then(|| visit(Query::Reference(reference)));
     match peek_transfer_reference(entry) {
-        Some(reference) => compute_key(reference),
-        None => compute_key(Transaction::decode(entry).ok()?.body.instruction.get_reference()),
+        Some(reference) => visit_bytes(reference),
+        None => visit_bytes(Transaction::decode(entry).ok()?.body.instruction.get_reference()),
     }
 }
 
-/// Calls `visit` with each key of `receipt`, perhaps repeatedly. It does not decode balance changes.
-fn visit_keys(entry: Option<&[u8]>, receipt: ReceiptView<'_>, rules_version: u8, mut visit: impl FnMut(u32)) {
+/// Calls `visit` with each query that matches `receipt`, perhaps repeatedly. It does not decode balance changes.
+pub(super) fn visit_queries(
+    entry: Option<&[u8]>,
+    receipt: ReceiptView<'_>,
+    rules_version: u8,
+    mut visit: impl FnMut(Query<'_>),
+) {
     let is_extended = rules_version >= EXTENDED_INDEX_RULES_VERSION;
     let (mut events, mut has_fill) = (&receipt.as_bytes()[RECEIPT_HEADER_BYTES..], false);
     while let Some(&tag) = events.first() {
         if tag <= LAST_BALANCE_CHANGE_TAG {
-            visit(Query::Account(AccountId(bytemuck::pod_read_unaligned(&events[1..5]))).compute_key());
+            visit(Query::Account(AccountId(bytemuck::pod_read_unaligned(&events[1..5]))));
             events = &events[BALANCE_CHANGE_BYTES..];
             continue;
         }
         let event = Event::deserialize(&mut events).expect("the events were validated");
         if rules_version >= HEADER_TIME_RULES_VERSION {
             let accounts = list_other_accounts(&event).into_iter().flatten();
-            accounts.for_each(|account| visit(Query::AccountEvent(account).compute_key()));
+            accounts.for_each(|account| visit(Query::AccountEvent(account)));
         }
         match event {
             Event::Fill { maker, .. } if is_extended => {
                 has_fill = true;
-                visit(Query::Trader(maker.wallet).compute_key());
+                visit(Query::Trader(maker.wallet));
             }
-            Event::HoldClosed { from, hold_id, .. } if is_extended => {
-                visit(Query::HoldEnding(from, hold_id).compute_key())
-            }
+            Event::HoldClosed { from, hold_id, .. } if is_extended => visit(Query::HoldEnding(from, hold_id)),
             _ => {}
         }
     }
     if let Some(entry) = entry
         && let Some(envelope) = Envelope::peek(entry)
     {
-        visit(Query::Id(&receipt.get_id()).compute_key());
-        visit(Query::Nonce(envelope.wallet, envelope.nonce).compute_key());
+        visit(Query::Id(&receipt.get_id()));
+        visit(Query::Nonce(envelope.wallet, envelope.nonce));
         if has_fill {
-            visit(Query::Trader(envelope.wallet).compute_key());
+            visit(Query::Trader(envelope.wallet));
         }
-        compute_reference_key(entry).map(visit);
+        visit_reference(entry, visit);
     }
 }
 
@@ -214,13 +236,13 @@ pub(crate) fn compute_index_entries(block: &Block, receipts: &ReceiptList) -> Ve
             continue;
         }
         // The search covers every key of an ordinary receipt. A sort removes the duplicates of a longer one.
-        let push_key = |key| {
-            let index_entry = pack_entry(key, ordinal);
+        let push_key = |query: Query<'_>| {
+            let index_entry = pack_entry(query.compute_key(), ordinal);
             if !index_entries[start..].iter().take(SEARCHED_KEY_COUNT).any(|other| *other == index_entry) {
                 index_entries.push(index_entry);
             }
         };
-        visit_keys(entry, receipt, block.get_header().rules_version, push_key);
+        visit_queries(entry, receipt, block.get_header().rules_version, push_key);
         if index_entries.len() - start > SEARCHED_KEY_COUNT {
             let mut receipt_entries = index_entries.split_off(start);
             receipt_entries.sort_unstable();

@@ -50,6 +50,17 @@ impl ChainStore {
                 Source::Recent(entry) => lookup.search_index(source, |key| {
                     Ok(entry.get_index().find_ordinals(&IndexScan::for_key(key)))
                 }),
+                Source::Sealed(view) => {
+                    let pending = Vec::from_iter(lookup.pending.iter().map(|(_, index)| queries[*index]));
+                    for ((_, index), outcome) in
+                        lookup.pending.iter().zip(view.find_unique(&pending, heights))
+                    {
+                        if !matches!(outcome, Ok(None)) {
+                            lookup.outcomes[*index] = outcome;
+                        }
+                    }
+                    lookup.remove_found_queries();
+                }
                 Source::Stored(volume) => {
                     let (runs, in_memory) =
                         volume.search_memory(lookup.pending.iter().map(|pending| pending.0));
@@ -102,6 +113,10 @@ impl Lookup<'_> {
                 result => *outcome = result,
             }
         }
+        self.remove_found_queries();
+    }
+
+    fn remove_found_queries(&mut self) {
         self.pending.retain(|(_, query_index)| !matches!(self.outcomes[*query_index], Ok(Some(_))));
     }
 }

@@ -25,6 +25,7 @@ mod row;
 pub(crate) mod run;
 pub(crate) mod salvage;
 pub(crate) mod scrub;
+pub(crate) mod sealed;
 mod sort;
 #[cfg(test)]
 mod tests;

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use mesa_types::{AccountId, Confirmation, ReceiptList, WalletId};
 
 use super::keys::{IndexScan, Query};
+use super::sealed::BlockReader;
+use super::sealed::reader::SealedView;
 use super::volume::Volume;
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{Result, StorageError};
@@ -45,12 +47,63 @@ impl PageScan {
             || self.collision_count >= PAGE_COLLISION_TARGET
             || self.receipt_byte_count >= PAGE_RECEIPT_BYTE_TARGET
     }
+
+    /// Each search of the index in memory starts at its newest entry, so collisions must not cause many.
+    fn get_search_limit(&self) -> usize {
+        (self.limit - self.matches.len()).saturating_add(self.collision_count)
+    }
+
+    /// Compares the records at `positions` with `query`, until the page is finished.
+    fn add_records<T>(
+        &mut self,
+        query: Query<'_>,
+        positions: &[T],
+        read_records: impl Fn(&[T]) -> Vec<Result<TransactionRecord>>,
+    ) -> Result<()> {
+        let (first_batch, remainder) = positions.split_at(positions.len().min(FIRST_BATCH_SIZE));
+        for record in [first_batch].into_iter().chain(remainder.chunks(MAX_BATCH_SIZE)).flat_map(read_records)
+        {
+            let record = record?;
+            self.receipt_byte_count += record.receipt.len();
+            self.last_location = Some(record.get_location());
+            match query.check_candidate(record)? {
+                Some(record) => self.matches.push(record),
+                None => self.collision_count += 1,
+            }
+            if self.is_finished() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the records of the history store in `bounds`, until the page is finished.
+    fn add_sealed_records(
+        &mut self,
+        view: &SealedView<'_>,
+        query: Query<'_>,
+        mut bounds: Range<ReceiptLocation>,
+        is_descending: bool,
+    ) -> Result<()> {
+        loop {
+            let limit = self.get_search_limit();
+            let locations = view.find_locations(&query, &bounds, is_descending, limit)?;
+            self.add_records(query, &locations, |batch| view.read_records(batch))?;
+            match locations.last().filter(|_| locations.len() == limit && !self.is_finished()) {
+                Some(&last) if is_descending => bounds.end = last,
+                Some(&last) => bounds.start = ReceiptLocation { index: last.index + 1, ..last },
+                None => return Ok(()),
+            }
+        }
+    }
 }
 
 /// Where the receipts of a range of heights are.
 pub(super) enum Source<'a> {
     Recent(&'a ChainEntry),
     Stored(Arc<Volume>),
+    /// It has no ordinals.
+    Sealed(SealedView<'a>),
     Missing,
 }
 
@@ -63,7 +116,7 @@ impl Source<'_> {
                 std::cmp::Ordering::Greater => u32::MAX,
             }),
             Self::Stored(volume) => volume.count_receipts_before(location),
-            Self::Missing => Ok(0),
+            Self::Sealed(_) | Self::Missing => Ok(0),
         }
     }
 
@@ -92,7 +145,7 @@ impl Source<'_> {
                 ordinals.iter().map(read_record).collect()
             }
             Self::Stored(volume) => volume.read_records(ordinals),
-            Self::Missing => Vec::new(),
+            Self::Sealed(_) | Self::Missing => Vec::new(),
         }
     }
 
@@ -105,28 +158,14 @@ impl Source<'_> {
         page: &mut PageScan,
     ) -> Result<()> {
         loop {
-            // Each search of the index in memory starts at its newest entry, so collisions must not cause many.
-            scan.limit = (page.limit - page.matches.len()).saturating_add(page.collision_count);
+            scan.limit = page.get_search_limit();
             let ordinals = match self {
                 Self::Recent(entry) => entry.get_index().find_ordinals(&scan),
                 Self::Stored(volume) => volume.find_ordinals(&scan, first_height)?,
-                Self::Missing => Vec::new(),
+                Self::Sealed(_) | Self::Missing => Vec::new(),
             };
-            let (first_batch, remainder) = ordinals.split_at(ordinals.len().min(FIRST_BATCH_SIZE));
-            let batches = [first_batch].into_iter().chain(remainder.chunks(MAX_BATCH_SIZE));
-            for record in batches.flat_map(|batch| self.read_records(batch)) {
-                let record = record?;
-                page.receipt_byte_count += record.receipt.len();
-                page.last_location = Some(record.get_location());
-                match query.check_candidate(record)? {
-                    Some(record) => page.matches.push(record),
-                    None => page.collision_count += 1,
-                }
-                if page.is_finished() {
-                    return Ok(());
-                }
-            }
-            match ordinals.last().filter(|_| ordinals.len() == scan.limit) {
+            page.add_records(query, &ordinals, |batch| self.read_records(batch))?;
+            match ordinals.last().filter(|_| ordinals.len() == scan.limit && !page.is_finished()) {
                 Some(&last) if scan.is_descending => scan.end = last,
                 Some(&last) => scan.start = last + 1,
                 None => return Ok(()),
@@ -167,7 +206,12 @@ impl ChainStore {
                 ..copy_block_without_receipts(entry)
             })
         };
-        self.read_height(height, read_recent, |volume, row| volume.read_verified_block(row))
+        self.read_height(
+            height,
+            read_recent,
+            |volume, row| volume.read_verified_block(row),
+            |reader| reader.read_block(height),
+        )
     }
 
     /// Like [`Self::read_block`], but `receipts` is empty. It succeeds even if they are wrong or damaged.
@@ -176,6 +220,7 @@ impl ChainStore {
             height,
             |entry| Ok(copy_block_without_receipts(entry)),
             |volume, row| volume.files.read_block_without_receipts(row, volume.files.read_metadata(row)?),
+            |reader| Ok(StoredBlock { receipts: ReceiptList::default(), ..reader.read_block(height)? }),
         )
     }
 
@@ -186,6 +231,10 @@ impl ChainStore {
             |entry| Ok((entry.get_summary(), entry.executed.receipts.clone())),
             |volume, row| {
                 volume.files.read_receipts(row).map(|(metadata, receipts)| (metadata.summary, receipts))
+            },
+            |reader| {
+                let StoredBlock { block, result, receipts, .. } = reader.read_block(height)?;
+                Ok((BlockSummary { header: *block.get_header(), result }, receipts))
             },
         )
     }
@@ -215,6 +264,7 @@ impl ChainStore {
                 }
                 false => Ok(None),
             },
+            |reader| reader.read_record(location),
         );
         Ok(record?.flatten())
     }
@@ -272,10 +322,11 @@ impl ChainStore {
         height: u64,
         read_recent: impl FnOnce(&ChainEntry) -> Result<T>,
         read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
+        read_sealed: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
     ) -> Result<Option<T>> {
         let chain = self.shared.load_chain();
         if (1..=chain.anchor.height).contains(&height) {
-            return self.shared.read_linked_row(height, read_stored).map(Some);
+            return self.shared.read_finalized(height, read_stored, read_sealed).map(Some);
         }
         chain.get_entry(height).map(|entry| read_recent(entry)).transpose()
     }
@@ -287,12 +338,13 @@ impl ChainStore {
             |volume, row| {
                 volume.files.read_metadata(row).map(|metadata| (metadata.summary, metadata.confirmation))
             },
+            |reader| reader.read_head(height).map(|head| (head.summary, head.confirmation)),
         )
     }
 
     /// Like [`Self::list_sources`], but the heights whose index may lack the keys of `queries` count as missing.
     pub(super) fn list_indexed_sources<'a>(
-        &self,
+        &'a self,
         chain: &'a Chain,
         queries: &[Query<'_>],
     ) -> Vec<(Range<u64>, Source<'a>)> {
@@ -320,13 +372,14 @@ impl ChainStore {
         is_descending: bool,
         page: &mut PageScan,
     ) -> Result<()> {
-        if matches!(source, Source::Missing) {
-            return Err(describe_gap(heights));
+        let start = bounds.start.max(ReceiptLocation { height: heights.start, index: 0 });
+        let end = bounds.end.min(ReceiptLocation { height: heights.end, index: 0 });
+        match source {
+            Source::Missing => return Err(describe_gap(heights)),
+            Source::Sealed(view) => return page.add_sealed_records(view, query, start..end, is_descending),
+            Source::Recent(_) | Source::Stored(_) => {}
         }
-        let start = source
-            .count_receipts_before(bounds.start.max(ReceiptLocation { height: heights.start, index: 0 }))?;
-        let end = source
-            .count_receipts_before(bounds.end.min(ReceiptLocation { height: heights.end, index: 0 }))?;
+        let (start, end) = (source.count_receipts_before(start)?, source.count_receipts_before(end)?);
         let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit: page.limit };
         source
             .collect_records(query, scan, bounds.start.height, page)
@@ -364,7 +417,10 @@ impl ChainStore {
             (PageScan { limit: limit.saturating_add(1), ..PageScan::default() }, false);
         for source in &sources {
             match self.search_source(source, query, &bounds, request.is_descending, &mut page) {
-                Err(_) if matches!(source.1, Source::Missing) && !page.matches.is_empty() => {
+                Err(StorageError::HistoryUnavailable { .. })
+                    if matches!(source.1, Source::Missing | Source::Sealed(_))
+                        && !page.matches.is_empty() =>
+                {
                     is_cut_by_gap = true
                 }
                 result => result?,
@@ -400,12 +456,34 @@ impl Shared {
         }
     }
 
+    /// Reads the finalized `height` from the disk or, if it is unavailable there, from the history store.
+    pub(super) fn read_finalized<T>(
+        &self,
+        height: u64,
+        read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
+        read_sealed: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let result = self.read_linked_row(height, read_stored);
+        if matches!(result, Err(StorageError::HistoryUnavailable { .. }))
+            && let Some(view) = self.get_sealed_view().filter(|view| height < view.end_height)
+        {
+            return view.read_height(height, read_sealed);
+        }
+        result
+    }
+
     /// Partitions the heights from 1 to the confirmed one, ascending.
-    pub(super) fn list_sources<'a>(&self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
+    pub(super) fn list_sources<'a>(&'a self, chain: &'a Chain) -> Vec<(Range<u64>, Source<'a>)> {
         let confirmed_height = chain.get_position(ReadLevel::Confirmed).height;
         let stored_height = self.get_history_height().clamp(chain.anchor.height, confirmed_height);
         let (mut sources, mut start) = (Vec::new(), 1);
         let unavailable = self.history.list_unavailable_heights(stored_height);
+        let view = self.get_sealed_view();
+        let list_gap_sources = |gap: Range<u64>| {
+            let end = view.as_ref().map_or(gap.start, |view| view.end_height.min(gap.end).max(gap.start));
+            let sealed = view.clone().map(|view| (gap.start..end, Source::Sealed(view)));
+            sealed.into_iter().chain([(end..gap.end, Source::Missing)])
+        };
         for volume in self.history.volumes.read().iter() {
             let heights = volume.get_heights();
             let next_range = unavailable.iter().find(|range| range.end > heights.start);
@@ -414,11 +492,11 @@ impl Shared {
             if heights.is_empty() {
                 continue;
             }
-            sources.push((start..heights.start, Source::Missing));
+            sources.extend(list_gap_sources(start..heights.start));
             start = heights.end;
             sources.push((heights, Source::Stored(volume.clone())));
         }
-        sources.push((start..stored_height + 1, Source::Missing));
+        sources.extend(list_gap_sources(start..stored_height + 1));
         let recent = (stored_height + 1..).zip(chain.get_entries(stored_height, confirmed_height));
         sources.extend(recent.map(|(height, entry)| (height..height + 1, Source::Recent(entry))));
         sources.retain(|(heights, _)| !heights.is_empty());
@@ -437,6 +515,7 @@ impl Shared {
                         timestamps.push(volume.note_damage(height, row)?.timestamp_ms);
                     }
                 }
+                Source::Sealed(view) => timestamps.extend(view.read_timestamps(overlap)?),
                 Source::Missing => return Err(describe_gap(&source_heights)),
             }
         }

@@ -50,7 +50,7 @@ impl ChainStore {
         ReceiptLocation { height, index }: ReceiptLocation,
     ) -> Option<ReceiptGroup> {
         (height <= self.shared.get_history_height()).then_some(())?;
-        let group = self.shared.history.read_with_row(height, |volume, row| {
+        let group = self.shared.read_linked_row(height, |volume, row| {
             let (index, receipt_count) = (index as usize, row.receipt_count as usize);
             let mut nodes = vec![[0; 32]; receipt_count.div_ceil(ReceiptGroup::RECEIPT_COUNT)];
             let offset = row.data_offset.checked_sub(size_of_val(&nodes[..]) as u64);
@@ -68,6 +68,9 @@ impl ChainStore {
             let receipts = receipts.map(|receipt| receipt.as_bytes().to_vec()).collect();
             Ok(Some(ReceiptGroup { summary: volume.files.read_metadata(row)?.summary, receipts, nodes }))
         });
-        group.ok().flatten()
+        group.unwrap_or_else(|_| {
+            let view = self.shared.get_sealed_view().filter(|view| height < view.end_height)?;
+            view.read_receipt_group(ReceiptLocation { height, index })
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! Which heights the history may delete, and which it must have.
 //!
-//! Beyond the retention, it must have the blocks that an archive may lack, except for those that were already pruned.
+//! Beyond the retention, it must have the blocks that an archive or the history store may lack, except for those that were already pruned.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,6 +30,9 @@ pub(super) struct RetentionHeights {
     archived: Mutex<Vec<HeightSet>>,
     /// The height that every archive reports to store.
     archive_tip: AtomicU64,
+    /// The same two for the history store.
+    sealed: Mutex<HeightSet>,
+    sealed_tip: AtomicU64,
     /// The highest height that this node or a quorum has pruned.
     pruned: AtomicU64,
     /// Orders the writes of `PRUNED_HEIGHT_FILE`.
@@ -48,14 +51,16 @@ impl RetentionHeights {
         Ok(Self {
             archived: Mutex::default(),
             archive_tip: archive_tip_height.into(),
+            sealed: Mutex::default(),
+            sealed_tip: if config.prunes_only_sealed() { 0 } else { u64::MAX }.into(),
             pruned: pruned_height.into(),
             file_lock: Mutex::default(),
         })
     }
 
-    /// Returns the highest height that the archives report to store.
+    /// Returns the highest height that the archives and the history store report to have.
     pub fn get_archive_height(&self) -> u64 {
-        self.archive_tip.load(Ordering::Relaxed)
+        self.archive_tip.load(Ordering::Relaxed).min(self.sealed_tip.load(Ordering::Relaxed))
     }
 }
 
@@ -75,11 +80,8 @@ impl History {
         self.get_first_retained_height(finalized_height).min(first_unarchived_height)
     }
 
-    /// Returns a height below which every stored block was read back from every archive.
+    /// Returns a height below which every stored block was read back from every archive and the history store.
     pub(super) fn find_first_unarchived_height(&self) -> u64 {
-        if !self.config.prunes_only_archived {
-            return u64::MAX;
-        }
         let volumes = self.list_volumes();
         let find_first_unverified = |verified: &HeightSet| {
             let stored = volumes.iter().map(|volume| volume.get_heights());
@@ -88,7 +90,24 @@ impl History {
                 unverified.find(|heights| !heights.is_empty()).map_or(u64::MAX, |heights| heights.start);
             height.min(verified.get_last_height() + 1)
         };
-        self.retention.archived.lock().iter().map(find_first_unverified).min().unwrap_or(1)
+        let mut height = u64::MAX;
+        if self.config.prunes_only_archived {
+            height = self.retention.archived.lock().iter().map(find_first_unverified).min().unwrap_or(1);
+        }
+        if self.config.prunes_only_sealed() {
+            height = height.min(find_first_unverified(&self.retention.sealed.lock()));
+        }
+        height
+    }
+
+    pub(super) fn set_sealed_heights(&self, heights: HeightSet) {
+        if std::mem::replace(&mut *self.retention.sealed.lock(), heights.clone()) != heights {
+            self.request_maintenance();
+        }
+    }
+
+    pub(super) fn set_sealed_tip_height(&self, height: u64) {
+        self.retention.sealed_tip.store(height, Ordering::Relaxed);
     }
 
     pub fn set_archived_heights(&self, heights: Vec<HeightSet>) {

@@ -6,6 +6,8 @@ mod diff_snapshots;
 mod earlier_builds;
 mod fixture;
 mod history;
+mod history_store;
+mod memory_objects;
 mod retention;
 mod serving;
 mod simulation;

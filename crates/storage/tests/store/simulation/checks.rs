@@ -68,7 +68,7 @@ impl Process<'_> {
 }
 
 /// Each read of `heights` has the model's answer, or reports as unavailable a height for which `may_be_lost` holds.
-fn check_reads(store: &ChainStore, heights: RangeInclusive<u64>, may_be_lost: impl Fn(u64) -> bool) {
+pub fn check_reads(store: &ChainStore, heights: RangeInclusive<u64>, may_be_lost: impl Fn(u64) -> bool) {
     let check_answer = |subject: &str, height: u64, is_expected: Result<bool>| match is_expected {
         Err(StorageError::HistoryUnavailable { first_height, last_height })
             if (first_height..=last_height).any(&may_be_lost) => {}

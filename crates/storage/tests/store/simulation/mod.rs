@@ -1,12 +1,13 @@
 //! Runs the log and the store on a simulated file system, through crashes, I/O errors and damage that a seed selects.
 
 mod checks;
+mod history_store;
 mod process;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use mesa_storage::*;
@@ -17,6 +18,7 @@ use rayon::prelude::*;
 
 use self::process::Process;
 use crate::chain_model::*;
+use crate::memory_objects::MemoryObjects;
 
 const LAST_HEIGHT: u64 = 400;
 const DISK_BLOCK_BYTES: usize = 4096;
@@ -61,6 +63,10 @@ struct Simulation {
     has_new_log_damage: bool,
     /// Whether a start has lost the safety state since the last append.
     is_state_lost: bool,
+    /// The history store, from seed 450 on.
+    objects: Option<Arc<MemoryObjects>>,
+    /// The heights of the objects with blocks that were damaged.
+    damaged_sealed_heights: BTreeSet<u64>,
     steps: Vec<String>,
 }
 
@@ -94,6 +100,8 @@ impl Simulation {
             damaged_heights: BTreeSet::new(),
             has_new_log_damage: false,
             is_state_lost: false,
+            objects: (seed >= 450).then(|| MemoryObjects::new(seed)),
+            damaged_sealed_heights: BTreeSet::new(),
             steps: Vec::new(),
         }
     }
@@ -144,6 +152,7 @@ impl Simulation {
             let max_count = *[30, 150, 600].choose(&mut self.random).unwrap();
             self.file_system.schedule_fault(fault, self.random.random_range(0..max_count));
         }
+        self.select_store_faults();
         let step_count = self.random.random_range(0..30);
         let result = Process::start(self)
             .and_then(|mut process| (0..step_count).try_for_each(|_| process.run_random_step()));
@@ -211,9 +220,10 @@ impl Simulation {
         // At `LAST_HEIGHT`, most damage has expired, and most retained blocks are empty.
         let added_block_count = *[0, 0, 10, LAST_HEIGHT].choose(&mut self.random).unwrap();
         let last_height = LAST_HEIGHT.min(self.stored_height + ROOT_DEPTH + added_block_count);
+        self.clear_store_faults();
         let mut process = Process::start(self)?;
         process.advance_to(last_height)?;
-        let have_peers_pruned = process.simulation.random.random();
+        let have_peers_pruned = process.simulation.random.random() && process.simulation.objects.is_none();
         let first_peer_height = if have_peers_pruned { process.get_expired_height() + 1 } else { 1 };
         for round in 0.. {
             process.stepped.run_scrub(2)?;
@@ -232,7 +242,7 @@ impl Simulation {
         let mut process = Process::start(self)?;
         process.advance_to(last_height)?;
         process.check_retained_history();
-        Ok(())
+        process.check_sealed_history()
     }
 }
 
@@ -265,7 +275,7 @@ fn run_seed(seed: u64) -> Option<u64> {
 
 /// `MESA_STORAGE_SEEDS=START..END` selects other seeds.
 fn read_seed_range() -> Range<u64> {
-    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..450 };
+    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..650 };
     let (start, end) = text.split_once("..").expect("MESA_STORAGE_SEEDS has the form START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }

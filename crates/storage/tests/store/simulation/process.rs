@@ -37,7 +37,11 @@ impl<'a> Process<'a> {
     pub fn start(simulation: &'a mut Simulation) -> Result<Self> {
         let directory = simulation.open_directory()?;
         let (snapshot, sidecar) = load_newest_snapshot(&directory)?;
-        let (height, config) = (snapshot.header.height, simulation.config.clone());
+        let (height, mut config) = (snapshot.header.height, simulation.config.clone());
+        config.history_store = simulation
+            .objects
+            .as_ref()
+            .map(|objects| objects.build_config(simulation.random.random_range(1..12)));
         simulation
             .steps
             .push(format!("start at {height} with retention {:?}", config.history_retention_blocks));
@@ -132,6 +136,7 @@ impl<'a> Process<'a> {
             self.stepped.store.set_archive_tip_height(height);
             self.stepped.store.set_archived_heights(vec![(1..height + 1).into()]);
         }
+        self.run_store_threads();
         self.simulation.update_prunable_height(&self.directory);
         self.record_step("run the maintenance").stepped.run_maintenance()
     }
@@ -174,7 +179,7 @@ impl<'a> Process<'a> {
         self.record_step(format!("backfill {heights:?}"));
         let store = &self.stepped.store;
         store.backfill_blocks(&Vec::from_iter(heights.map(|height| MODEL.build_stored_block(height))))?;
-        if store.get_health().is_complete() {
+        if store.get_health().is_complete() && self.simulation.objects.is_none() {
             let gaps = store.list_history_gaps();
             self.simulation.skipped_heights.retain(|height| gaps.iter().any(|gap| gap.contains(height)));
         }

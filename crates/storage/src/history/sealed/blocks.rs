@@ -1,0 +1,218 @@
+//! The leaves of a tree of blocks. A block is its head, and then one chunk per 32 receipts.
+//!
+//! ```text
+//! leaf  = (height:u64 || part:u32 || length:u32 || head or chunk) ...
+//! chunk = (entry_length:u16 || body_length:u16 || entry || receipt) ...
+//! ```
+//!
+//! Unless `body_length` is 0, the receipt's id is zeroed, because it is the hash of that many bytes of the entry.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mesa_types::transaction::Authorization;
+use mesa_types::{
+    Block, ChainId, Confirmation, Hash, PayloadBuilder, ReceiptList, ReceiptView, TransactionId,
+};
+
+use super::HistoryStore;
+use super::tree::{Key, PageReference, PageStore, TreeCursor, TreeWriter};
+use crate::error::Result;
+use crate::files::encode;
+use crate::history::receipt_groups::compute_group_nodes;
+use crate::history::row::CHUNK_RECEIPTS;
+use crate::{BlockSummary, ChainPosition, ReceiptLocation, StoredBlock, TransactionRecord};
+
+const ID_BYTES: usize = size_of::<TransactionId>();
+const MAX_SIGNER_COUNT: usize = 32;
+
+/// `part` is 0 for the head, and otherwise one more than the index of a chunk.
+pub(super) fn build_block_key(height: u64, part: u32) -> Key {
+    Key::from(height) << 32 | Key::from(part)
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockHead {
+    pub summary: BlockSummary,
+    pub confirmation: Option<Confirmation>,
+    pub receipt_count: u32,
+    pub group_nodes: Vec<Hash>,
+}
+
+pub(super) struct BlockWriter<'a> {
+    tree: TreeWriter<'a>,
+    chain_id: ChainId,
+    first_key: Key,
+    leaf: Vec<u8>,
+}
+
+impl<'a> BlockWriter<'a> {
+    pub fn new(pages: &'a PageStore, chain_id: ChainId, heights: &Range<u64>) -> Self {
+        Self {
+            tree: TreeWriter::new(pages, pages.create_block_prefix(heights)),
+            chain_id,
+            first_key: 0,
+            leaf: Vec::new(),
+        }
+    }
+
+    fn add_part(&mut self, height: u64, part: u32, bytes: &[u8]) -> Result<()> {
+        if self.leaf.len() >= self.tree.get_page_bytes() {
+            self.tree.add_leaf(self.first_key, &self.leaf)?;
+            self.leaf.clear();
+        }
+        if self.leaf.is_empty() {
+            self.first_key = build_block_key(height, part);
+        }
+        (height, part, bytes).serialize(&mut self.leaf).expect("writing to a Vec cannot fail");
+        Ok(())
+    }
+
+    /// It decodes nothing, so a later release with more instructions restores the same id.
+    fn find_body_length(&self, entry: &[u8], id: TransactionId) -> Option<u16> {
+        (1..=MAX_SIGNER_COUNT)
+            .filter_map(|count| {
+                u16::try_from(entry.len().checked_sub(count * size_of::<Authorization>())?).ok()
+            })
+            .find(|length| *length > 0 && self.chain_id.hash_keyed(&entry[..usize::from(*length)]) == id.0)
+    }
+
+    pub fn add_block(&mut self, stored: &StoredBlock) -> Result<()> {
+        let StoredBlock { block, result, receipts, confirmation } = stored;
+        let head = BlockHead {
+            summary: BlockSummary { header: *block.get_header(), result: *result },
+            confirmation: confirmation.clone(),
+            receipt_count: receipts.len() as u32,
+            group_nodes: compute_group_nodes(receipts),
+        };
+        let (height, mut chunk) = (block.get_header().height, Vec::new());
+        self.add_part(height, 0, &encode(&head))?;
+        // The block receipt, which is the last, has an empty entry.
+        let mut records = block.iter_entries().chain([&[][..]]).zip(receipts.iter());
+        for part in 1..=receipts.len().div_ceil(CHUNK_RECEIPTS) as u32 {
+            chunk.clear();
+            for (entry, receipt) in records.by_ref().take(CHUNK_RECEIPTS) {
+                let body_length = self.find_body_length(entry, receipt.get_id());
+                chunk.extend_from_slice(&(entry.len() as u16).to_le_bytes());
+                chunk.extend_from_slice(&body_length.unwrap_or(0).to_le_bytes());
+                chunk.extend_from_slice(entry);
+                chunk.extend_from_slice(&body_length.map_or(receipt.get_id().0, |_| [0; ID_BYTES]));
+                chunk.extend_from_slice(&receipt.as_bytes()[ID_BYTES..]);
+            }
+            self.add_part(height, part, &chunk)?;
+        }
+        Ok(())
+    }
+
+    /// See [`TreeWriter::finish_tree`].
+    pub fn finish_tree(mut self) -> Result<PageReference> {
+        self.tree.add_leaf(self.first_key, &self.leaf)?;
+        self.tree.finish_tree()
+    }
+}
+
+/// Reads the blocks of one segment.
+pub(crate) struct BlockReader<'a> {
+    cursor: TreeCursor<'a>,
+    store: &'a HistoryStore,
+}
+
+impl<'a> BlockReader<'a> {
+    pub(super) fn new(cursor: TreeCursor<'a>, store: &'a HistoryStore) -> Self {
+        Self { cursor, store }
+    }
+
+    fn read_part<T>(&mut self, height: u64, part: u32, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
+        let leaf = self.cursor.find_leaf(build_block_key(height, part))?;
+        let mut bytes = &leaf.content[..];
+        let mut parts = std::iter::from_fn(|| {
+            let (height, part, length) = <(u64, u32, u32)>::deserialize(&mut bytes).ok()?;
+            Some(((height, part), bytes.split_off(..length as usize)?))
+        });
+        let value = parts.find(|(key, _)| *key == (height, part)).and_then(|(_, bytes)| decode(bytes));
+        value.ok_or_else(|| {
+            leaf.reference.describe_damage(format!("it has no valid part {part} of block {height}"))
+        })
+    }
+
+    pub fn read_head(&mut self, height: u64) -> Result<BlockHead> {
+        self.read_part(height, 0, |bytes| borsh::from_slice(bytes).ok())
+    }
+
+    /// Reads the receipts at `indexes`, which are in one chunk, with their entries.
+    pub fn read_records(&mut self, head: &BlockHead, indexes: Range<u32>) -> Result<Vec<TransactionRecord>> {
+        let BlockSummary { header, result } = head.summary;
+        let (slot, height, timestamp_ms) = (header.slot, header.height, header.timestamp_ms);
+        let block = ChainPosition { slot, height, block_id: result.block_id, timestamp_ms };
+        let (chain_id, chunk_index) = (self.store.chain_id, indexes.start / CHUNK_RECEIPTS as u32);
+        if indexes.start >= head.receipt_count {
+            return Ok(Vec::new());
+        }
+        self.read_part(height, chunk_index + 1, |mut bytes| {
+            let mut records = Vec::new();
+            for index in chunk_index * CHUNK_RECEIPTS as u32..indexes.end.min(head.receipt_count) {
+                let (entry_length, body_length) = <(u16, u16)>::deserialize(&mut bytes).ok()?;
+                let entry = bytes.split_off(..entry_length as usize)?;
+                let receipt = ReceiptView::decode_prefix(&mut bytes).ok()?;
+                if index < indexes.start {
+                    continue;
+                }
+                let mut receipt = receipt.as_bytes().to_vec();
+                if body_length > 0 {
+                    receipt[..ID_BYTES]
+                        .copy_from_slice(&chain_id.hash_keyed(entry.get(..body_length.into())?));
+                }
+                records.push(TransactionRecord {
+                    block,
+                    index,
+                    entry: Bytes::copy_from_slice(entry),
+                    receipt,
+                });
+            }
+            Some(records)
+        })
+    }
+
+    pub fn read_record(
+        &mut self,
+        ReceiptLocation { height, index }: ReceiptLocation,
+    ) -> Result<Option<TransactionRecord>> {
+        let head = self.read_head(height)?;
+        Ok(self.read_records(&head, index..index.saturating_add(1))?.pop())
+    }
+
+    /// Reads a block, which is verified against its result.
+    pub fn read_block(&mut self, height: u64) -> Result<StoredBlock> {
+        let head = self.read_head(height)?;
+        let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());
+        for start in (0..head.receipt_count).step_by(CHUNK_RECEIPTS) {
+            for record in self.read_records(&head, start..start + CHUNK_RECEIPTS as u32)? {
+                if record.index + 1 < head.receipt_count {
+                    payload.push(&record.entry);
+                }
+                receipts.push_encoded(record.get_receipt());
+            }
+        }
+        let BlockSummary { header, result } = head.summary;
+        let has_receipts_hash = self
+            .store
+            .compute_receipts_hash
+            .is_none_or(|compute_hash| compute_hash(&receipts) == result.receipts_hash);
+        match Block::new(&self.store.chain_id, header, payload.finish()) {
+            Ok(block)
+                if has_receipts_hash && (header.height, block.get_id()) == (height, result.block_id) =>
+            {
+                Ok(StoredBlock { block, result, receipts, confirmation: head.confirmation })
+            }
+            _ => Err(self.describe_damage(height, "its content does not have the hashes in its result")),
+        }
+    }
+
+    pub(super) fn describe_damage(&mut self, height: u64, reason: &str) -> crate::StorageError {
+        match self.cursor.find_leaf(build_block_key(height, 0)) {
+            Ok(leaf) => leaf.reference.describe_damage(format!("block {height}: {reason}")),
+            Err(error) => error,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The catalogs, of which the one with the highest number lists the content of the store.
+//!
+//! A change creates the next number, which only one writer can do. No catalog is removed, so no number is free twice.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mesa_types::{ChainId, Hash};
+
+use super::HistoryStore;
+use super::tree::PageReference;
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::Metadata;
+
+const CATALOG_PREFIX: &str = "catalogs";
+/// Bounds the names that the search for the newest catalog lists.
+const CATALOGS_PER_PREFIX: u64 = 1000;
+
+/// The blocks and the index of consecutive heights: a sealed volume, or several after a merge.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Segment {
+    pub heights: Range<u64>,
+    /// The number of merges since the volumes.
+    pub level: u8,
+    /// Either tree may have further heights.
+    pub blocks: PageReference,
+    pub index: PageReference,
+    /// Whether the index awaits a rebuild. Its intact pages are still read.
+    pub is_index_damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Catalog {
+    chain_id: ChainId,
+    /// It is 0 for an empty store, which has no object.
+    pub number: u64,
+    pub last_result_hash: Hash,
+    /// They cover consecutive heights from 1 on.
+    pub segments: Vec<Segment>,
+}
+
+/// Its version is also that of the packs.
+impl Metadata for Catalog {
+    const MAGIC: &'static [u8; 8] = b"MESACTLG";
+}
+
+impl Catalog {
+    pub fn new(chain_id: ChainId) -> Self {
+        Self { chain_id, number: 0, last_result_hash: Hash::ZERO, segments: Vec::new() }
+    }
+
+    pub fn get_last_height(&self) -> u64 {
+        self.segments.last().map_or(0, |segment| segment.heights.end - 1)
+    }
+
+    pub fn find_segment(&self, height: u64) -> Result<&Segment> {
+        let segment = self.segments.iter().find(|segment| segment.heights.contains(&height));
+        segment.ok_or(StorageError::HistoryUnavailable { first_height: height, last_height: height })
+    }
+}
+
+fn format_catalog_name(number: u64) -> String {
+    format!("{CATALOG_PREFIX}/{:09}/{number:012}", number / CATALOGS_PER_PREFIX)
+}
+
+impl HistoryStore {
+    fn read_catalog(&self, number: u64) -> Result<Option<Catalog>> {
+        let name = format_catalog_name(number);
+        let path = Path::new(&name);
+        let catalog = match self.get_config().objects.read_object(&name, None) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => Catalog::decode_framed(&result.add_context("read", path)?, path)?,
+        };
+        let (expected, actual) = (self.chain_id, catalog.chain_id);
+        if actual != expected {
+            return Err(StorageError::WrongChain { path: path.into(), expected, actual });
+        }
+        if catalog.number != number {
+            return Err(StorageError::from_corruption(path, format!("it has the number {}", catalog.number)));
+        }
+        Ok(Some(catalog))
+    }
+
+    fn find_newest_catalog(&self) -> Result<Catalog> {
+        let list_numbers = |prefix: &str| {
+            let names =
+                self.get_config().objects.list_names(prefix).add_context("list", Path::new(prefix))?;
+            let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.parse::<u64>().ok()));
+            numbers.sort_unstable();
+            Ok(numbers.into_iter().rev())
+        };
+        for prefix_number in list_numbers(CATALOG_PREFIX)? {
+            if let Some(number) = list_numbers(&format!("{CATALOG_PREFIX}/{prefix_number:09}"))?.next() {
+                let catalog = self.read_catalog(number)?.ok_or(ErrorKind::NotFound.into());
+                return catalog.add_context("read", Path::new(&format_catalog_name(number)));
+            }
+        }
+        Ok(Catalog::new(self.chain_id))
+    }
+
+    /// Reads the newest catalog. It is older than the last result only if the store has lost that.
+    pub(super) fn load_catalog(&self) -> Result<Arc<Catalog>> {
+        let mut known = self.catalog.lock();
+        if known.number == 0 || self.read_catalog(known.number)?.as_ref() != Some(&known) {
+            *known = self.find_newest_catalog()?.into();
+        }
+        while let Some(next) = self.read_catalog(known.number + 1)? {
+            *known = next.into();
+        }
+        Ok(known.clone())
+    }
+
+    /// Commits the change that `apply_change` makes to the newest catalog, unless that returns `false`. Returns whether it
+    /// did. After an error, the change may be committed.
+    pub(super) fn commit_change(
+        &self,
+        mut apply_change: impl FnMut(&mut Catalog) -> Result<bool>,
+    ) -> Result<bool> {
+        loop {
+            let mut catalog = Catalog::clone(&*self.load_catalog()?);
+            catalog.number += 1;
+            if !apply_change(&mut catalog)? {
+                return Ok(false);
+            }
+            let name = format_catalog_name(catalog.number);
+            let result = self.get_config().objects.create_object(&name, catalog.encode_framed().into());
+            // A request that the client has repeated can conflict with itself, so only the content tells who has won.
+            match self.read_catalog(catalog.number)? {
+                Some(stored) if stored == catalog => return Ok(true),
+                Some(_) => {}
+                None => {
+                    return result
+                        .and(Err(ErrorKind::NotFound.into()))
+                        .add_context("write", Path::new(&name));
+                }
+            }
+        }
+    }
+}

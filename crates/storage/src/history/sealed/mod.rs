@@ -1,0 +1,128 @@
+//! The **history store**: the finalized blocks and their index as immutable objects (`docs/history-store.md`).
+//!
+//! Only its own threads and clients' reads call the object store, and they hold no lock of the local history meanwhile.
+
+mod blocks;
+mod catalog;
+mod index;
+pub(crate) mod merge;
+pub(crate) mod objects;
+pub(crate) mod reader;
+mod sealing;
+mod tree;
+pub(crate) mod verification;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use mesa_types::ChainId;
+use parking_lot::Mutex;
+
+pub(super) use self::blocks::BlockReader;
+use self::catalog::{Catalog, Segment};
+use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
+use self::tree::{PageReference, PageStore, TreeCursor};
+use crate::ChainStore;
+use crate::background::StopSignal;
+use crate::config::ReceiptsHasher;
+use crate::error::{IoContext, Result, StorageError};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Each consecutive failure doubles the delay up to this, because a failed write leaves objects behind.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct HistoryStore {
+    chain_id: ChainId,
+    compute_receipts_hash: Option<ReceiptsHasher>,
+    pages: PageStore,
+    read_threads: rayon::ThreadPool,
+    /// The newest one that was read. Its lock is held during requests.
+    catalog: Mutex<Arc<Catalog>>,
+    /// A catalog, and the height up to which it is known to have this node's chain.
+    linked: Mutex<(Arc<Catalog>, u64)>,
+    /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
+    is_unreachable: AtomicBool,
+    /// The root of an index in which a read has found damage.
+    damaged_index: Mutex<Option<PageReference>>,
+    failure_count: AtomicU64,
+    warning_time: Mutex<Option<Instant>>,
+}
+
+impl HistoryStore {
+    /// Makes no request.
+    pub fn new(
+        config: HistoryStoreConfig,
+        chain_id: ChainId,
+        compute_receipts_hash: Option<ReceiptsHasher>,
+    ) -> Result<Self> {
+        let read_threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(if config.serves_reads { config.read_thread_count } else { 1 })
+            .thread_name(|_| "storage-lookup".into())
+            .build()
+            .map_err(std::io::Error::other)
+            .add_context("start the threads of", "the history store".as_ref())?;
+        let catalog = Arc::new(Catalog::new(chain_id));
+        Ok(Self {
+            chain_id,
+            compute_receipts_hash,
+            pages: PageStore::new(config),
+            read_threads,
+            linked: Mutex::new((catalog.clone(), 0)),
+            catalog: Mutex::new(catalog),
+            is_unreachable: AtomicBool::default(),
+            damaged_index: Mutex::default(),
+            failure_count: AtomicU64::default(),
+            warning_time: Mutex::default(),
+        })
+    }
+
+    pub fn get_config(&self) -> &HistoryStoreConfig {
+        &self.pages.config
+    }
+
+    fn open_sequential_reader(&self, segment: &Segment) -> BlockReader<'_> {
+        BlockReader::new(TreeCursor::open_sequential(&self.pages, segment.blocks), self)
+    }
+
+    pub fn record_failure(&self, error: &StorageError) {
+        let failure_count = self.failure_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let mut warning_time = self.warning_time.lock();
+        if warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            *warning_time = Some(Instant::now());
+            tracing::warn!(%error, failure_count, "an operation on the history store failed");
+        }
+    }
+
+    /// Calls `run_step`, which returns whether more work may remain, until `stop` is raised.
+    pub fn run_steps(&self, stop: &StopSignal, mut run_step: impl FnMut() -> Result<bool>) -> Result<()> {
+        let mut delay = Duration::ZERO;
+        loop {
+            stop.sleep_until(Instant::now() + delay)?;
+            delay = match run_step() {
+                Ok(true) => Duration::ZERO,
+                Ok(false) => POLL_INTERVAL,
+                Err(error) => {
+                    stop.check_signal()?;
+                    self.record_failure(&error);
+                    (2 * delay).clamp(POLL_INTERVAL, MAX_RETRY_DELAY)
+                }
+            };
+        }
+    }
+}
+
+impl ChainStore {
+    /// Returns `None` without a history store. It makes no request.
+    pub fn get_history_store_status(&self) -> Option<HistoryStoreStatus> {
+        let store = self.shared.history_store.as_ref()?;
+        let (catalog, height) = &*store.linked.lock();
+        let failure_count = store.failure_count.load(Ordering::Relaxed);
+        Some(HistoryStoreStatus {
+            height: *height,
+            segment_count: catalog.segments.len() as u64,
+            failure_count,
+        })
+    }
+}

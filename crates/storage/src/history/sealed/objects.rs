@@ -1,0 +1,78 @@
+//! The interface and the settings of a history store.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// Immutable objects whose names have `/` as a separator. Each call blocks, for a bounded time.
+pub trait ObjectStore: Debug + Send + Sync {
+    /// Reads `range` of an object, or all of it. The error of an absent object is [`io::ErrorKind::NotFound`], and that
+    /// of a range beyond its end is [`io::ErrorKind::UnexpectedEof`].
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+    /// Creates an object atomically and durably. The error of an existing one is [`io::ErrorKind::AlreadyExists`].
+    fn create_object(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+    /// Returns the last component of each object and each prefix directly below `prefix`, in any order.
+    fn list_names(&self, prefix: &str) -> io::Result<Vec<String>>;
+    /// Removes the objects below `prefix`.
+    fn remove_objects(&self, prefix: &str) -> io::Result<()>;
+}
+
+/// How a [`crate::ChainStore`] uses a history store.
+#[derive(Clone, Debug)]
+pub struct HistoryStoreConfig {
+    /// The objects of this chain.
+    pub objects: Arc<dyn ObjectStore>,
+    /// Whether this node seals volumes, merges indexes and repairs damage.
+    pub is_writer: bool,
+    /// Whether reads of the heights that the disk lacks use the store.
+    pub serves_reads: bool,
+    /// Whether a block is pruned only after it was read back from the store.
+    pub limits_pruning: bool,
+    /// A volume is sealed once this many blocks are finalized above the store.
+    pub volume_blocks: u64,
+    /// A volume also ends at this many index entries, each of which takes 16 bytes of memory.
+    pub volume_index_entries: usize,
+    /// The uncompressed length at which a page ends.
+    pub page_bytes: usize,
+    /// The length at which an object ends.
+    pub pack_bytes: usize,
+    /// The capacity of the cache of uncompressed pages.
+    pub cache_bytes: u64,
+    /// The limit on the concurrent requests of lookups.
+    pub read_thread_count: usize,
+    /// The names of new objects have consecutive numbers from this on, which no other process may use.
+    pub first_nonce: u64,
+}
+
+impl HistoryStoreConfig {
+    /// Returns the settings of a node that only serves reads from `objects`.
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            objects,
+            is_writer: false,
+            serves_reads: true,
+            limits_pruning: false,
+            volume_blocks: 16_384,
+            volume_index_entries: 1 << 23,
+            page_bytes: 32 << 10,
+            pack_bytes: 4 << 20,
+            cache_bytes: 256 << 20,
+            read_thread_count: 32,
+            first_nonce: rand::random(),
+        }
+    }
+}
+
+/// What a node knows about its history store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryStoreStatus {
+    /// The highest height that the store was last seen to have of this node's chain.
+    pub height: u64,
+    /// The number of indexes that a lookup searches.
+    pub segment_count: u64,
+    /// The reads, polls, writes and merges that have failed since the start.
+    pub failure_count: u64,
+}

@@ -1,0 +1,185 @@
+//! Clients' reads of the store. Every failure is [`StorageError::HistoryUnavailable`], never an absence.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rayon::prelude::*;
+
+use super::HistoryStore;
+use super::blocks::BlockReader;
+use super::catalog::{Catalog, Segment};
+use super::index::{build_entry, find_entries, get_location};
+use super::tree::{PageReference, TreeCursor};
+use crate::error::{Result, StorageError};
+use crate::history::keys::Query;
+use crate::history::query::describe_gap;
+use crate::workers::Shared;
+use crate::{ReceiptGroup, ReceiptLocation, TransactionRecord};
+
+/// The blocks from height 1 up to `end_height`.
+#[derive(Clone)]
+pub(crate) struct SealedView<'a> {
+    store: &'a HistoryStore,
+    catalog: Arc<Catalog>,
+    pub end_height: u64,
+}
+
+impl Shared {
+    /// Returns `None` unless this node serves reads from a history store.
+    pub fn get_sealed_view(&self) -> Option<SealedView<'_>> {
+        let store = self.history_store.as_ref().filter(|store| store.get_config().serves_reads)?;
+        let (catalog, height) = store.linked.lock().clone();
+        Some(SealedView { store, catalog, end_height: height + 1 })
+    }
+
+    /// Returns the ranges of finalized heights that neither the disk nor the history store serves, ascending.
+    pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
+        let first_height = self.get_sealed_view().map_or(1, |view| view.end_height);
+        let gaps = self.history.list_unavailable_heights(self.get_history_height()).into_iter();
+        gaps.map(|gap| gap.start.max(first_height)..gap.end).filter(|gap| !gap.is_empty()).collect()
+    }
+}
+
+impl HistoryStore {
+    /// Has a writer rebuild the index at `root` if `error` is damage.
+    pub(super) fn note_index_error(&self, root: PageReference, error: &StorageError) {
+        if error.is_damage() {
+            *self.damaged_index.lock() = Some(root);
+        }
+    }
+}
+
+impl SealedView<'_> {
+    fn run_read<T>(&self, heights: &Range<u64>, read: impl FnOnce() -> Result<T>) -> Result<T> {
+        if self.store.is_unreachable.load(Ordering::Relaxed) {
+            return Err(describe_gap(heights));
+        }
+        read().map_err(|error| {
+            self.store.is_unreachable.fetch_or(!error.is_damage(), Ordering::Relaxed);
+            self.store.record_failure(&error);
+            describe_gap(heights)
+        })
+    }
+
+    fn map_concurrently<T: Sync, R: Send>(&self, items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        self.store.read_threads.install(|| items.par_iter().with_max_len(1).map(&map).collect())
+    }
+
+    /// Calls `read` with a reader of the block at `height`.
+    pub fn read_height<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let cursor = TreeCursor::open_cached(&self.store.pages, self.catalog.find_segment(height)?.blocks);
+        self.run_read(&(height..height + 1), || read(&mut BlockReader::new(cursor, self.store)))
+    }
+
+    pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        let read_timestamp = |&height: &u64| {
+            self.read_height(height, |reader| Ok(reader.read_head(height)?.summary.header.timestamp_ms))
+        };
+        self.map_concurrently(&Vec::from_iter(heights), read_timestamp).into_iter().collect()
+    }
+
+    /// Implements [`crate::ChainStore::read_receipt_group`].
+    pub fn read_receipt_group(
+        &self,
+        ReceiptLocation { height, index }: ReceiptLocation,
+    ) -> Option<ReceiptGroup> {
+        let group = self.read_height(height, |reader| {
+            let (head, count) = (reader.read_head(height)?, ReceiptGroup::RECEIPT_COUNT as u32);
+            let start = index - index % count;
+            let records = reader.read_records(&head, start..start.saturating_add(count))?;
+            let receipts = records.into_iter().map(|record| record.receipt).collect();
+            Ok(ReceiptGroup {
+                summary: head.summary,
+                receipts,
+                nodes: head.group_nodes.iter().map(|node| node.0).collect(),
+            })
+        });
+        group.ok().filter(|group| !group.nodes.is_empty() && !group.receipts.is_empty())
+    }
+
+    /// Reads the receipts that the index lists at `locations`.
+    pub fn read_records(&self, locations: &[ReceiptLocation]) -> Vec<Result<TransactionRecord>> {
+        self.map_concurrently(locations, |&location| {
+            self.read_height(location.height, |reader| {
+                let record = reader.read_record(location)?;
+                record.ok_or_else(|| reader.describe_damage(location.height, "it lacks an indexed receipt"))
+            })
+        })
+    }
+
+    /// Returns the first `limit` locations in `bounds` that the index lists under the key of `query`, from either end.
+    pub fn find_locations(
+        &self,
+        query: &Query<'_>,
+        bounds: &Range<ReceiptLocation>,
+        is_descending: bool,
+        limit: usize,
+    ) -> Result<Vec<ReceiptLocation>> {
+        let mut results = self.map_concurrently(&self.catalog.segments, |segment| {
+            self.search_segment(segment, query, bounds, is_descending, limit)
+        });
+        if is_descending {
+            results.reverse();
+        }
+        let mut locations = Vec::new();
+        for result in results {
+            if locations.len() < limit {
+                locations.extend(result?);
+            }
+        }
+        locations.truncate(limit);
+        Ok(locations)
+    }
+
+    fn search_segment(
+        &self,
+        Segment { heights, index, .. }: &Segment,
+        query: &Query<'_>,
+        bounds: &Range<ReceiptLocation>,
+        is_descending: bool,
+        limit: usize,
+    ) -> Result<Vec<ReceiptLocation>> {
+        let [start, end] = [heights.start, heights.end].map(|height| ReceiptLocation { height, index: 0 });
+        let bounds = build_entry(query, bounds.start.max(start))..build_entry(query, bounds.end.min(end));
+        if bounds.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries = self.run_read(heights, || {
+            find_entries(
+                &mut TreeCursor::open_cached(&self.store.pages, *index),
+                bounds,
+                is_descending,
+                limit,
+            )
+            .inspect_err(|error| self.store.note_index_error(*index, error))
+        });
+        Ok(entries?.into_iter().map(get_location).collect())
+    }
+
+    /// Finds the record in `heights` of each of `queries`, which match at most one.
+    pub fn find_unique(
+        &self,
+        queries: &[Query<'_>],
+        heights: &Range<u64>,
+    ) -> Vec<Result<Option<TransactionRecord>>> {
+        let [start, end] = [heights.start, heights.end].map(|height| ReceiptLocation { height, index: 0 });
+        self.map_concurrently(queries, |query| {
+            let results = self.map_concurrently(&self.catalog.segments, |segment| {
+                let locations = self.search_segment(segment, query, &(start..end), false, usize::MAX)?;
+                let records = self.read_records(&locations).into_iter();
+                select_outcome(records.map(|record| query.check_candidate(record?)))
+            });
+            select_outcome(results.into_iter())
+        })
+    }
+}
+
+/// Prefers a record to an error, and an error to an absence.
+fn select_outcome<T>(outcomes: impl Iterator<Item = Result<Option<T>>>) -> Result<Option<T>> {
+    outcomes.filter_map(Result::transpose).max_by_key(Result::is_ok).transpose()
+}

@@ -1,0 +1,128 @@
+//! Copies local blocks to the store: the next volume, or the replacement of damaged blocks.
+
+use std::ops::Range;
+
+use mesa_types::Hash;
+
+use super::HistoryStore;
+use super::blocks::{BlockWriter, build_block_key};
+use super::catalog::{Catalog, Segment};
+use super::index::{IndexWriter, append_entries};
+use super::tree::{PageReference, TreeWriter};
+use super::verification::describe_other_chain;
+use crate::StoredBlock;
+use crate::error::{Result, StorageError};
+use crate::workers::Shared;
+
+/// A durable volume, with the result hashes before its first block and of its last.
+#[derive(Clone)]
+pub(super) struct WrittenVolume {
+    segment: Segment,
+    parent_hash: Hash,
+    result_hash: Hash,
+}
+
+impl HistoryStore {
+    /// Writes the first local blocks of `heights`, until one is unavailable or `visit_block` returns `false`. Returns
+    /// their end and their tree.
+    fn write_blocks(
+        &self,
+        shared: &Shared,
+        heights: Range<u64>,
+        mut visit_block: impl FnMut(&StoredBlock) -> Result<bool>,
+    ) -> Result<(u64, PageReference)> {
+        let (mut writer, mut height) =
+            (BlockWriter::new(&self.pages, self.chain_id, &heights), heights.start);
+        let mut has_capacity = true;
+        while has_capacity && height < heights.end {
+            shared.stop.check_signal()?;
+            let stored = match shared.read_linked_row(height, |volume, row| volume.read_verified_block(row)) {
+                Err(StorageError::HistoryUnavailable { .. }) if height > heights.start => break,
+                result => result?,
+            };
+            has_capacity = visit_block(&stored)?;
+            writer.add_block(&stored)?;
+            height += 1;
+        }
+        Ok((height, writer.finish_tree()?))
+    }
+
+    fn write_volume(&self, shared: &Shared, catalog: &Catalog) -> Result<Option<WrittenVolume>> {
+        let (config, first_height) = (self.get_config(), catalog.get_last_height() + 1);
+        let heights = first_height..first_height + config.volume_blocks;
+        if shared.get_history_height() + 1 < heights.end {
+            return Ok(None);
+        }
+        let (mut entries, mut result_hash) = (Vec::new(), catalog.last_result_hash);
+        let (end_height, blocks) = self.write_blocks(shared, heights, |stored| {
+            let (parent_height, expected) =
+                (stored.block.get_header().height - 1, stored.result.parent_result_hash);
+            if parent_height > 0 && result_hash != expected {
+                return Err(describe_other_chain(parent_height, result_hash, expected));
+            }
+            result_hash = stored.result.compute_hash();
+            append_entries(stored, &mut entries);
+            Ok(entries.len() < config.volume_index_entries)
+        })?;
+        let heights = first_height..end_height;
+        let index = IndexWriter::write_index(&self.pages, &heights, entries)
+            .inspect_err(|_| _ = self.pages.remove_packs(&blocks.prefix))?;
+        let segment = Segment { heights, level: 0, blocks, index, is_index_damaged: false };
+        Ok(Some(WrittenVolume { segment, parent_hash: catalog.last_result_hash, result_hash }))
+    }
+
+    /// Seals the volume that follows `catalog`, if that is due. Returns whether it was. `unconfirmed` keeps a volume
+    /// whose commit has an unknown outcome, so that the next call does not write it again.
+    pub(super) fn seal_volume(
+        &self,
+        shared: &Shared,
+        catalog: &Catalog,
+        unconfirmed: &mut Option<WrittenVolume>,
+    ) -> Result<bool> {
+        let is_first_attempt = unconfirmed.is_none();
+        if is_first_attempt {
+            *unconfirmed = self.write_volume(shared, catalog)?;
+        }
+        let Some(WrittenVolume { segment, parent_hash, result_hash }) = unconfirmed.clone() else {
+            return Ok(false);
+        };
+        let is_committed = self.commit_change(|newest| {
+            newest.segments.push(segment.clone());
+            Ok(std::mem::replace(&mut newest.last_result_hash, result_hash) == parent_hash)
+        })?;
+        *unconfirmed = None;
+        if is_first_attempt && !is_committed {
+            self.pages.remove_packs(&segment.blocks.prefix)?;
+        }
+        Ok(true)
+    }
+
+    /// Replaces the first of `heights`, which are in `segment`, by the local blocks.
+    pub(super) fn replace_blocks(
+        &self,
+        shared: &Shared,
+        segment: &Segment,
+        heights: Range<u64>,
+    ) -> Result<()> {
+        let (config, first_height, mut receipt_count) = (self.get_config(), heights.start, 0);
+        let (end_height, replacement) = self.write_blocks(shared, heights, |stored| {
+            receipt_count += stored.receipts.len();
+            Ok(receipt_count < config.volume_index_entries)
+        })?;
+        let mut tree = TreeWriter::new(&self.pages, self.pages.create_block_prefix(&segment.heights));
+        let parts = [
+            (segment.heights.start..first_height, segment.blocks),
+            (first_height..end_height, replacement),
+            (end_height..segment.heights.end, segment.blocks),
+        ];
+        for (heights, root) in parts.into_iter().filter(|(heights, _)| !heights.is_empty()) {
+            tree.inline_subtree(build_block_key(heights.start, 0)..build_block_key(heights.end, 0), root)?;
+        }
+        let blocks = tree.finish_tree()?;
+        self.commit_change(|catalog| {
+            let listed = catalog.segments.iter_mut().find(|listed| *listed == segment);
+            Ok(listed.map(|listed| listed.blocks = blocks).is_some())
+        })
+        .map(drop)
+    }
+}

@@ -1,0 +1,328 @@
+//! An immutable B+ tree of compressed pages, in which each reference has the hash of its page.
+//!
+//! The pages that one writer produces are concatenated into **packs**, the objects `PREFIX/NUMBER`.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mesa_types::Hash;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::objects::HistoryStoreConfig;
+use crate::error::{IoContext, Result, StorageError};
+use crate::files::encode;
+
+pub(super) type Key = u128;
+/// The content of an inner page: each child with its lowest key, ascending. The first child also has all lower keys.
+type Children = Vec<(Key, PageReference)>;
+const CHILD_BYTES: usize = size_of::<(Key, PageReference)>();
+/// A cursor keeps this many pages, which exceeds the depth of a tree.
+const RECENT_PAGE_COUNT: usize = 32;
+pub(super) const INDEX_PREFIX: &str = "index";
+
+/// Names the packs of one [`TreeWriter`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PackPrefix {
+    is_index: bool,
+    pub first_height: u64,
+    pub end_height: u64,
+    /// Distinguishes the attempts of all writers.
+    nonce: u64,
+}
+
+impl PackPrefix {
+    /// Parses a name below [`INDEX_PREFIX`].
+    pub fn parse_index_name(name: &str) -> Option<Self> {
+        let numbers: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+        let [first_height, end_height, nonce] = numbers[..] else { return None };
+        Some(Self { is_index: true, first_height, end_height, nonce })
+    }
+
+    pub fn format_name(&self) -> String {
+        let kind = if self.is_index { INDEX_PREFIX } else { "blocks" };
+        format!("{kind}/{:016}-{:016}-{:020}", self.first_height, self.end_height, self.nonce)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct PageReference {
+    pub prefix: PackPrefix,
+    pack_number: u32,
+    offset: u32,
+    length: u32,
+    content_length: u32,
+    is_leaf: bool,
+    /// Covers the compressed bytes.
+    hash: Hash,
+}
+
+fn format_pack_name(prefix: &PackPrefix, number: u32) -> String {
+    format!("{}/{number:08}", prefix.format_name())
+}
+
+impl PageReference {
+    fn format_name(&self) -> String {
+        format_pack_name(&self.prefix, self.pack_number)
+    }
+
+    pub fn describe_damage(&self, reason: impl std::fmt::Display) -> StorageError {
+        let reason = format!("the page at offset {}: {reason}", self.offset);
+        StorageError::from_corruption(Path::new(&self.format_name()), reason)
+    }
+
+    fn decode_page(&self, bytes: &[u8]) -> Result<Page> {
+        let actual = Hash::digest(&[bytes]);
+        if actual != self.hash {
+            return Err(self.describe_damage(format!("its hash is {actual}, expected {}", self.hash)));
+        }
+        let page = zstd::bulk::decompress(bytes, self.content_length as usize).and_then(|content| {
+            Ok(match self.is_leaf {
+                true => Page::Leaf(content.into()),
+                false => Page::Inner(Arc::new(borsh::from_slice(&content)?)),
+            })
+        });
+        page.map_err(|error| self.describe_damage(error))
+    }
+}
+
+#[derive(Clone)]
+enum Page {
+    Inner(Arc<Children>),
+    Leaf(Bytes),
+}
+
+#[derive(Clone)]
+struct PageWeighter;
+
+impl Weighter<Hash, Page> for PageWeighter {
+    fn weight(&self, _: &Hash, page: &Page) -> u64 {
+        let length = match page {
+            Page::Inner(children) => children.capacity() * CHILD_BYTES,
+            Page::Leaf(bytes) => bytes.len(),
+        };
+        (length + 2 * size_of::<(Hash, Page)>()) as u64
+    }
+}
+
+/// The pages of all trees of a store.
+pub(super) struct PageStore {
+    pub config: HistoryStoreConfig,
+    cache: Cache<Hash, Page, PageWeighter>,
+    next_nonce: AtomicU64,
+}
+
+impl PageStore {
+    pub fn new(config: HistoryStoreConfig) -> Self {
+        let page_count = (config.cache_bytes as usize / config.page_bytes).max(1);
+        Self {
+            cache: Cache::with_weighter(page_count, config.cache_bytes, PageWeighter),
+            next_nonce: config.first_nonce.into(),
+            config,
+        }
+    }
+
+    pub fn create_block_prefix(&self, heights: &Range<u64>) -> PackPrefix {
+        let nonce = self.next_nonce.fetch_add(1, Ordering::Relaxed);
+        PackPrefix { is_index: false, first_height: heights.start, end_height: heights.end, nonce }
+    }
+
+    pub fn create_index_prefix(&self, heights: &Range<u64>) -> PackPrefix {
+        PackPrefix { is_index: true, ..self.create_block_prefix(heights) }
+    }
+
+    fn read_pack(&self, reference: &PageReference, range: Option<Range<u64>>) -> Result<Bytes> {
+        let name = reference.format_name();
+        self.config.objects.read_object(&name, range).add_context("read", Path::new(&name))
+    }
+
+    fn read_page(&self, reference: &PageReference) -> Result<Page> {
+        let start = u64::from(reference.offset);
+        reference.decode_page(&self.read_pack(reference, Some(start..start + u64::from(reference.length)))?)
+    }
+
+    /// No manifest may refer to those packs.
+    pub fn remove_packs(&self, prefix: &PackPrefix) -> Result<()> {
+        let name = prefix.format_name();
+        self.config.objects.remove_objects(&name).add_context("remove", Path::new(&name))
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Leaf {
+    pub reference: PageReference,
+    pub content: Bytes,
+    /// The keys for which a search yields this leaf.
+    pub keys: Range<Key>,
+}
+
+/// Searches one tree.
+pub(super) struct TreeCursor<'a> {
+    pages: &'a PageStore,
+    root: PageReference,
+    is_sequential: bool,
+    /// The most recently used one is last.
+    recent_pages: VecDeque<(Hash, Page)>,
+    /// The name and the content of the pack of the last leaf.
+    pack: (String, Bytes),
+}
+
+impl<'a> TreeCursor<'a> {
+    /// Reads single pages, through the cache.
+    pub fn open_cached(pages: &'a PageStore, root: PageReference) -> Self {
+        Self { pages, root, is_sequential: false, recent_pages: VecDeque::new(), pack: Default::default() }
+    }
+
+    /// Reads whole packs and bypasses the cache, so it shows what the store has now.
+    pub fn open_sequential(pages: &'a PageStore, root: PageReference) -> Self {
+        Self { is_sequential: true, ..Self::open_cached(pages, root) }
+    }
+
+    fn read_page(&mut self, reference: &PageReference) -> Result<Page> {
+        if !self.is_sequential {
+            return self.pages.cache.get_or_insert_with(&reference.hash, || self.pages.read_page(reference));
+        }
+        let name = reference.format_name();
+        if self.pack.0 != name {
+            if !reference.is_leaf {
+                return self.pages.read_page(reference);
+            }
+            self.pack = (name, self.pages.read_pack(reference, None)?);
+        }
+        let start = reference.offset as usize;
+        reference.decode_page(self.pack.1.get(start..start + reference.length as usize).unwrap_or_default())
+    }
+
+    fn load_page(&mut self, reference: &PageReference) -> Result<Page> {
+        let index = self.recent_pages.iter().rposition(|(hash, _)| *hash == reference.hash);
+        let page = match index.and_then(|index| self.recent_pages.remove(index)) {
+            Some((_, page)) => page,
+            None => self.read_page(reference)?,
+        };
+        self.recent_pages.push_back((reference.hash, page.clone()));
+        self.recent_pages.drain(..self.recent_pages.len().saturating_sub(RECENT_PAGE_COUNT));
+        Ok(page)
+    }
+
+    pub fn find_leaf(&mut self, key: Key) -> Result<Leaf> {
+        let (mut reference, mut keys) = (self.root, 0..Key::MAX);
+        loop {
+            let children = match self.load_page(&reference)? {
+                Page::Leaf(content) => return Ok(Leaf { reference, content, keys }),
+                Page::Inner(children) => children,
+            };
+            let index = children.partition_point(|child| child.0 <= key).saturating_sub(1);
+            let child = children.get(index).ok_or_else(|| reference.describe_damage("it is empty"))?;
+            keys.start = keys.start.max(if index == 0 { 0 } else { child.0 });
+            keys.end = keys.end.min(children.get(index + 1).map_or(Key::MAX, |next| next.0));
+            reference = child.1;
+        }
+    }
+}
+
+/// Writes a tree from its leaves or subtrees, by ascending key.
+pub(super) struct TreeWriter<'a> {
+    pages: &'a PageStore,
+    prefix: PackPrefix,
+    compressor: zstd::bulk::Compressor<'static>,
+    pack_number: u32,
+    pack: Vec<u8>,
+    /// The unfinished inner page of each level, from the lowest up.
+    levels: Vec<Children>,
+}
+
+impl<'a> TreeWriter<'a> {
+    pub fn new(pages: &'a PageStore, prefix: PackPrefix) -> Self {
+        let (compressor, pack, levels) = Default::default();
+        Self { pages, prefix, compressor, pack_number: 0, pack, levels }
+    }
+
+    pub fn get_page_bytes(&self) -> usize {
+        self.pages.config.page_bytes
+    }
+
+    fn write_pack(&mut self) -> Result<()> {
+        let name = format_pack_name(&self.prefix, self.pack_number);
+        self.pack_number += 1;
+        let bytes = std::mem::take(&mut self.pack).into();
+        let result =
+            self.pages.config.objects.create_object(&name, bytes).add_context("write", Path::new(&name));
+        // Otherwise the attempts would keep a full store full.
+        result.inspect_err(|_| _ = self.pages.remove_packs(&self.prefix))
+    }
+
+    fn write_page(&mut self, content: &[u8], is_leaf: bool) -> Result<PageReference> {
+        if self.pack.len() >= self.pages.config.pack_bytes {
+            self.write_pack()?;
+        }
+        let bytes = self.compressor.compress(content).add_context("compress", Path::new("a page"))?;
+        let offset = self.pack.len() as u32;
+        self.pack.extend_from_slice(&bytes);
+        Ok(PageReference {
+            prefix: self.prefix,
+            pack_number: self.pack_number,
+            offset,
+            length: bytes.len() as u32,
+            content_length: content.len() as u32,
+            is_leaf,
+            hash: Hash::digest(&[&bytes]),
+        })
+    }
+
+    fn write_inner_page(&mut self, level: usize) -> Result<()> {
+        let children = std::mem::take(&mut self.levels[level]);
+        let reference = self.write_page(&encode(&children), false)?;
+        self.add_child(level + 1, (children[0].0, reference))
+    }
+
+    fn add_child(&mut self, level: usize, child: (Key, PageReference)) -> Result<()> {
+        self.levels.resize(self.levels.len().max(level + 1), Vec::new());
+        if self.levels[level].len() >= (self.get_page_bytes() / CHILD_BYTES).max(2) {
+            self.write_inner_page(level)?;
+        }
+        self.levels[level].push(child);
+        Ok(())
+    }
+
+    pub fn add_leaf(&mut self, first_key: Key, content: &[u8]) -> Result<()> {
+        let reference = self.write_page(content, true)?;
+        self.add_subtree(first_key, reference)
+    }
+
+    /// Routes the keys from `first_key` up to the next call's to `root`.
+    pub fn add_subtree(&mut self, first_key: Key, root: PageReference) -> Result<()> {
+        self.add_child(0, (first_key, root))
+    }
+
+    /// Like [`Self::add_subtree`] for `keys`, but a root with few children is replaced by them, which limits the depth.
+    pub fn inline_subtree(&mut self, keys: Range<Key>, root: PageReference) -> Result<()> {
+        let children = match self.pages.read_page(&root) {
+            Ok(Page::Inner(children)) if children.len() * CHILD_BYTES * 4 <= self.get_page_bytes() => {
+                children
+            }
+            Err(error) if !error.is_damage() => return Err(error),
+            _ => return self.add_subtree(keys.start, root),
+        };
+        let first_index = children.partition_point(|child| child.0 <= keys.start).saturating_sub(1);
+        let mut children = children[first_index..].iter().take_while(|child| child.0 < keys.end);
+        children.try_for_each(|(key, reference)| self.add_subtree(keys.start.max(*key), *reference))
+    }
+
+    /// Makes the tree, which must not be empty, durable. Returns its root.
+    pub fn finish_tree(mut self) -> Result<PageReference> {
+        let mut level = 0;
+        while level + 1 < self.levels.len() || self.levels[level].len() > 1 {
+            self.write_inner_page(level)?;
+            level += 1;
+        }
+        if !self.pack.is_empty() {
+            self.write_pack()?;
+        }
+        Ok(self.levels[level][0].1)
+    }
+}

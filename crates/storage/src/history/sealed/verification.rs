@@ -1,0 +1,168 @@
+//! Follows the store's catalog, compares it with the node's own chain, and reads blocks back before they are pruned.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+
+use mesa_types::Hash;
+
+use super::HistoryStore;
+use super::blocks::BlockReader;
+use super::catalog::Catalog;
+use super::sealing::WrittenVolume;
+use super::tree::TreeCursor;
+use crate::error::{Result, StorageError};
+use crate::history::height_set::intersect_ranges;
+use crate::workers::Shared;
+use crate::{CHECKPOINT_INTERVAL, HeightSet, SHARED_CHECKPOINT_INTERVAL};
+
+/// A step reads back about this many receipts, so that sealing continues during a long read-back.
+const STEP_RECEIPT_COUNT: usize = 1 << 22;
+
+pub(super) fn describe_other_chain(height: u64, actual: Hash, expected: Hash) -> StorageError {
+    let reason = format!("its result at height {height} is {actual}, but this node's is {expected}");
+    StorageError::from_corruption(Path::new("the history store"), reason)
+}
+
+/// The state of the thread `storage-seal`.
+pub(crate) struct StoreVerifier<'a> {
+    store: &'a HistoryStore,
+    shared: &'a Shared,
+    /// The expired heights that were read back. It outlasts a failed request, because a volume can take hours to read.
+    verified: HeightSet,
+    /// The last height at which the store was damaged. Until that is read back, the node repairs its own blocks from there on.
+    damaged_height: Option<u64>,
+    unconfirmed_volume: Option<WrittenVolume>,
+}
+
+impl<'a> StoreVerifier<'a> {
+    pub fn new(store: &'a HistoryStore, shared: &'a Shared) -> Self {
+        Self { store, shared, verified: HeightSet::default(), damaged_height: None, unconfirmed_volume: None }
+    }
+
+    /// Polls the store, reads expired blocks back, and seals at most one volume. Returns whether more work may remain.
+    pub fn run_step(&mut self) -> Result<bool> {
+        let (store, history) = (self.store, &self.shared.history);
+        let catalog = store.load_catalog().and_then(|catalog| {
+            store.is_unreachable.store(false, Ordering::Relaxed);
+            Ok((self.find_linked_height(&catalog)?, catalog))
+        });
+        // A store that does not answer may have lost its data.
+        let (linked_height, catalog) =
+            catalog.inspect_err(|_| history.set_sealed_heights(HeightSet::default()))?;
+        let (_, previous_height) =
+            std::mem::replace(&mut *store.linked.lock(), (catalog.clone(), linked_height));
+        if catalog.get_last_height() < previous_height {
+            let reason =
+                format!("it ends at height {}, but had {previous_height}", catalog.get_last_height());
+            store.record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
+            self.verified = HeightSet::default();
+        }
+        let config = store.get_config();
+        let read_result = match config.limits_pruning {
+            true => self.verify_expired_blocks(&catalog, linked_height),
+            false => Ok(false),
+        };
+        history.set_sealed_heights(if read_result.is_ok() {
+            self.verified.clone()
+        } else {
+            HeightSet::default()
+        });
+        let has_sealed =
+            config.is_writer && store.seal_volume(self.shared, &catalog, &mut self.unconfirmed_volume)?;
+        Ok(read_result? || has_sealed)
+    }
+
+    fn find_own_result_hash(&self, height: u64) -> Option<Hash> {
+        let read_result = |height| {
+            self.shared
+                .read_linked_row(height, |volume, row| Ok(volume.files.read_metadata(row)?.summary.result))
+                .ok()
+        };
+        (read_result(height).map(|result| result.compute_hash()))
+            .or_else(|| Some(read_result(height + 1)?.parent_result_hash))
+            .or_else(|| self.shared.history.checkpoints.find_hash(height))
+    }
+
+    /// Returns a height at which the store has this node's result, or 0. A writer seals only a hash chain, so the lower
+    /// blocks are then this node's too.
+    fn find_linked_height(&self, catalog: &Catalog) -> Result<u64> {
+        let last_height = catalog.get_last_height().min(self.shared.get_history_height());
+        let heights =
+            [1, CHECKPOINT_INTERVAL, SHARED_CHECKPOINT_INTERVAL].map(|step| last_height - last_height % step);
+        let mut heights = heights.into_iter().filter(|height| *height > 0);
+        let Some((height, expected)) =
+            heights.find_map(|height| Some((height, self.find_own_result_hash(height)?)))
+        else {
+            return Ok(0);
+        };
+        let actual = if height == catalog.get_last_height() {
+            catalog.last_result_hash
+        } else {
+            let cursor = TreeCursor::open_cached(&self.store.pages, catalog.find_segment(height)?.blocks);
+            BlockReader::new(cursor, self.store).read_head(height)?.summary.result.compute_hash()
+        };
+        if actual == expected { Ok(height) } else { Err(describe_other_chain(height, actual, expected)) }
+    }
+
+    /// Returns whether it has verified a block.
+    fn verify_expired_blocks(&mut self, catalog: &Catalog, linked_height: u64) -> Result<bool> {
+        let (store, shared) = (self.store, self.shared);
+        let damaged_height = self.damaged_height.filter(|height| !self.verified.contains(*height));
+        shared.history.set_sealed_tip_height(
+            damaged_height.map_or(linked_height, |height| linked_height.min(height - 1)),
+        );
+        let expired = shared.history.find_expired_heights(
+            &self.verified,
+            linked_height,
+            shared.get_history_height(),
+        )?;
+        let Some(heights) = expired else { return Ok(false) };
+        let segment = catalog.find_segment(heights.start)?;
+        let Range { start, end } = intersect_ranges(&heights, &segment.heights);
+        let (mut reader, mut receipt_count) = (store.open_sequential_reader(segment), 0);
+        for height in start..end {
+            shared.stop.check_signal()?;
+            match self.verify_block(&mut reader, height) {
+                Ok(count) => receipt_count += count,
+                Err(error) if error.is_damage() => {
+                    self.damaged_height = Some(height);
+                    shared.history.set_sealed_tip_height(height - 1);
+                    if store.get_config().is_writer {
+                        store.replace_blocks(shared, segment, height..end)?;
+                    }
+                    return Err(error);
+                }
+                Err(error) => return Err(error),
+            }
+            self.verified.insert(height);
+            if receipt_count >= STEP_RECEIPT_COUNT {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Checks that the block is whole, and has the own result unless that is unreadable. Returns its receipt count.
+    fn verify_block(&self, reader: &mut BlockReader<'_>, height: u64) -> Result<usize> {
+        let stored = reader.read_block(height)?;
+        let actual = stored.result.compute_hash();
+        match self.find_own_result_hash(height) {
+            Some(expected) if expected != actual => Err(describe_other_chain(height, actual, expected)),
+            _ => Ok(stored.receipts.len()),
+        }
+    }
+
+    /// While the disk is nearly full, seals, reads back and prunes. Call it before the first write of the log, whose
+    /// failure would end the process. It returns as soon as the store fails.
+    pub fn free_full_disk(&mut self) -> Result<()> {
+        let Shared { directory, history, .. } = self.shared;
+        let mut has_work =
+            self.store.get_config().limits_pruning && history.config.history_retention_blocks.is_some();
+        while has_work && directory.is_nearly_full()? {
+            has_work = self.run_step().inspect_err(|error| self.store.record_failure(error)).unwrap_or(false);
+            history.prune_now(self.shared.get_history_height())?;
+        }
+        Ok(())
+    }
+}
