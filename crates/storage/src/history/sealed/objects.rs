@@ -48,6 +48,9 @@ pub struct HistoryStoreConfig {
 }
 
 impl HistoryStoreConfig {
+    /// The default of `cache_bytes`.
+    pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
+
     /// Returns the settings of a node that only serves reads from `objects`.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         Self {
@@ -59,7 +62,7 @@ impl HistoryStoreConfig {
             volume_index_entries: 1 << 23,
             page_bytes: 32 << 10,
             pack_bytes: 4 << 20,
-            cache_bytes: 256 << 20,
+            cache_bytes: Self::DEFAULT_CACHE_BYTES,
             read_thread_count: 32,
             first_nonce: rand::random(),
         }
