@@ -6,6 +6,7 @@ use mesa_types::ValidatorId;
 
 use crate::config::Restore;
 use crate::protocol::Protocol;
+use crate::suspicion::SUBSTITUTE_RULES_VERSION;
 use crate::tree::BlockTree;
 use crate::window::{get_first_slot, get_window};
 
@@ -14,7 +15,7 @@ use crate::window::{get_first_slot, get_window};
 pub struct Derivation {
     rules_version: u8,
     confirmed_height: u64,
-    /// From the block's own window to the end of the next epoch.
+    /// From the block's own window, unless a substitute may lead it, to the end of the next epoch.
     leaders: Vec<ValidatorId>,
 }
 
@@ -30,11 +31,12 @@ impl Derivation {
             .take_while(|window| {
                 protocol.get_epoch(get_first_slot(*window)) <= protocol.get_epoch(base.slot) + 1
             })
-            .map(|window| tree.get_leader(window, base));
+            .map(|window| tree.get_leader(window, base, |_| true));
+        let base_leader = (base.rules_version < SUBSTITUTE_RULES_VERSION).then_some(base.leader);
         Self {
             rules_version: base.rules_version,
             confirmed_height: base.confirmed_height,
-            leaders: std::iter::once(base.leader).chain(later_leaders).collect(),
+            leaders: base_leader.into_iter().chain(later_leaders).collect(),
         }
     }
 }

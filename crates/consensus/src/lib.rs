@@ -32,6 +32,7 @@ mod state_machine;
 mod statement;
 mod stored_evidence;
 mod sum_verifier;
+mod suspicion;
 mod timeout_rule;
 mod timers;
 mod tree;
@@ -67,6 +68,7 @@ pub use statement::{
 };
 pub use stored_evidence::EvidenceVerifier;
 pub use sum_verifier::SumVerifier;
+pub use suspicion::{Suspicion, ValidatorMask};
 pub use timeout_rule::TimeoutRule;
 pub use timers::Timer;
 pub use window::Window;

@@ -11,6 +11,7 @@ use mesa_types::{
 use crate::activation::Announcement;
 use crate::peer_status::Heartbeat;
 use crate::statement::{Ack, BlockCertificate, Signed, Timeout, TimeoutCertificate, Veto, encode};
+use crate::suspicion::Suspicion;
 
 /// The first byte of every encoded message list, proposal and safety state.
 pub const FORMAT_VERSION: u8 = 1;
@@ -102,6 +103,8 @@ pub enum Message {
         /// The ping's nonce.
         nonce: u64,
     },
+    /// The validators that the sender suspects (S6).
+    Suspicion(Suspicion),
 }
 
 impl Message {

@@ -14,6 +14,7 @@ use crate::lockout::Lineage;
 use crate::message::Proposal;
 use crate::protocol::Protocol;
 use crate::schedule::Reputation;
+use crate::suspicion::SUBSTITUTE_RULES_VERSION;
 use crate::window::{Window, get_next_slot, get_window, is_first_slot};
 
 /// A block further above its `confirmed` ancestor has no transactions (B3).
@@ -41,6 +42,7 @@ pub(crate) struct Node {
     pub parent_id: BlockId,
     pub confirmed_id: BlockId,
     pub confirmed_height: u64,
+    /// The validator that signed our copy. From rules version 5, a faulty member can sign another leader's block.
     pub leader: ValidatorId,
     /// `None` for the base that the core started from.
     pub proposal: Option<Proposal>,
@@ -162,7 +164,7 @@ impl BlockTree {
             confirmed_index.and_then(|index| (index + 1).checked_sub(self.protocol.tower_depth as usize));
         let root_slot = root_index.map_or(Slot(0), |index| self.confirmed_chain[index].0);
         let ancestors = blocks.iter().copied().skip_while(|(slot, _)| get_window(*slot) == window);
-        Reputation::new(&self.protocol, ancestors).get_leader(&self.protocol, window, root_slot)
+        Reputation::new(&self.protocol, ancestors).get_leader(&self.protocol, window, root_slot, |_| true)
     }
 
     pub fn set_protocol(&mut self, protocol: Arc<Protocol>) {
@@ -259,14 +261,19 @@ impl BlockTree {
     }
 
     /// Returns the leader of `window` on the chain where its first block is a child of `parent` (S1).
-    pub fn get_leader(&self, window: Window, parent: &Node) -> ValidatorId {
+    pub fn get_leader(
+        &self,
+        window: Window,
+        parent: &Node,
+        is_eligible: impl Fn(ValidatorId) -> bool,
+    ) -> ValidatorId {
         let root_slot =
             self.get_ancestor(parent, self.get_root_height(parent)).map_or(Slot(0), |(slot, _)| slot);
-        parent.reputation.get_leader(&self.protocol, window, root_slot)
+        parent.reputation.get_leader(&self.protocol, window, root_slot, is_eligible)
     }
 
     /// Adds `proposal`, whose signature is valid and whose parent is in the tree, if it obeys B1 to B5.
-    /// Whether its `confirmed` ancestor really is confirmed is left to the ACK rule.
+    /// Whether its `confirmed` ancestor really is confirmed, and whether a substitute may lead, is left to the ACK rules.
     pub fn insert(
         &mut self,
         proposal: Proposal,
@@ -276,14 +283,16 @@ impl BlockTree {
         let header = *proposal.block.get_header();
         let parent = self.get(header.parent_id).ok_or(LinkError::MissingParent)?;
         let (follows_parent, leader) = if is_first_slot(header.slot) {
-            (header.slot > parent.slot, self.get_leader(get_window(header.slot), parent))
+            (header.slot > parent.slot, self.get_leader(get_window(header.slot), parent, |_| true))
         } else {
             (header.slot == get_next_slot(parent.slot), parent.leader)
         };
         if !follows_parent || header.height != parent.height + 1 {
             return Err(LinkError::BrokenRule("B1"));
         }
-        if proposal.leader != leader {
+        let is_substitute = parent.rules_version >= SUBSTITUTE_RULES_VERSION
+            && self.protocol.get_stakes(get_window(header.slot)).get_stake(proposal.leader) > 0;
+        if proposal.leader != leader && !is_substitute {
             return Err(LinkError::WrongLeader { expected: leader, actual: proposal.leader });
         }
         if header.rules_version < parent.rules_version {
@@ -313,7 +322,7 @@ impl BlockTree {
             parent_id: header.parent_id,
             confirmed_id: header.confirmed_id,
             confirmed_height,
-            leader,
+            leader: proposal.leader,
             proposal: Some(proposal),
             received_at,
             arrival_uptime_ms,

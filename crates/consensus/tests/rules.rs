@@ -436,8 +436,8 @@ fn late_validators_are_listed_only_while_the_others_are_a_quorum() {
             for peer in prompt_peers.clone() {
                 harness.receive_message(peer, Message::Certificate(certificate.clone()));
             }
-            for _ in 0..8 {
-                harness.advance_time(10);
+            for _ in 0..16 {
+                harness.advance_time(5);
             }
         }
         assert_eq!(harness.core.list_late_validators(), expected);

@@ -9,7 +9,7 @@ pub(crate) mod sites;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mesa_types::ValidatorId;
+use mesa_types::{Slot, ValidatorId};
 
 pub use self::health::Delays;
 
@@ -57,6 +57,8 @@ pub struct Heartbeat {
     pub nearby_mask: u128,
     /// The sender's round trip to a quorum, in microseconds.
     pub quorum_round_trip_us: Option<u32>,
+    /// The slot of the sender's highest certificate.
+    pub certified_slot: Slot,
 }
 
 /// Saturates at `u32::MAX`.

@@ -58,16 +58,22 @@ impl Schedule {
         self.shuffled[(window % self.shuffled.len() as u64) as usize]
     }
 
-    /// Returns the leader of S3, or its substitute if S4 has demoted it.
-    pub fn get_undemoted_leader(&self, window: Window, demotions: &Demotions) -> ValidatorId {
-        let is_eligible = |validator: &ValidatorId| {
-            window / self.epoch_length != demotions.epoch
-                || demotions.demoted_from.get(validator).is_none_or(|first_window| window < *first_window)
+    /// Returns the leader of S3, or its first substitute that `demotions` spares (S4) and that `is_eligible` (S5).
+    pub fn select_leader(
+        &self,
+        window: Window,
+        demotions: Option<&Demotions>,
+        is_eligible: impl Fn(ValidatorId) -> bool,
+    ) -> ValidatorId {
+        let demotions = demotions.filter(|demotions| window / self.epoch_length == demotions.epoch);
+        let can_lead = |validator: &ValidatorId| {
+            let first_window = demotions.and_then(|demotions| demotions.demoted_from.get(validator));
+            first_window.is_none_or(|first_window| window < *first_window) && is_eligible(*validator)
         };
         let leader = self.get_shuffled_leader(window);
         let (before, after) =
             self.rotation.split_at((mix_bits(window) % self.rotation.len() as u64) as usize);
-        std::iter::once(&leader).chain(after).chain(before).copied().find(is_eligible).unwrap_or(leader)
+        std::iter::once(&leader).chain(after).chain(before).copied().find(can_lead).unwrap_or(leader)
     }
 
     /// Applies S4 to the chain whose blocks are at `slots`, newest first.

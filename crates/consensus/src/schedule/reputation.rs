@@ -57,7 +57,13 @@ impl Reputation {
 
     /// Returns the leader of a later `window` whose first block is a child of this chain's tip. `root_slot` is the slot
     /// of the tip's root: once finality has stalled for two epochs, every fork follows the base schedule.
-    pub fn get_leader(&self, protocol: &Protocol, window: Window, root_slot: Slot) -> ValidatorId {
+    pub fn get_leader(
+        &self,
+        protocol: &Protocol,
+        window: Window,
+        root_slot: Slot,
+        is_eligible: impl Fn(ValidatorId) -> bool,
+    ) -> ValidatorId {
         let schedule = protocol.get_schedule(window);
         let window_epoch = protocol.get_epoch(get_first_slot(window));
         let is_root_recent = protocol.get_epoch(root_slot) + 1 >= window_epoch;
@@ -68,8 +74,9 @@ impl Reputation {
                     _ => schedule.get_base_leader(window),
                 }
             }
-            Self::Demotions(demotions) if is_root_recent => schedule.get_undemoted_leader(window, demotions),
-            Self::Demotions(_) => schedule.get_shuffled_leader(window),
+            Self::Demotions(demotions) => {
+                schedule.select_leader(window, is_root_recent.then_some(demotions), is_eligible)
+            }
         }
     }
 

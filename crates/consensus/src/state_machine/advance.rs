@@ -81,6 +81,7 @@ impl Core {
             self.run_step(Timer::Recovery, Self::advance_recovery);
             self.run_step(Timer::PeerStatus, Self::advance_peer_status);
             self.advance_execution();
+            self.announce_suspects();
             self.sign_acks();
             self.sign_votes();
             TIMED_STEPS.into_iter().for_each(|(timer, step)| self.run_step(timer, step));

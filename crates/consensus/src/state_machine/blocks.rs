@@ -9,6 +9,7 @@ use super::Core;
 use crate::budget::{Bucket, Work};
 use crate::interface::Output;
 use crate::message::Proposal;
+use crate::suspicion::SUBSTITUTE_RULES_VERSION;
 use crate::tree::LinkError;
 use crate::window::{get_next_slot, get_window};
 
@@ -29,7 +30,7 @@ struct Orphan {
     charge: (ValidatorId, Work),
 }
 
-/// Signed proposals that lack a parent, are ahead of our window, or arrived during an execution backlog.
+/// Signed proposals that lack a parent, are ahead of our window, have an unexpected leader, or arrived during an execution backlog.
 #[derive(Clone, Default)]
 pub(super) struct Orphans {
     entries: Vec<Orphan>,
@@ -199,17 +200,18 @@ impl Core {
 
     fn is_admissible(&self, proposal: &Proposal) -> bool {
         let (id, header) = (proposal.block.get_id(), proposal.block.get_header());
-        if self.tree.get(header.parent_id).is_none()
-            || self.is_backlogged()
-            || !self.is_set_known(get_window(header.slot))
-        {
+        let Some(parent) = self.tree.get(header.parent_id) else { return false };
+        if self.is_backlogged() || !self.is_set_known(get_window(header.slot)) {
             return false;
         }
         let window = self.state.get_window();
         let is_recent =
             (window.saturating_sub(RETAINED_WINDOWS)..=window + 1).contains(&get_window(header.slot));
+        // Below that version, the tree refuses any other leader's block as invalid (B1).
+        let is_expected = parent.rules_version < SUBSTITUTE_RULES_VERSION
+            || self.is_expected_leader(proposal.leader, header.slot, parent);
         let mut required = self.orphans.iter_chain(self.state.highest_certificate.get_block_id());
-        (is_recent && self.count_siblings(proposal) < MAX_UNREQUESTED_PER_SLOT)
+        (is_recent && is_expected && self.count_siblings(proposal) < MAX_UNREQUESTED_PER_SLOT)
             || required.any(|ancestor| ancestor.block.get_id() == id)
     }
 

@@ -17,11 +17,10 @@ impl Core {
         self.config.uses_early_timeouts && self.timer.get_backoff_steps() as usize <= max_skip_count
     }
 
-    /// Whether `validator` is a peer that finishes windows late. Lateness is observable only in a full mesh.
+    /// Whether `validator` is silent, or so far behind that its first block would miss its deadline.
     pub(super) fn is_late(&self, validator: ValidatorId) -> bool {
-        self.config.uses_early_timeouts
-            && validator != self.config.validator
-            && self.pacing.is_late(validator)
+        self.get_peer_status(validator).is_silent
+            || self.substitution.get_excess_lag(validator) > self.pacing.compute_margin()
     }
 
     /// W4: whether we abandon `window` as soon as we are in it.
@@ -38,7 +37,7 @@ impl Core {
                 || self.is_distant(self.state.highest_certificate.get_slot())
                 || self.has_lost_early_parent(window))
             .then_some(TimeoutRule::OwnWindow)
-        } else if self.pacing.is_censoring(leader, window) {
+        } else if self.substitution.is_censoring(leader, window) {
             Some(TimeoutRule::Omission)
         } else if self.is_late(leader) && self.count_received_blocks(window) == 0 {
             Some(TimeoutRule::LateLeader)
@@ -50,8 +49,7 @@ impl Core {
     /// Applies W7 to the leader of `block_id`.
     pub(super) fn record_omission(&mut self, block_id: BlockId) {
         if let Some(node) = self.tree.get(block_id).filter(|node| !self.is_omission_excused(node)) {
-            let window = get_window(node.slot);
-            self.pacing.record_omission(self.protocol.get_stakes(window), node.leader, window);
+            self.record_censorship(node.leader, get_window(node.slot));
         }
     }
 
@@ -118,10 +116,14 @@ impl Core {
     }
 
     /// Updates the measurements when we sign TIMEOUT for `window`.
-    pub(super) fn record_abandoned_window(&mut self, window: Window) {
+    pub(super) fn record_abandoned_window(&mut self, window: Window, rule: TimeoutRule) {
         let leader = self.predict_leader(window);
         if leader == self.config.validator {
             self.leader.record_missed_window(window);
+        }
+        use TimeoutRule::{AbandonedWindow, Equivocation, Expired, LateBlock};
+        if matches!(rule, AbandonedWindow | Equivocation | Expired | LateBlock) {
+            self.substitution.record_failure(leader, window);
         }
         self.pacing.record_timeout(
             self.protocol.get_stakes(window),
@@ -134,6 +136,7 @@ impl Core {
     pub(super) fn measure_completed_window(&mut self, window: Window, block_id: BlockId) {
         let node = self.tree.get(block_id).filter(|node| node.slot == get_last_slot(window));
         let Some(node) = node.filter(|_| self.recovery.is_active()) else { return };
+        self.substitution.record_completion(node.leader);
         self.pacing.record_completion(
             self.protocol.get_stakes(window),
             node.leader,

@@ -116,14 +116,7 @@ impl Leader {
 impl Core {
     /// Returns the leader of `window` on the preferred fork.
     pub(super) fn predict_leader(&self, window: Window) -> ValidatorId {
-        self.predict_leader_after(self.get_head(), window)
-    }
-
-    fn predict_leader_after(&self, head: &Node, window: Window) -> ValidatorId {
-        match self.tree.iter_ancestors(head).find(|node| get_window(node.slot) <= window) {
-            Some(node) if get_window(node.slot) == window => node.leader,
-            parent => self.tree.get_leader(window, parent.unwrap_or(head)),
-        }
+        self.get_expected_leader(self.get_head(), window)
     }
 
     pub(super) fn measure_transit(&mut self, block_id: BlockId) {
@@ -201,7 +194,8 @@ impl Core {
     fn risks_demotion(&self, window: Window) -> bool {
         let get_epoch = |window| self.protocol.get_epoch(get_first_slot(window));
         let (completed, epoch) = (self.leader.completed_window, get_epoch(window));
-        self.leader.missed_window.is_some_and(|missed| {
+        let is_base_leader = self.protocol.is_base_leader(window, self.config.validator);
+        self.leader.missed_window.filter(|_| is_base_leader).is_some_and(|missed| {
             completed < missed || (get_epoch(completed) < epoch && get_epoch(missed) + 1 == epoch)
         })
     }
@@ -229,13 +223,13 @@ impl Core {
             let epoch = self.protocol.get_epoch(node.slot);
             node.slot == get_last_slot(window)
                 && self.leader.suspensions.get(&node.leader) != Some(&epoch)
-                && !self.risks_demotion(window + 1) // P3
+                && !self.risks_demotion(window + 1) // P4
         });
         [(window, certified), (window + 1, acked)].into_iter().find_map(|(window, parent)| {
             let (slot, parent) = (get_first_slot(window), parent?);
             let is_unused =
                 !self.leader.has_forfeited(window) && last_draft.is_none_or(|draft| draft.slot < slot);
-            let is_ours = || self.tree.get_leader(window, parent) == self.config.validator;
+            let is_ours = || self.get_expected_leader(parent, window) == self.config.validator;
             let risks_refusal = || window > self.state.get_window() && self.has_marginal_timestamp(parent); // P3
             (is_unused
                 && parent.slot < slot
@@ -344,7 +338,7 @@ impl Core {
         let fork_switch_count = view.fork_switch_count + u64::from(is_switch);
         let windows = get_window(next_slot)..get_window(next_slot) + VIEW_WINDOW_COUNT;
         let leaders = windows
-            .map(|window| (window, self.predict_leader_after(head, window)))
+            .map(|window| (window, self.get_expected_leader(head, window)))
             .filter(|(window, leader)| {
                 let is_abandoned = *window <= timeout_window && self.are_early_timeouts_active();
                 !is_abandoned && !self.is_skipped(*leader, *window)

@@ -20,6 +20,7 @@ mod read_barrier;
 mod recovery;
 mod repair;
 mod set_changes;
+mod substitution;
 mod timeouts;
 mod timestamps;
 mod upgrade;
@@ -84,6 +85,7 @@ pub struct Core {
     reads: read_barrier::ReadBarrier,
     recovery: recovery::Recovery,
     repair: repair::Repair,
+    substitution: substitution::Substitution,
     timer: timeouts::WindowTimer,
     unlinked_stored_blocks: Vec<Proposal>,
     timestamps: timestamps::Timestamps,
@@ -134,6 +136,7 @@ impl Core {
             reads: read_barrier::ReadBarrier::new(&config),
             recovery: recovery::Recovery::new(&state, now),
             repair: repair::Repair::new(restore.first_stored_height),
+            substitution: Default::default(),
             timer: Default::default(),
             timestamps: timestamps::Timestamps::new(&protocol, &restore.headers),
             voting: voting::Voting::new(&state),
@@ -308,6 +311,7 @@ impl Core {
             Message::Announcement(announcement) => {
                 self.upgrade.announcements.record_announcement(&self.config, from, announcement, self.now)
             }
+            Message::Suspicion(suspicion) => self.handle_suspicion(from, suspicion),
             Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),
             Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
@@ -316,7 +320,8 @@ impl Core {
             Message::SetRequest { number } => self.serve_set_proof(from, number),
             Message::SetProof(proof) => self.handle_set_proof(from, &proof),
             Message::Ping { nonce } => self.serve_ping(from, nonce),
-            Message::Heartbeat(_) | Message::Pong { .. } => {}
+            Message::Heartbeat(heartbeat) => self.record_lag(from, heartbeat.certified_slot),
+            Message::Pong { .. } => {}
         }
     }
 

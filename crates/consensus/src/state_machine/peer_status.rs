@@ -128,6 +128,7 @@ impl Core {
                 || self.is_distant(self.state.highest_certificate.get_slot())
                 || is_slow,
             nearby_mask: nearby.map(|(index, _)| get_mask_bit(index)).sum(),
+            certified_slot: self.state.get_certified_slot(),
             quorum_round_trip_us: self.compute_quorum_round_trip().map(convert_to_micros),
         };
         self.monitor.own_heartbeat = heartbeat;

@@ -12,7 +12,7 @@ use crate::config::Config;
 use crate::interface::Output;
 use crate::message::{Message, Proposal, SignedHistory};
 use crate::statement::{Ack, Signed, Statement};
-use crate::window::{Window, get_window, is_last_slot};
+use crate::window::{Window, get_window};
 
 /// A peer that failed a repair request is avoided for this many window timeouts.
 const PENALTY_TIMEOUTS: u32 = 16;
@@ -125,8 +125,7 @@ fn keep_latest<S: Statement>(latest: &mut Option<Signed<S>>, peer: ValidatorId, 
 }
 
 impl Core {
-    /// Lists the peers that are late (W4), unless the others are no quorum. This validator is then the late one, because
-    /// a quorum has finished those windows.
+    /// Lists the peers that are late (W4), unless the others are no quorum. This validator is then isolated.
     pub fn list_late_validators(&self) -> Vec<ValidatorId> {
         let stakes = self.get_current_stakes();
         let (late, others): (Vec<_>, Vec<_>) =
@@ -134,10 +133,12 @@ impl Core {
         if stakes.is_quorum(stakes.sum_stake(others.into_iter())) { late } else { Vec::new() }
     }
 
-    /// Lists the leaders that the confirmed chain excludes or demotes (S2, S4), in no particular order.
+    /// Lists the leaders that the confirmed chain excludes or demotes (S2, S4), or that are replaced for a fault (S5).
     pub fn list_demoted_validators(&self) -> Vec<ValidatorId> {
         let tip = self.tree.get_confirmed_tip();
-        tip.reputation.list_demoted(&self.protocol, tip.slot)
+        let demoted = tip.reputation.list_demoted(&self.protocol, tip.slot);
+        let members = self.get_current_stakes().list_members().iter().copied();
+        members.filter(|member| demoted.contains(member) || self.is_replaced_for_fault(*member)).collect()
     }
 
     /// Applies a peer's message, if its budget admits it.
@@ -261,20 +262,8 @@ impl Core {
         let record = self.peers.records.entry(from).or_default();
         record.last_heard_at = Some(self.now);
         match message {
-            Message::Ack(signed) => {
-                if is_last_slot(signed.statement.slot) {
-                    self.pacing.record_finish(from, get_window(signed.statement.slot));
-                }
-                keep_latest(&mut record.history.ack, from, signed);
-            }
-            Message::Timeout(signed, _) => {
-                self.pacing.record_finish(from, signed.statement.window);
-                keep_latest(&mut record.history.timeout, from, signed);
-            }
-            // A peer to which the leader sent another chain cannot ack, but it rebroadcasts the certificate (W1).
-            Message::Certificate(certificate) if is_last_slot(certificate.get_slot()) => {
-                self.pacing.record_finish(from, get_window(certificate.get_slot()))
-            }
+            Message::Ack(signed) => keep_latest(&mut record.history.ack, from, signed),
+            Message::Timeout(signed, _) => keep_latest(&mut record.history.timeout, from, signed),
             Message::Vote(signed) => keep_latest(&mut record.history.vote, from, signed),
             _ => {}
         }
@@ -327,6 +316,10 @@ impl Core {
     pub(super) fn avoid_repair_peer(&mut self, peer: ValidatorId) {
         self.peers.consecutive_failure_count = self.peers.consecutive_failure_count.saturating_add(1);
         self.peers.distant_peer.take_if(|(distant_peer, _)| *distant_peer == peer);
+        // Consecutive ids often fail together, so the next request skips an unpredictable 1/3 to 2/3 of the peers.
+        let third = self.config.repair_peers.len() / 3;
+        let seeds = [self.config.nonce_seed, self.counters.repair_request_count].map(u64::to_le_bytes);
+        self.peers.cursor += third + usize::from(Hash::digest(&[&seeds.concat()]).0[0]) * third / 256;
         let until = self.now + self.protocol.window_timeout * PENALTY_TIMEOUTS;
         let record = self.peers.records.entry(peer).or_default();
         record.failure_count =

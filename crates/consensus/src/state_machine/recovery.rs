@@ -85,6 +85,7 @@ impl Core {
     pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
         self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
+        self.resend_suspicions(from);
         if self.state.is_recovering && !self.is_restart_peer(from) {
             return; // R3
         }

@@ -162,6 +162,7 @@ impl Core {
     fn add_validator(&mut self, validator: ValidatorId) {
         self.pacing.reset_peer(validator);
         self.peers.forget_peer(validator);
+        self.substitution.forget_peer(validator);
         self.disputes.forget_peer(validator);
         self.recovery.forget_peer(validator);
         self.upgrade.announcements.forget_peer(validator);

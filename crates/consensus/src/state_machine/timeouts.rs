@@ -70,7 +70,7 @@ impl Core {
         let round_duration = round_duration.filter(|_| self.state.get_entry_timeout_certificate().is_some());
         quorum_delay.record_upper_bound(round_duration.unwrap_or(self.now - *started_at));
         self.timer.started_at = self.now;
-        self.pacing.end_window(self.state.get_window() - 1);
+        self.pacing.end_window();
         self.timer.switch_slots.retain(|window, _| *window >= lowest_window);
         self.timeouts.raise_floor(lowest_window);
         if self.recovery.is_replayed && !self.catch_up.is_active() {
@@ -130,7 +130,7 @@ impl Core {
     fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
         let rule = self.find_timeout_rule(window);
         self.counters.timeout_counts_by_rule[rule as usize] += 1;
-        self.record_abandoned_window(window);
+        self.record_abandoned_window(window, rule);
         self.state.last_timeout_window = window;
         self.timer.backoff_steps += 1;
         self.timer.signed_at = self.now;

@@ -1,4 +1,4 @@
-//! When to sign an ACK (A1 to A4) or a VOTE (V1, V2).
+//! When to sign an ACK (A1 to A5) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
 
@@ -72,6 +72,8 @@ impl Core {
         // Without A1, nothing else would keep a block from being acked forever.
         let is_justified = violations.is_empty() || (!node.is_acked && self.faults.permits(violations));
         is_justified
+            && (self.is_expected_leader(node.leader, node.slot, parent)
+                || self.certificates.is_certified(node))
             && self.is_version_permitted(node, parent)
             && self.is_confirmed_ancestor_proven(node, parent)
             && self.is_lockout_respected(node)

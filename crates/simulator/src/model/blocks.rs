@@ -230,6 +230,16 @@ impl Universe {
         self.get_entry(block).proposal.clone().expect("genesis is never delivered")
     }
 
+    /// Returns the proposal of `block` with the signature of the member that follows its leader.
+    pub fn sign_as_other_member(&self, block: u8) -> Proposal {
+        let proposal = self.get_proposal(block);
+        let members = self.protocol.get_stakes(get_window(proposal.block.get_header().slot)).list_members();
+        let leader = *members.iter().find(|member| **member > proposal.leader).unwrap_or(&members[0]);
+        let signature =
+            FakeAuthenticator { validator: leader, ..SIGNER }.sign_proposal(proposal.block.get_id());
+        Proposal { leader, signature, ..proposal }
+    }
+
     pub fn build_certificate(&self, block: u8) -> BlockCertificate {
         let entry = self.get_entry(block);
         if block == 0 {

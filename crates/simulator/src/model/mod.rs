@@ -57,6 +57,9 @@ pub struct Bounds {
     /// which is then their root.
     #[arg(long)]
     pub set_change: bool,
+    /// A block may also arrive with the signature of a member that its receiver does not expect as the leader (A5).
+    #[arg(long)]
+    pub other_signers: bool,
     /// Replaces the enumeration with one tree, given without genesis.
     #[arg(skip)]
     pub tree: Option<Vec<BlockShape>>,

@@ -112,6 +112,7 @@ impl<'a> ObservationTable<'a> {
         for block in 0..universe.count_blocks() {
             let (bit, can_receive) = (1 << block, local.can_receive(universe, block));
             add(can_receive, Action::DeliverBlock { block });
+            add(can_receive && self.states.bounds.other_signers, Action::DeliverCopy { block });
             add(can_receive && environment.can_restart, Action::CrashBeforeFsync { block });
             add(environment.certified & bit != 0 && block > 0, Action::DeliverCertificate { block });
             add(environment.confirmed & bit != 0, Action::DeliverConfirmation { block });

@@ -32,6 +32,10 @@ pub enum Action {
     DeliverBlock {
         block: u8,
     },
+    /// Delivers a block with another member's signature.
+    DeliverCopy {
+        block: u8,
+    },
     DeliverCertificate {
         block: u8,
     },
@@ -166,6 +170,10 @@ impl<'a> StateTable<'a> {
         let build_input = |block| Input::Proposal { from: ADVERSARY, proposal: universe.get_proposal(block) };
         match action {
             Action::DeliverBlock { block } => self.apply_input(local, build_input(block), true),
+            Action::DeliverCopy { block } => {
+                let proposal = universe.sign_as_other_member(block);
+                self.apply_input(local, Input::Proposal { from: ADVERSARY, proposal }, true)
+            }
             Action::DeliverCertificate { block } => {
                 self.deliver_message(local, Message::Certificate(Arc::new(universe.build_certificate(block))))
             }

@@ -31,12 +31,18 @@ fn delay_batches(scenario: &mut Scenario, senders: Range<usize>, receivers: Rang
     }
 }
 
-/// Runs `scenario`, and returns the leaders that missed two windows, which a demotion requires.
+/// Runs `scenario`, and returns the leaders that missed two windows or lost them to substitutes.
 pub fn list_skipped_leaders(scenario: &Scenario) -> BTreeSet<usize> {
-    let mut simulation = Simulation::new(scenario.clone());
-    simulation.run_for(RUN_DURATION).unwrap();
-    let windows = simulation.list_missed_windows().into_iter();
-    let leaders = windows.filter_map(|window| scenario.list_leaders(window..).next());
+    let (mut simulation, mut lost_windows) = (Simulation::new(scenario.clone()), BTreeSet::new());
+    let base_leaders = Vec::from_iter(scenario.list_leaders(0..).take(1_000));
+    for _ in 0..RUN_DURATION.as_millis() / 5 {
+        simulation.run_for(from_millis(5)).unwrap();
+        let status = simulation.get_status(0).unwrap();
+        let has_substitute = status.leader.to_index() != base_leaders[status.window as usize];
+        lost_windows.extend(has_substitute.then_some(status.window));
+    }
+    lost_windows.extend(simulation.list_missed_windows());
+    let leaders = lost_windows.into_iter().map(|window| base_leaders[window as usize]);
     let mut previous_leaders = BTreeSet::new();
     leaders.filter(|leader| !previous_leaders.insert(*leader)).collect()
 }
@@ -57,7 +63,11 @@ fn thirteen_censoring_leaders_keep_p99_under_150_ms_after_the_first_rotation() {
     let latency = simulation.measure_latency(from_millis(6_400)).unwrap();
     println!("{latency:.0?}");
     assert!(latency.p99 < from_millis(150), "{latency:.0?}, expected a p99 under 150 ms");
-    assert_ne!(simulation.list_missed_windows(), [0; 0]);
+    let censor_window_count = (0..40).filter(|_| {
+        simulation.run_for(from_millis(40)).unwrap();
+        simulation.get_status(0).unwrap().leader.to_index() >= 27
+    });
+    assert!(censor_window_count.count() < 10, "the censors still lead about 13 of 40 windows");
 }
 
 #[test]

@@ -32,8 +32,7 @@ fn a_flood_does_not_protect_three_censors_of_ten() {
 
 /// It includes no transaction, and withholds the last block of every second window of its own.
 #[test]
-#[should_panic(expected = "the marginal leader still misses")]
-fn known_issue_a_marginal_leader_is_not_demoted() {
+fn a_marginal_leader_is_replaced() {
     let mut simulation = Simulation::new(Scenario {
         byzantine: vec![(7, BehaviorKind::MarginalLeader { delay_ms: 25, padding_bytes: 0 })],
         min_broadcast_bytes: usize::MAX,

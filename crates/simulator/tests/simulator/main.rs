@@ -17,5 +17,6 @@ mod recovery;
 mod seeds;
 mod slow_disks;
 mod slow_validators;
+mod substitutes;
 mod validator_sets;
 mod variants;

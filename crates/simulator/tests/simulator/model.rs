@@ -48,6 +48,15 @@ fn each_ack_and_vote_rule_is_necessary() {
 }
 
 #[test]
+fn blocks_of_unexpected_leaders_are_safe() {
+    let bounds = Bounds { other_signers: true, ..build_bounds(2, 2) };
+    let (coverage, without_copies) =
+        (check_model(&bounds).unwrap(), check_model(&build_bounds(2, 2)).unwrap());
+    assert_eq!(coverage, without_copies, "a copy makes a validator sign a new combination of messages");
+    assert!(check_model(&Bounds { removed_rules: vec![SafetyRule::AckSlotIncreases], ..bounds }).is_err());
+}
+
+#[test]
 fn forks_at_the_end_of_a_window_are_safe() {
     assert_necessary(Bounds { prefix: 3, ..build_bounds(2, 2) }, &[SafetyRule::GapNeedsTimeoutCertificate]);
 }

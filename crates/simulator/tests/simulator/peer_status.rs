@@ -12,7 +12,7 @@ const VALIDATOR_COUNT: usize = 20;
 const ALL_VALIDATORS: Range<usize> = 0..VALIDATOR_COUNT;
 
 /// Runs five sites of four `machines` for a second.
-fn start_network(machines: Vec<Machine>, rate: u32) -> Simulation {
+pub fn start_network(machines: Vec<Machine>, rate: u32) -> Simulation {
     let sites = SiteMap::parse_text(include_str!("../../../../docs/sites.json"), machines.len()).unwrap();
     let packet_loss = sites.build_packet_loss(0.0);
     let deployment = Deployment { machines, processor: Processor::Avx2, rate, packet_loss };

@@ -52,6 +52,8 @@ fn the_tail_is_attributed_to_a_starved_origin() {
 #[test]
 fn timeouts_for_silent_leaders_are_counted_by_their_rule() {
     let mut scenario = build_scenario(vec![Machine::TYPICAL; VALIDATOR_COUNT], 0.0);
+    // From version 5, these distant validators would lead no window.
+    scenario.rules_versions = [(0, 4)].into();
     scenario.faults = vec![(from_millis(1_000), Fault::Silence(vec![7, 8, 9]))];
     let with_early_timeouts = predict_latency(scenario.clone());
     assert!(with_early_timeouts.summarize_clients(7..VALIDATOR_COUNT).is_none());

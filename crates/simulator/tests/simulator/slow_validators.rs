@@ -124,8 +124,22 @@ fn record_leaders(simulation: &mut Simulation, window: u64) -> Vec<(u64, usize)>
 }
 
 #[test]
-fn a_failing_leader_is_demoted_for_the_rest_of_each_epoch_and_returns() {
-    let scenario = build_small_network(Vec::new());
+fn a_failing_leader_is_replaced_until_it_recovers() {
+    let mut simulation = start_network(build_small_network(Vec::new()));
+    simulation.inject_fault(Fault::Delay(vec![3], from_millis(80))).unwrap();
+    record_leaders(&mut simulation, 170);
+    simulation.inject_fault(Fault::HealNetwork).unwrap();
+    let leaders = record_leaders(&mut simulation, 240);
+    assert_eq!(
+        leaders.iter().filter(|(window, leader)| (180..240).contains(window) && *leader == 3).count(),
+        6
+    );
+    assert!(simulation.list_missed_windows().len() <= 1, "{:?}", simulation.list_missed_windows());
+}
+
+#[test]
+fn under_rules_version_4_a_failing_leader_is_demoted_for_the_rest_of_each_epoch_and_returns() {
+    let scenario = Scenario { rules_versions: [(0, 4)].into(), ..build_small_network(Vec::new()) };
     let mut simulation = start_network(scenario.clone());
     simulation.inject_fault(Fault::Delay(vec![3], from_millis(80))).unwrap();
     record_leaders(&mut simulation, 170);
