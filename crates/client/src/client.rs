@@ -17,7 +17,9 @@ use tokio::time::Instant;
 use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
+use crate::item_limit::ItemLimit;
 use crate::predecessor::OldArchives;
+use crate::routing::DEFAULT_HEDGE_DELAY;
 use crate::subscription::sockets::SocketPool;
 use crate::validator_sets::KnownSets;
 use crate::{ClientError, Connection};
@@ -51,6 +53,9 @@ pub struct ClientOptions {
     pub outcome_timeout: Duration,
     /// The approximate time from signing a transaction to its expiry slot.
     pub transaction_lifetime: Duration,
+    /// A client that submits regularly uses the nearest healthy validator, and also another one once a probe's reply is
+    /// at least this late. With `None`, it measures nothing and keeps the order of the list.
+    pub hedge_delay: Option<Duration>,
     /// Whether every transaction has version 3 or 4, whose salt and nonce reservation are fields. It is off because
     /// clients from before rules version 5 cannot decode those: they cannot capture such a hold, show no counterparty,
     /// and miss a reservation. Turn it on once the network runs that version and every reader is upgraded
@@ -69,6 +74,7 @@ impl Default for ClientOptions {
             retry_timeout: Duration::from_secs(15),
             outcome_timeout: Duration::from_secs(120),
             transaction_lifetime: Duration::from_secs(30),
+            hedge_delay: Some(DEFAULT_HEDGE_DELAY),
             uses_transaction_version_3: false,
         }
     }
@@ -80,8 +86,8 @@ impl ClientOptions {
     }
 }
 
-/// A client of one chain. It uses one validator until that fails or stops responding, then the next. It checks
-/// each answer against its request. Clones share the connections.
+/// A client of one chain. It uses one validator until that fails or stops responding, then the next, except as
+/// [`ClientOptions::hedge_delay`] describes. It checks each answer against its request. Clones share the connections.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -91,12 +97,19 @@ struct Shared {
     chain: SelectedChain,
     sets: KnownSets,
     old_archives: OldArchives,
-    endpoints: Endpoints,
+    endpoints: Arc<Endpoints>,
+    item_limit: ItemLimit,
     subscription_sockets: SocketPool,
     /// The latest confirmed slot that was read, and when.
     slot_reading: Mutex<Option<(Instant, Slot)>>,
     /// Held during a read of the slot. It keeps the latest failure, with its time, for the callers that waited.
     slot_read_lock: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.endpoints.prober.stop_probing();
+    }
 }
 
 impl Client {
@@ -139,7 +152,8 @@ impl Client {
             chain,
             sets,
             old_archives,
-            endpoints,
+            endpoints: endpoints.into(),
+            item_limit: ItemLimit::new(options.request_timeout),
             subscription_sockets,
             slot_reading,
             slot_read_lock,
@@ -151,6 +165,10 @@ impl Client {
         &self.0.subscription_sockets
     }
 
+    pub(crate) fn get_item_limit(&self) -> &ItemLimit {
+        &self.0.item_limit
+    }
+
     pub(crate) fn get_chain(&self) -> SelectedChain {
         self.0.chain
     }
@@ -159,7 +177,7 @@ impl Client {
         &self.0.old_archives
     }
 
-    /// Returns the address of the validator that the next request goes to.
+    /// Returns the address of the validator that the next read goes to.
     pub fn get_active_address(&self) -> &str {
         self.0.endpoints.get_address(self.0.endpoints.get_active_index())
     }
@@ -322,10 +340,10 @@ impl Client {
         self.retry_race_until(attempt, |_| false).await
     }
 
-    async fn retry_race_until<T, F: Future<Output = Result<T, ClientError>>>(
+    pub(crate) async fn retry_race_until<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         attempt: impl Fn(Connection) -> F,
-        is_final: fn(&ClientError) -> bool,
+        is_final: impl Fn(&ClientError) -> bool,
     ) -> Result<(usize, T), ClientError> {
         let deadline = compute_deadline(self.0.options.retry_timeout);
         loop {
@@ -367,14 +385,26 @@ impl Client {
             .await
     }
 
-    /// Returns a validator that follows the chain, other than the one at `first_index`, with its index.
-    pub(crate) async fn find_second_validator(&self, first_index: usize) -> Option<(usize, Connection)> {
+    /// Returns a validator that follows the chain, other than the one at `first_index`, with its index. Without
+    /// `skips_frozen`, a frozen one is awaited until the request times out.
+    pub(crate) async fn find_second_validator(
+        &self,
+        first_index: usize,
+        skips_frozen: bool,
+    ) -> Option<(usize, Connection)> {
         let endpoints = &self.0.endpoints;
         let next_index = (first_index + 1) % endpoints.get_count();
         if next_index == first_index {
             return None;
         }
-        endpoints.race_range(next_index, first_index, |index| self.synchronize_validator(index)).await.ok()
+        let attempt = |index| async move {
+            tokio::select! {
+                biased;
+                result = self.synchronize_validator(index) => result,
+                error = endpoints.wait_until_frozen(index), if skips_frozen => Err(error),
+            }
+        };
+        endpoints.race_range(next_index, first_index, false, attempt).await.ok()
     }
 
     /// Returns the connection to the validator at `index`, once that has every block that was finalized before.
@@ -387,7 +417,7 @@ impl Client {
         self.call_endpoint(index, &probe).await
     }
 
-    pub(crate) fn get_endpoints(&self) -> &Endpoints {
+    pub(crate) fn get_endpoints(&self) -> &Arc<Endpoints> {
         &self.0.endpoints
     }
 }

@@ -107,13 +107,16 @@ fn decode_result<T: DeserializeOwned>(text: &str) -> Result<T, ClientError> {
     }
 }
 
-/// Encodes a request that a validator answers at once in every state, with its confirmed height.
-pub(crate) fn encode_probe() -> String {
-    let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
-    Request::encode(PROBE_ID, GetSlot::NAME, ReadParams { method: &GetSlot {}, options })
+/// Returns the parameters of a `getSlot` that a validator answers at once in every state, with its confirmed height.
+fn build_probe_params() -> ReadParams<'static, GetSlot> {
+    ReadParams { method: &GetSlot {}, options: ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS) }
 }
 
-/// Decodes the response with [`PROBE_ID`]. An error counts as the reply of a stale validator.
+pub(crate) fn encode_probe() -> String {
+    Request::encode(PROBE_ID, GetSlot::NAME, build_probe_params())
+}
+
+/// Decodes the response to a probe. An error counts as the reply of a stale validator.
 pub(crate) fn decode_probe_reply(text: &str) -> ProbeReply {
     match decode_result::<ServedResponse<IgnoredAny>>(text) {
         Ok(response) => ProbeReply { height: response.context.height, is_stale: response.stale.is_some() },
@@ -191,9 +194,8 @@ impl Connection {
                 match *liveness {
                     Liveness::Received(time) if now < time + PROBE_INTERVAL => time + PROBE_INTERVAL,
                     Liveness::Received(_) => {
-                        let params = ReadParams { method: &GetSlot {}, options: ReadOptions::CONFIRMED };
                         // If the queue is full, the response to any queued request serves as the probe's.
-                        self.requests.try_send(Request::encode(PROBE_ID, GetSlot::NAME, params)).ok();
+                        self.requests.try_send(encode_probe()).ok();
                         *liveness = Liveness::Probed(now);
                         now + PROBE_INTERVAL
                     }
@@ -202,6 +204,10 @@ impl Connection {
             };
             tokio::time::sleep_until(wake_time).await;
         }
+    }
+
+    pub(crate) async fn exchange_probe(self) -> Result<ProbeReply, ClientError> {
+        Ok(decode_probe_reply(&self.send_request(GetSlot::NAME, build_probe_params()).await?))
     }
 
     /// Calls a method. A read uses the default options, which request finalized state.

@@ -117,7 +117,7 @@ impl Draft {
         let check_keys = |connection| self.check_sponsor_key(connection, wallet, key.get_public_key());
         let (index, ()) = client.retry_race(check_keys).await?;
         // No proof shows that a wallet's keys are current.
-        if let Some((_, connection)) = client.find_second_validator(index).await
+        if let Some((_, connection)) = client.find_second_validator(index, false).await
             && let Err(error @ ClientError::InvalidInput(_)) = check_keys(connection).await
         {
             return Err(error);

@@ -1,6 +1,6 @@
 //! Selects among the validators of one chain: retries after an error, and hedges while one is unresponsive.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,12 +12,17 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::chain_selection::{GenesisAnswer, SelectedChain};
+use crate::prober::{Prober, Route};
 use crate::{ClientError, Connection};
 
 /// The pause after every validator has failed once.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a validator gets no submission after it has failed one.
+pub(crate) const ERROR_SUSPENSION: Duration = Duration::from_secs(1);
 /// How long a connection attempt runs before the next validator is tried too.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// A validator that stays unresponsive for this much longer counts as frozen.
+const FROZEN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The age below which a working connection is not replaced.
 const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -25,6 +30,9 @@ const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 pub(crate) struct Endpoints {
     endpoints: Vec<Endpoint>,
     active_index: AtomicUsize,
+    /// The highest block in an answer to a submission.
+    outcome_height: AtomicU64,
+    pub prober: Prober,
     request_timeout: Duration,
     reported_end: Mutex<Option<ClientError>>,
 }
@@ -74,6 +82,8 @@ impl Endpoints {
         Ok(Self {
             endpoints: endpoints.collect(),
             active_index: 0.into(),
+            outcome_height: 0.into(),
+            prober: Prober::new(addresses.len()),
             request_timeout,
             reported_end: None.into(),
         })
@@ -89,6 +99,21 @@ impl Endpoints {
 
     pub(crate) fn get_active_index(&self) -> usize {
         self.active_index.load(Ordering::Relaxed)
+    }
+
+    /// Returns the validator that the next submission goes to.
+    pub(crate) fn get_submission_index(&self) -> usize {
+        self.prober.get_target_index().unwrap_or_else(|| self.get_active_index())
+    }
+
+    /// Records that `index` reported an outcome at `height`. While measurements select the validator of a submission,
+    /// reads follow the highest report, so that they include every outcome.
+    pub(crate) fn record_outcome(&self, index: usize, height: u64) {
+        if self.outcome_height.fetch_max(height, Ordering::Relaxed) <= height
+            && self.prober.get_target_index().is_some()
+        {
+            self.active_index.store(index, Ordering::Relaxed);
+        }
     }
 
     /// Makes the endpoint after `failed_index` active, unless another call has replaced `failed_index` already.
@@ -198,6 +223,17 @@ impl Endpoints {
         }
     }
 
+    /// Returns an error once `index` has answered neither a handshake nor a probe for over [`FROZEN_TIMEOUT`].
+    pub(crate) async fn wait_until_frozen(&self, index: usize) -> ClientError {
+        loop {
+            self.wait_until_unresponsive(index).await;
+            tokio::time::sleep(FROZEN_TIMEOUT).await;
+            if self.find_connection(index).is_none_or(|connection| connection.is_unresponsive()) {
+                return ClientError::from_transport(self.get_address(index), "it answers no probe");
+            }
+        }
+    }
+
     /// Runs `attempt` on each validator at most once, from `first_index`, and returns the first result with its index.
     ///
     /// The next attempt starts when the latest one fails or its validator is unresponsive. Earlier attempts
@@ -207,14 +243,16 @@ impl Endpoints {
         first_index: usize,
         attempt: impl Fn(usize) -> F,
     ) -> Result<(usize, T), ClientError> {
-        self.race_range(first_index, first_index, attempt).await
+        self.race_range(first_index, first_index, false, attempt).await
     }
 
     /// Like [`Self::race_attempts`] for the validators from `first_index` up to the one before `end_index`.
+    /// A submission also goes to each new target of the [`Prober`], and a read does if its validator has failed.
     pub(crate) async fn race_range<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         first_index: usize,
         end_index: usize,
+        is_submission: bool,
         attempt: impl Fn(usize) -> F,
     ) -> Result<(usize, T), ClientError> {
         let start_attempt = |index| {
@@ -223,15 +261,22 @@ impl Endpoints {
         };
         let mut attempts = FuturesUnordered::from_iter([start_attempt(first_index)]);
         let (mut latest_index, mut errors) = (first_index, Vec::new());
+        let later_indexes = (1..).map(|offset| (first_index + offset) % self.get_count());
+        let mut unstarted = Vec::from_iter(later_indexes.take_while(|index| *index != end_index));
         loop {
-            let next_index = (latest_index + 1) % self.get_count();
-            let has_next = next_index != end_index;
+            let (mut next_index, has_next) = (unstarted.first().copied(), !unstarted.is_empty());
+            let is_next = |route: &Route| {
+                (is_submission || route.has_failed[latest_index]) && unstarted.contains(&route.target_index)
+            };
             tokio::select! {
                 biased;
                 Some((index, result)) = attempts.next() => match result {
                     Err(error) if error.is_retryable() || error.is_unsupported() || error.is_chain_end() => {
                         if !error.is_unsupported() {
                             self.fail_over(index);
+                        }
+                        if is_submission {
+                            self.prober.suspend_endpoint(index, ERROR_SUSPENSION);
                         }
                         errors.push(error);
                         if index != latest_index || !has_next {
@@ -241,18 +286,21 @@ impl Endpoints {
                     result => {
                         let active_index = self.get_active_index();
                         if index != first_index
-                            && self.find_connection(active_index).is_none_or(|active| active.is_unresponsive())
+                            && (self.prober.has_failed(active_index)
+                                || self.find_connection(active_index).is_none_or(|active| active.is_unresponsive()))
                         {
                             self.replace_active_index(active_index, index);
                         }
                         return Ok((index, result?));
                     }
                 },
+                index = self.prober.wait_for_target(is_next), if has_next => next_index = Some(index),
                 () = self.wait_until_unresponsive(latest_index), if has_next => {}
                 else => return Err(select_error(errors)),
             }
-            latest_index = next_index;
-            attempts.push(start_attempt(next_index));
+            latest_index = next_index.expect("each branch that ends here requires has_next");
+            unstarted.retain(|index| *index != latest_index);
+            attempts.push(start_attempt(latest_index));
         }
     }
 }

@@ -209,7 +209,11 @@ impl Client {
         let verify = |root: ProofRoot<'_>| verify_result(root, &proof, options);
         let (result, context) = self.get_known_sets().verify_proof(connection, &proof, verify).await?;
         let method = GetRawBlocks { first_height: context.height, limit: Some(1), omit_receipts: false };
-        let blocks = connection.read(&method, options).await?.value;
+        let block_connection = match self.get_item_limit().find_block_timeout() {
+            Some(timeout) => connection.clone().with_timeout(timeout),
+            None => connection.clone(),
+        };
+        let blocks = block_connection.read(&method, options).await?.value;
         let receipts =
             blocks.first().and_then(|block| decode_proven_receipts(&block.receipts.0, result.receipts_hash));
         for record in records {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
-use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES, READ_TIMEOUT_SLOTS};
+use mesa_api::limits::{MAX_REQUEST_BYTES, READ_TIMEOUT_SLOTS};
 use mesa_api::methods::SubmitAndWait;
 use mesa_api::{Commitment, ErrorCode, RpcError, TransactionRecord, TransactionStatus};
 use mesa_crypto::{SignatureCheck, verify_signatures};
@@ -14,13 +14,16 @@ use mesa_types::{ChainId, Code, Envelope, SigningDomain, Transaction, Transactio
 use tokio::time::Instant;
 
 use crate::checks::{check_record, require, require_equal};
-use crate::failover::{RETRY_DELAY, compute_deadline};
+use crate::failover::{ERROR_SUSPENSION, RETRY_DELAY, compute_deadline};
 use crate::refusal::RefusalKind;
 use crate::{Client, ClientError, Connection};
 
 /// How long a validator holds one request before it reports the pending transactions and their nonce gaps.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a validator gets no submission after it has held transactions without a gap or an outcome.
+const STALL_SUSPENSION: Duration = Duration::from_secs(30);
+const ARCHIVE_SUSPENSION: Duration = Duration::from_secs(3_600);
 /// Leaves room for base64 and JSON framing in a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES * 2 / 3;
 
@@ -164,15 +167,18 @@ impl<'a> Submission<'a> {
         let mut byte_count = 0;
         let batch: Vec<usize> = (0..self.outcomes.len())
             .filter(|index| self.outcomes[*index].is_none())
-            .take(MAX_BATCH_TRANSACTIONS)
+            .take(self.client.get_batch_limit())
             .take_while(|index| {
                 byte_count += self.transactions[*index].bytes.len();
                 byte_count <= MAX_BATCH_BYTES
             })
             .collect();
         let endpoints = self.client.get_endpoints();
+        if let Some(hedge_delay) = self.client.get_options().hedge_delay {
+            endpoints.record_submission(self.client.get_chain(), hedge_delay);
+        }
         let first_index = (0..endpoints.get_count())
-            .map(|offset| (endpoints.get_active_index() + offset) % endpoints.get_count())
+            .map(|offset| (endpoints.get_submission_index() + offset) % endpoints.get_count())
             .find(|index| !self.archive_indexes.contains(index))
             .unwrap_or(0);
         let send_count = AtomicUsize::new(0);
@@ -180,12 +186,12 @@ impl<'a> Submission<'a> {
             send_count.fetch_add(1, Ordering::Relaxed);
             self.send_batch(connection, &batch)
         };
-        let result =
-            endpoints.race_attempts(first_index, |index| self.client.call_endpoint(index, &send_batch)).await;
+        let attempt = |index| self.client.call_endpoint(index, &send_batch);
+        let result = endpoints.race_range(first_index, first_index, true, attempt).await;
         // A validator whose answer was not used may hold the transactions.
         let may_be_held = send_count.into_inner() > usize::from(result.is_ok());
         batch.iter().for_each(|index| self.may_be_held[*index] |= may_be_held);
-        let (endpoint_index, statuses) = match result {
+        let (endpoint_index, (height, statuses)) = match result {
             Ok(answer) => answer,
             Err(error) => {
                 self.last_status = error.to_string();
@@ -202,6 +208,7 @@ impl<'a> Submission<'a> {
             .iter()
             .all(|status| status.is_final() || matches!(status, TransactionStatus::Pending { .. }));
         if statuses.iter().any(TransactionStatus::is_final) {
+            endpoints.record_outcome(endpoint_index, height);
             self.progress_time = Instant::now();
         }
         let mut gaps = Vec::new();
@@ -218,6 +225,12 @@ impl<'a> Submission<'a> {
             let slot_duration_ms = self.client.get_genesis().genesis.slot_duration_ms;
             let progress_timeout = Duration::from_millis(slot_duration_ms.saturating_mul(READ_TIMEOUT_SLOTS));
             if !is_held || self.progress_time.elapsed() >= progress_timeout {
+                let suspension = match is_held && gaps.is_empty() {
+                    _ if self.archive_indexes.contains(&endpoint_index) => ARCHIVE_SUSPENSION,
+                    true => STALL_SUSPENSION,
+                    false => ERROR_SUSPENSION,
+                };
+                endpoints.prober.suspend_endpoint(endpoint_index, suspension);
                 endpoints.fail_over(endpoint_index);
                 endpoints.retire_connection(endpoint_index);
                 self.progress_time = Instant::now();
@@ -238,14 +251,14 @@ impl<'a> Submission<'a> {
         if refused.is_empty() {
             return;
         }
-        let (second_index, connection) = match self.client.find_second_validator(endpoint_index).await {
+        let (second_index, connection) = match self.client.find_second_validator(endpoint_index, true).await {
             Some(second) => second,
             None => match self.client.synchronize_validator(endpoint_index).await {
                 Ok(connection) => (endpoint_index, connection),
                 Err(_) => return refused.into_iter().for_each(|index| self.outcomes[index] = None),
             },
         };
-        let mut statuses = self.send_batch(connection, &refused).await.unwrap_or_default().into_iter();
+        let mut statuses = self.send_batch(connection, &refused).await.unwrap_or_default().1.into_iter();
         for index in refused {
             let status = statuses.next().unwrap_or(TransactionStatus::Unknown);
             if !matches!(&status, TransactionStatus::Refused { error }
@@ -256,12 +269,12 @@ impl<'a> Submission<'a> {
         }
     }
 
-    /// Returns the status of each transaction in `batch`, checked against what was signed.
+    /// Returns the validator's height and the status of each transaction in `batch`, checked against what was signed.
     async fn send_batch(
         &self,
         connection: Connection,
         batch: &[usize],
-    ) -> Result<Vec<TransactionStatus>, ClientError> {
+    ) -> Result<(u64, Vec<TransactionStatus>), ClientError> {
         let options = self.client.get_options();
         // A gap must be reported while the transactions behind it can still apply.
         let timeout = (options.transaction_lifetime / 2)
@@ -272,7 +285,8 @@ impl<'a> Submission<'a> {
             commitment: self.commitment,
             timeout_ms: Some(timeout.as_millis() as u64),
         };
-        let response = connection.call(&request).await?;
+        let (limit, call) = (self.client.get_item_limit(), connection.call(&request));
+        let response = limit.measure_call(batch.len(), call, |response| response.value.len()).await?;
         require_equal("the result count", response.value.len(), batch.len())?;
         require_equal("commitment", response.context.commitment.min(self.commitment), self.commitment)?;
         let mut statuses = Vec::new();
@@ -304,7 +318,7 @@ impl<'a> Submission<'a> {
             statuses.push((transaction, &result.status));
         }
         self.client.verify_statuses(&connection, &statuses, response.context).await?;
-        Ok(response.value.into_iter().map(|result| result.status).collect())
+        Ok((response.context.height, response.value.into_iter().map(|result| result.status).collect()))
     }
 
     /// Records the answer of the node at `endpoint_index`.

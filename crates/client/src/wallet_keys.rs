@@ -36,7 +36,7 @@ impl Client {
             let other = self.read_checked(connection, &GetWallet { wallet }, options).await?.value;
             Ok((other.key, other.trade_key, &other.policy) == (info.key, info.trade_key, &info.policy))
         };
-        if let Some((_, connection)) = self.find_second_validator(index).await
+        if let Some((_, connection)) = self.find_second_validator(index, false).await
             && let Ok(false) = confirm_wallet(connection).await
         {
             let message = format!("two validators report different guardians or keys of wallet {wallet}");

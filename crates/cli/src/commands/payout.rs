@@ -31,8 +31,6 @@ use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 use crate::user::text_file::EncodingArguments;
 
-/// The rows that are signed, journaled and confirmed together.
-const BATCH_ROWS: usize = mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 const CONCURRENT_LOOKUPS: usize = 256;
 /// The fee check covers the fee changes that are scheduled within this time.
 const FEE_ESTIMATE_LIFETIME: Duration = Duration::from_secs(30);
@@ -554,9 +552,12 @@ impl<'a> Payout<'a> {
         )?;
         let progress = start_progress_bar("Paying", transfers.len());
         wallet.observe_chain_nonce(first_nonce);
-        for (batch, expected_nonce) in transfers.chunks(BATCH_ROWS).zip((first_nonce..).step_by(BATCH_ROWS)) {
+        let (mut unpaid, mut expected_nonce) = (&transfers[..], first_nonce);
+        // These rows are signed, journaled and confirmed together.
+        while let Some(batch) = unpaid.chunks(wallet.get_client().get_batch_limit()).next() {
             self.pay_batch(journal, batch, expected_nonce, summary).await?;
             progress.inc(batch.len() as u64);
+            (unpaid, expected_nonce) = (&unpaid[batch.len()..], expected_nonce + batch.len() as u64);
         }
         progress.finish_and_clear();
         let paid_slots = journal.get_contents().attempts.iter().filter_map(|attempt| match attempt.ending {

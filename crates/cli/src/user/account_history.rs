@@ -90,7 +90,7 @@ impl AccountHistory<'_> {
             return Ok(Page::new(Vec::new(), None));
         }
         let request = self.build_request(heights, oldest_first, limit, cursor);
-        Ok(self.client.read(&request, self.get_options()).await?.value)
+        Ok(self.client.read_history_page(&request, self.get_options(), false).await?.value)
     }
 
     /// Returns the balance before block `height` from what precedes it: the last posting, or else the genesis state.

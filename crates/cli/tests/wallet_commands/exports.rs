@@ -99,8 +99,7 @@ fn following_order_events_prints_its_cursor_after_a_signal() {
 
 /// The link has 256 kbit/s.
 #[test]
-#[should_panic(expected = "no response to getHistory within")]
-fn known_issue_a_slow_link_fails_a_long_statement() {
+fn long_statement_succeeds_on_a_slow_link() {
     let shell = Shell::start(1);
     let rows = Vec::from_iter((0..1000).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
     shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
@@ -111,6 +110,18 @@ fn known_issue_a_slow_link_fails_a_long_statement() {
     assert!(shell.run_text(&arguments).contains("INV-999"));
     proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 32_000, ..Faults::default() });
     assert!(shell.run_text(&arguments).contains("INV-999"));
+}
+
+/// The link has 512 kbit/s.
+#[test]
+fn long_payout_succeeds_on_a_slow_link() {
+    let shell = Shell::start(1);
+    let rows = Vec::from_iter((0..1000).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
+    shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 64_000, ..Faults::default() });
+    let summary = shell.run_json(&format!("payout list.csv --key alice --rpc {}", proxy.address));
+    assert_eq!(summary["paid"], 1000);
 }
 
 /// Ends the subscription of `order events --follow` as if its history were pruned, and returns the command's error.

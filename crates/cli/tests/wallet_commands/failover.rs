@@ -5,6 +5,7 @@ mod fees;
 mod nonces;
 mod outcomes;
 mod recovery;
+mod selection;
 mod sponsors;
 
 use std::sync::Arc;

@@ -104,12 +104,12 @@ impl Client {
                 limit: Some(MAX_PAGE_ITEMS as u32),
             };
             'pages: loop {
-                let page = match self.read_stored(&request, options).await {
+                let page = match self.read_history_page(&request, options, true).await {
                     Err(error)
                         if error.get_code() == Some(ErrorCode::HistoryUnavailable)
                             && !can_narrow_search(&error, context.height.saturating_sub(first_height)) =>
                     {
-                        self.read(&request, options).await?.value
+                        self.read_history_page(&request, options, false).await?.value
                     }
                     response => response?.value,
                 };

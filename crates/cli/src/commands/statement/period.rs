@@ -150,7 +150,7 @@ async fn read_stored_page(
             history.build_request(heights.clone(), oldest_first, limit, cursor.clone()),
             history.get_options(),
         );
-        match history.client.read_stored(&request, options).await {
+        match history.client.read_history_page(&request, options, true).await {
             Ok(response) => return Ok(response.value),
             Err(ClientError::Rpc(error)) if !oldest_first && error.data.pruned_timestamp_ms.is_some() => {
                 let pruned_time_ms = error.data.pruned_timestamp_ms.unwrap_or_default();
@@ -167,7 +167,7 @@ async fn read_stored_page(
                 return Err(error.into());
             }
             // A validator may be about to backfill these blocks.
-            Err(_) => return Ok(history.client.read(&request, options).await?.value),
+            Err(_) => return Ok(history.client.read_history_page(&request, options, false).await?.value),
         }
     }
     Ok(Page::new(Vec::new(), None))
