@@ -79,10 +79,7 @@ async def test_oversized_request_leaves_the_shared_connection_open(client: Clien
     assert connection.is_open
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="the second validator is awaited until its timeout"
-)
-async def test_known_issue_a_refusal_waits_for_a_frozen_second_validator(cluster: Cluster) -> None:
+async def test_refusal_does_not_wait_for_a_frozen_second_validator(cluster: Cluster) -> None:
     async with open_wallet(cluster, 2) as (wallet, proxies):
         transactions = await wallet.sign_instructions([instructions.Instruction(bytes([255]))])
         proxies[1 - wallet.client.endpoints.active_index].is_frozen = True

@@ -17,11 +17,17 @@ from .errors import (
     RpcError,
     TransportError,
 )
+from .item_limit import ItemLimit
 from .models import Response, Status
+from .prober import Prober
 
 T = TypeVar("T")
 Attempt = Callable[[int], Coroutine[Any, Any, T]]
 RETRY_DELAY_SECONDS = 0.1
+ERROR_SUSPENSION_SECONDS = 1
+"""How long a validator gets no submission after it has failed one."""
+_FROZEN_SECONDS = 1
+"""A validator that stays unresponsive for this much longer counts as frozen."""
 _CONNECT_HEDGE_SECONDS = 0.3
 """How long a connection attempt runs before the next validator is tried too."""
 _CHAIN_SELECTION_SECONDS = 3
@@ -53,6 +59,9 @@ class ClientOptions:
     """The archives of the chains that disaster recoveries have ended, in any order."""
     allows_ended_chain: bool = False
     """Whether the listed nodes may be archives of an ended chain. It has no effect with `chain_id`."""
+    hedge_delay: float | None = 0.01
+    """A client that submits regularly uses the nearest healthy validator, and also another one once a probe's
+    reply is at least this late. With `None`, it measures nothing and keeps the order of the list."""
 
 
 def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
@@ -99,6 +108,11 @@ class Endpoints:
         self._connections: dict[int, Connection] = {}
         self._locks = [asyncio.Lock() for _ in addresses]
         self.is_closed = False
+        self.prober = Prober(
+            len(addresses), options.hedge_delay, self.get_connection, lambda: self.active_index
+        )
+        self._outcome_height = 0
+        self.item_limit = ItemLimit(options.request_timeout)
 
     async def open_socket(self, index: int) -> Socket:
         """Connects to the validator at `index`, which must serve `chain` if that is set."""
@@ -190,6 +204,17 @@ class Endpoints:
     def get_count(self) -> int:
         return len(self.addresses)
 
+    def get_submission_index(self) -> int:
+        """Returns the validator that the next submission goes to."""
+        return self.active_index if self.prober.target_index is None else self.prober.target_index
+
+    def record_outcome(self, index: int, height: int) -> None:
+        """While submissions are routed, reads follow the highest outcome, so that they include every one."""
+        if height >= self._outcome_height:
+            self._outcome_height = height
+            if self.prober.target_index is not None:
+                self.active_index = index
+
     def fail_over(self, failed_index: int) -> None:
         """Makes the validator after `failed_index` active, unless another call already has."""
         if self.active_index == failed_index:
@@ -209,23 +234,41 @@ class Endpoints:
         await connection.call_method("getSlot", {}, Response[int])
         return connection
 
-    async def find_second_validator(self, first_index: int) -> tuple[int, Connection] | None:
-        """Returns a validator that follows the chain, other than the one at `first_index`, with its index."""
+    async def _synchronize_unless_frozen(self, index: int) -> Connection:
+        task = asyncio.create_task(self.synchronize_validator(index))
+        start_time = response_time = time.monotonic()
+        try:
+            while not task.done():
+                if self._poll_liveness(index, start_time):
+                    response_time = time.monotonic()
+                elif time.monotonic() > response_time + _FROZEN_SECONDS:
+                    raise TransportError(f"connection to {self.addresses[index]} failed: it answers no probe")
+                await asyncio.wait([task], timeout=RETRY_DELAY_SECONDS)
+            return task.result()
+        finally:
+            task.cancel()
 
+    async def find_second_validator(
+        self, first_index: int, *, skips_frozen: bool = False
+    ) -> tuple[int, Connection] | None:
+        """Returns a validator that follows the chain, other than the one at `first_index`, with its index.
+
+        Without `skips_frozen`, a frozen one is awaited until the request times out.
+        """
+        attempt = self._synchronize_unless_frozen if skips_frozen else self.synchronize_validator
         if count := self.get_count() - 1:
             with contextlib.suppress(MesaError):
-                return await self.race_attempts(
-                    self.synchronize_validator, (first_index + 1) % self.get_count(), count
-                )
+                return await self.race_attempts(attempt, (first_index + 1) % self.get_count(), count)
         return None
 
     async def race_attempts(
-        self, attempt: Attempt[T], first_index: int, count: int | None = None
+        self, attempt: Attempt[T], first_index: int, count: int | None = None, *, is_submission: bool = False
     ) -> tuple[int, T]:
         """Runs `attempt` on `count` indexes, or all, and returns the first result with its index.
 
         The next attempt starts when the latest one fails or its validator is unresponsive. Earlier attempts
-        continue, so a validator that is only slow still answers first and stays active.
+        continue, so a validator that is only slow still answers first and stays active. A submission also
+        goes to each new target of the prober, and a read does if its validator has failed.
         """
         unstarted = [(first_index + offset) % self.get_count() for offset in range(count or self.get_count())]
         if len(unstarted) == 1:
@@ -236,11 +279,23 @@ class Endpoints:
         try:
             while tasks or unstarted:
                 delay = self._poll_liveness(latest_index, start_time) if latest_index in tasks.values() else 0
+                target_index = self.prober.target_index
+                if target_index in unstarted and (
+                    is_submission or latest_index in self.prober.failed_indexes
+                ):
+                    unstarted.insert(0, unstarted.pop(unstarted.index(target_index)))
+                    delay = 0
                 if unstarted and not delay:
                     latest_index, start_time = unstarted.pop(0), time.monotonic()
                     tasks[asyncio.create_task(attempt(latest_index))] = latest_index
-                    delay = self._poll_liveness(latest_index, start_time)
-                await asyncio.wait(tasks, timeout=delay if unstarted else None, return_when="FIRST_COMPLETED")
+                    continue
+                waiter = asyncio.get_running_loop().create_future()
+                self.prober.waiters[waiter] = None
+                try:
+                    timeout = delay if unstarted else None
+                    await asyncio.wait([*tasks, waiter], timeout=timeout, return_when="FIRST_COMPLETED")
+                finally:
+                    self.prober.waiters.pop(waiter, None)
                 for task in [task for task in tasks if task.done()]:
                     index = tasks.pop(task)
                     if isinstance(error := task.exception(), MesaError) and (
@@ -248,9 +303,12 @@ class Endpoints:
                     ):
                         if not error.is_unsupported:
                             self.fail_over(index)
+                        if is_submission:
+                            self.prober.suspend_endpoint(index, ERROR_SUSPENSION_SECONDS)
                         errors.append(error)
                         continue
-                    if index != first_index and not self._poll_liveness(self.active_index, 0):
+                    has_failed = self.active_index in self.prober.failed_indexes
+                    if index != first_index and (has_failed or not self._poll_liveness(self.active_index, 0)):
                         self.active_index = index
                     return index, task.result()
         finally:
@@ -287,4 +345,5 @@ class Endpoints:
 
     def close(self) -> None:
         self.is_closed = True
+        self.prober.close()
         self.close_connections()

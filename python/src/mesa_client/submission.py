@@ -11,7 +11,7 @@ import msgspec
 from .checks import check_context
 from .connection import Connection, decode_json
 from .errors import ChainEndedError, MesaError, OutcomeUnknownError
-from .failover import RETRY_DELAY_SECONDS, Endpoints
+from .failover import ERROR_SUSPENSION_SECONDS, RETRY_DELAY_SECONDS, Endpoints
 from .models import (
     Commitment,
     ErrorObject,
@@ -31,11 +31,13 @@ from .verifier import Verifier
 Outcome = Executed | Superseded | Expired | Refused
 """How a transaction ended. `Superseded` and a failure code are proven, unlike `Expired` and `Refused`."""
 
-MAX_BATCH_TRANSACTIONS = 2048
 _MAX_BATCH_BYTES = (1 << 20) * 2 // 3
 _ATTEMPT_SECONDS = 2
 """How long a validator holds one request before it reports the pending transactions and their gaps."""
 _MIN_ATTEMPT_SECONDS = 0.1
+_STALL_SUSPENSION_SECONDS = 30
+"""How long a validator gets no submission after it has held transactions without a gap or an outcome."""
+_ARCHIVE_SUSPENSION_SECONDS = 3600
 _PROGRESS_SLOTS = 96
 """Three times the slots that finalization takes. A validator that ends nothing for so long is left."""
 
@@ -125,7 +127,7 @@ class Submission:
         Returns the new outcomes by index, and the wallets and nonces that the validator lacks.
         """
         batch, byte_count = [], 0
-        for index in self._open_indexes[:MAX_BATCH_TRANSACTIONS]:
+        for index in self._open_indexes[: self._endpoints.item_limit.count]:
             byte_count += len(self._transactions[index].encoding)
             if byte_count > _MAX_BATCH_BYTES:
                 break
@@ -138,6 +140,11 @@ class Submission:
         self._open_indexes[: len(batch)] = remaining
         if len(remaining) < len(batch):
             self._progress_time = time.monotonic()
+        gaps = [
+            (self._transactions[index].wallet, status.missing_nonce)
+            for index, status in zip(batch, statuses, strict=False)
+            if isinstance(status, Pending) and status.missing_nonce is not None
+        ]
         if remaining:
             is_held = all(
                 isinstance(status, Pending | Executed | Superseded | Expired) for status in statuses
@@ -145,30 +152,35 @@ class Submission:
             slot_duration_ms = self._verifier.genesis.genesis.slot_duration_ms
             waited_slots = 1000 * (time.monotonic() - self._progress_time) / slot_duration_ms
             if statuses and (not is_held or waited_slots >= _PROGRESS_SLOTS):
+                suspension = _STALL_SUSPENSION_SECONDS if is_held and not gaps else ERROR_SUSPENSION_SECONDS
+                if self.endpoint_index in self._archive_indexes:
+                    suspension = _ARCHIVE_SUSPENSION_SECONDS
+                self._endpoints.prober.suspend_endpoint(self.endpoint_index, suspension)
                 self._endpoints.fail_over(self.endpoint_index)
                 self._endpoints.retire_connection(self.endpoint_index)
                 self._progress_time = time.monotonic()
             await asyncio.sleep(RETRY_DELAY_SECONDS)
-        gaps = [
-            (self._transactions[index].wallet, status.missing_nonce)
-            for index, status in zip(batch, statuses, strict=False)
-            if isinstance(status, Pending) and status.missing_nonce is not None
-        ]
         return [(index, self._outcomes[index]) for index in batch if index in self._outcomes], gaps
 
     async def _race_batch(self, batch: list[int]) -> tuple[int, list[TransactionStatus]]:
         send_count, count = 0, self._endpoints.get_count()
 
-        async def attempt(endpoint_index: int) -> list[TransactionStatus]:
+        async def attempt(endpoint_index: int) -> Response[list[TransactionStatus]]:
             nonlocal send_count
             connection = await self._endpoints.get_connection(endpoint_index)
             send_count += 1
             return await self._send_batch(connection, batch)
 
-        indexes = ((self._endpoints.active_index + offset) % count for offset in range(count))
+        self._endpoints.prober.record_submission()
+        indexes = ((self._endpoints.get_submission_index() + offset) % count for offset in range(count))
         first_index = next((index for index in indexes if index not in self._archive_indexes), 0)
         try:
-            endpoint_index, statuses = await self._endpoints.race_attempts(attempt, first_index)
+            endpoint_index, response = await self._endpoints.race_attempts(
+                attempt, first_index, is_submission=True
+            )
+            statuses = response.value
+            if any(isinstance(status, Executed | Superseded | Expired) for status in statuses):
+                self._endpoints.record_outcome(endpoint_index, response.context.height)
         except MesaError as error:
             endpoint_index, statuses, self._last_status = -1, [], str(error)
             self._endpoints.fail_over(first_index)
@@ -193,7 +205,7 @@ class Submission:
         ]
         if not refused:
             return
-        second = await self._endpoints.find_second_validator(self.endpoint_index)
+        second = await self._endpoints.find_second_validator(self.endpoint_index, skips_frozen=True)
         try:
             connection = (
                 second[1] if second else await self._endpoints.synchronize_validator(self.endpoint_index)
@@ -203,7 +215,7 @@ class Submission:
                 del self._outcomes[index]
             return
         try:
-            statuses = await self._send_batch(connection, refused)
+            statuses = (await self._send_batch(connection, refused)).value
         except MesaError:
             statuses = [Unknown()] * len(refused)
         for index, status in zip(refused, statuses, strict=True):
@@ -211,7 +223,9 @@ class Submission:
                 del self._outcomes[index]
                 self._record_status(index, status)
 
-    async def _send_batch(self, connection: Connection, batch: list[int]) -> list[TransactionStatus]:
+    async def _send_batch(
+        self, connection: Connection, batch: list[int]
+    ) -> Response[list[TransactionStatus]]:
         transactions, options = [self._transactions[index] for index in batch], self._endpoints.options
         # A gap must be reported while the transactions behind it can still apply.
         timeout = max(_MIN_ATTEMPT_SECONDS, options.transaction_lifetime / 2)
@@ -220,7 +234,8 @@ class Submission:
             "commitment": self._commitment,
             "timeoutMs": int(1000 * min(timeout, _ATTEMPT_SECONDS, options.request_timeout / 2)),
         }
-        result = await connection.call_method("submitAndWait", params, msgspec.Raw)
+        with self._endpoints.item_limit.measure_call(len(batch)):
+            result = await connection.call_method("submitAndWait", params, msgspec.Raw)
         response = decode_json(result, Response[list[TransactionStatus]])
         items = decode_json(result, Response[list[_ResultId]]).value
         for item, status, transaction in zip(items, response.value, transactions, strict=False):
@@ -234,7 +249,7 @@ class Submission:
                 )
         check_context(response.context, self._commitment)
         await self._verifier.verify_statuses(connection, transactions, response)
-        return response.value
+        return response
 
     def _record_status(self, index: int, status: TransactionStatus) -> None:
         match status:

@@ -24,6 +24,7 @@ from .instructions import (
     revoke_trade_key,
     set_trade_key,
 )
+from .item_limit import MAX_BATCH_TRANSACTIONS
 from .keys import SigningKey
 from .models import (
     Commitment,
@@ -37,7 +38,7 @@ from .models import (
     is_trade_nonce,
 )
 from .nonces import NonceTracker
-from .submission import MAX_BATCH_TRANSACTIONS, Outcome, RefusalKind, Submission, classify_refusal, is_applied
+from .submission import Outcome, RefusalKind, Submission, classify_refusal, is_applied
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 
 _FEE_ASSET = 0
