@@ -15,6 +15,7 @@ mod performance;
 mod predictions;
 mod recovery;
 mod seeds;
+mod site_collectors;
 mod slow_disks;
 mod slow_validators;
 mod substitutes;
