@@ -294,6 +294,22 @@ mod forged_signature {
         }
     }
 
+    /// The executors are idle, so each runs its own stage: inline, in one batch, or on several threads.
+    #[test]
+    fn an_idle_guard_ignores_its_assignment_for_an_undivided_block() {
+        let genesis = build_genesis();
+        for entry_count in [5, 150, 900, 5_000] {
+            let expected = append_noops(&mut genesis.clone(), entry_count, true);
+            for roles in [[true, false], [false, true]] {
+                let config = find_config(roles, usize::MAX);
+                start_guard(&genesis, &config).assert_executes(&expected);
+                assert_halts(
+                    &start_with_faults(&genesis, &config, &["forged-signature"]).execute_block(&expected),
+                );
+            }
+        }
+    }
+
     #[test]
     fn a_signature_that_was_skipped_on_arrival_is_verified_in_an_undivided_block() {
         let genesis = build_genesis();
