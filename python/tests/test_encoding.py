@@ -22,6 +22,10 @@ def convert_fields(fields: dict[str, Any]) -> dict[str, Any]:
     for name, value in fields.items():
         if name == "legs":
             value = [Leg(**convert_fields(leg)) for leg in value]
+        elif name == "payments":
+            value = [instructions.Payment(**convert_fields(payment)) for payment in value]
+        elif name == "parts":
+            value = [getattr(instructions, part.pop("name"))(**part) for part in map(convert_fields, value)]
         elif name == "quotes":
             value = [Quote(**convert_fields(quote)) for quote in value]
         elif name == "quote":

@@ -62,6 +62,15 @@ def encode_event(event: models.Event) -> bytes:
             return struct.pack("<BIII?", 14, event.market, event.wallet, event.asset, event.is_frozen)
         case models.WalletRecovered():
             return struct.pack("<BI", 15, event.wallet)
+        case models.PaymentFailed():
+            numbers = {name: number for number, name in FINAL_CODE_NAMES.items()}
+            return struct.pack("<BBH", 18, event.index, numbers[event.code])
+        case models.InstructionStarted():
+            return struct.pack("<BB", 19, event.index)
+        case models.HoldChanged(source, target, hold_id, amount, expiry_slot):
+            return struct.pack("<BIIQQQ", 20, source, target, hold_id, amount, expiry_slot)
+        case models.MarketStatusSet():
+            return struct.pack("<BI?", 21, event.market, event.is_cancel_only)
         case models.OrderReduced():
             return encode_order(16, event.order) + struct.pack("<Q", event.remaining)
         case models.OrderExpired():

@@ -1,6 +1,7 @@
 //! Receipts and their events as JSON. Section 5 of the specification defines the fields.
 #![allow(missing_docs, reason = "the specification defines each variant and field under the same name")]
 
+use mesa_types::batch::BatchEvent;
 use mesa_types::receipt::{BalanceChange, HoldCloseReason, OrderChange};
 use mesa_types::{
     AccountId, AssetId, Code, Event, MarketId, ReceiptView, Side, Slot, TransactionId, WalletId,
@@ -14,7 +15,7 @@ define_objects! {
         /// The transaction id, or the block id for the block receipt.
         pub id: TransactionId,
         pub code: Code,
-        /// The failing leg or quote.
+        /// The failing leg, quote or instruction. If the transaction applied, the code of its first skipped quote or failed payment.
         pub index: u16,
         pub events: Vec<EventInfo>,
     }
@@ -92,6 +93,18 @@ define_unions! {
             remaining: u64,
         },
         OrderExpired(OrderEvent),
+        PaymentFailed { index: u8, code: Code },
+        InstructionStarted { index: u8 },
+        /// A hold's values after an extension or a partial capture.
+        HoldChanged {
+            from: AccountId,
+            to: AccountId,
+            hold_id: u64,
+            #[serde(with = "Decimal")]
+            amount: u64,
+            expiry_slot: Slot,
+        },
+        MarketStatusSet { market: MarketId, is_cancel_only: bool },
         /// An event of a later rules version. [`crate::TransactionRecord::original`] has its name and fields.
         #[serde(other)]
         #[schemars(skip)]
@@ -105,7 +118,30 @@ impl EventInfo {
     }
 }
 
+impl BatchEvent for EventInfo {
+    fn starts_payment(&self) -> bool {
+        matches!(self, Self::Debit(_) | Self::PaymentFailed { .. })
+    }
+
+    fn starts_instruction(&self) -> bool {
+        matches!(self, Self::InstructionStarted { .. })
+    }
+}
+
 impl Receipt {
+    /// Returns the result of each of the `payment_count` payments of a `transfer_batch`. Only [`Code::Applied`] paid.
+    pub fn list_payment_codes(&self, payment_count: usize) -> Vec<Code> {
+        let mut codes = vec![self.code; payment_count];
+        for event in &self.events {
+            if let EventInfo::PaymentFailed { index, code } = *event
+                && let Some(payment_code) = codes.get_mut(usize::from(index))
+            {
+                *payment_code = code;
+            }
+        }
+        codes
+    }
+
     /// Whether the code, an event or a reason belongs to a later rules version.
     pub fn has_unknown_value(&self) -> bool {
         self.code == Code::Unknown || self.events.iter().any(EventInfo::has_unknown_value)
@@ -182,6 +218,14 @@ impl From<Event> for EventInfo {
             Event::WalletRecovered { wallet } => Self::WalletRecovered { wallet },
             Event::OrderReduced { order, remaining } => Self::OrderReduced { order: order.into(), remaining },
             Event::OrderExpired(change) => Self::OrderExpired(change.into()),
+            Event::PaymentFailed { index, code } => Self::PaymentFailed { index, code },
+            Event::InstructionStarted { index } => Self::InstructionStarted { index },
+            Event::HoldChanged { from, to, hold_id, amount, expiry_slot } => {
+                Self::HoldChanged { from, to, hold_id, amount, expiry_slot }
+            }
+            Event::MarketStatusSet { market, is_cancel_only } => {
+                Self::MarketStatusSet { market, is_cancel_only }
+            }
         }
     }
 }
@@ -191,7 +235,9 @@ pub fn list_event_accounts(event: &Event) -> impl Iterator<Item = AccountId> + u
     let accounts = match *event {
         Event::Fee(change) | Event::Debit(change) | Event::Credit(change) => [Some(change.account), None],
         Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
-        Event::HoldPlaced { from, to, .. } | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
+        Event::HoldPlaced { from, to, .. }
+        | Event::HoldChanged { from, to, .. }
+        | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     };
     accounts.into_iter().flatten()

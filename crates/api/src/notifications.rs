@@ -24,6 +24,9 @@ define_objects! {
         /// The id in the receipt of each of `sequences`.
         #[serde(default)]
         pub ids: Vec<IdPrefix>,
+        /// Those of `sequences` that applied with a failed payment or a skipped quote. Their receipts name it.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub partial: Vec<u64>,
         /// The transactions whose nonce another transaction consumed, in this block or an earlier one.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub superseded: Vec<u64>,

@@ -86,6 +86,9 @@ define_objects! {
         pub tick_size: u64,
         #[serde(with = "Decimal")]
         pub lot_size: u64,
+        /// Whether the market refuses new orders. It is omitted while false.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_cancel_only: bool,
     }
 
     /// The resting lots at one price.
@@ -220,7 +223,7 @@ impl AssetInfo {
 impl MarketInfo {
     pub fn new(id: MarketId, record: &Market) -> Self {
         let Market { base_asset, quote_asset, tick_size, lot_size, .. } = *record;
-        Self { id, base_asset, quote_asset, tick_size, lot_size }
+        Self { id, base_asset, quote_asset, tick_size, lot_size, is_cancel_only: record.is_cancel_only != 0 }
     }
 }
 

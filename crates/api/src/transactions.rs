@@ -27,7 +27,7 @@ define_objects! {
         /// The wallet that paid the fee of a sponsored transaction.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub sponsor: Option<WalletId>,
-        /// The payment reference. Bytes that are not UTF-8 become U+FFFD.
+        /// The payment reference. Bytes that are not UTF-8 become U+FFFD. A batch has none, except the requested one in `findTransactions`.
         pub reference: String,
         /// The signed transaction. It is empty for the block receipt.
         pub transaction: Base64,

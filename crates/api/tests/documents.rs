@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use mesa_api::encoding::Base64;
 use mesa_api::{ErrorCode, build_openrpc_document};
 use mesa_crypto::SigningKey;
+use mesa_types::batch::Payment;
 use mesa_types::{
     AccountId, AssetId, ChainId, Envelope, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference,
     SelfTrade, ShortList, Side, SigningDomain, Slot, TimeInForce, TransactionBody, WalletId,
@@ -167,7 +168,13 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
         (Instruction::RotateKey { key }, json!({ "name": "rotate_key", "key": key })),
         (Instruction::SetTradeKey { key }, json!({ "name": "set_trade_key", "key": key })),
         (
-            Instruction::CaptureHoldWithReference { from: to, to: from, hold_id: 8, amount: 5, reference },
+            Instruction::CaptureHoldWithReference {
+                from: to,
+                to: from,
+                hold_id: 8,
+                amount: 5,
+                reference: reference.clone(),
+            },
             json!({ "name": "capture_hold_with_reference", "from": 7, "to": 4, "hold_id": 8, "amount": "5", "reference": "Café 42" }),
         ),
         (
@@ -217,6 +224,40 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
         (
             Instruction::FreezeWallet { asset, account: to, is_frozen: true },
             json!({ "name": "freeze_wallet", "asset": 2, "account": 7, "is_frozen": true }),
+        ),
+        (
+            Instruction::TransferBatch {
+                from,
+                payments: ShortList::try_from_iter([
+                    Payment { to, amount: 1250, reference: reference.clone() },
+                    Payment { to: AccountId(9), amount, reference: Reference::default() },
+                ])
+                .unwrap(),
+            },
+            json!({ "name": "transfer_batch", "from": 4, "payments": [{ "to": 7, "amount": "1250", "reference": "Café 42" }, { "to": 9, "amount": max, "reference": "" }] }),
+        ),
+        (
+            Instruction::build_atomic_batch([
+                Instruction::CancelOrder { market, client_order_id: 77 },
+                Instruction::Transfer { leg, reference: reference.clone() },
+            ])
+            .unwrap(),
+            json!({ "name": "atomic_batch", "parts": [
+                { "name": "cancel_order", "market": 5, "client_order_id": "77" },
+                { "name": "transfer", "from": 4, "to": 7, "amount": "1250", "reference": "Café 42" },
+            ] }),
+        ),
+        (
+            Instruction::ExtendHold { from, to, hold_id: 8, added_amount: 5, expiry_slot: Slot(700) },
+            json!({ "name": "extend_hold", "from": 4, "to": 7, "hold_id": 8, "added_amount": "5", "expiry_slot": 700 }),
+        ),
+        (
+            Instruction::CaptureHoldPart { from: to, to: from, hold_id: 8, amount: 5, reference },
+            json!({ "name": "capture_hold_part", "from": 7, "to": 4, "hold_id": 8, "amount": "5", "reference": "Café 42" }),
+        ),
+        (
+            Instruction::SetMarketStatus { market, is_cancel_only: true },
+            json!({ "name": "set_market_status", "market": 5, "is_cancel_only": true }),
         ),
     ]
 }

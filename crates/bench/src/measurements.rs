@@ -100,6 +100,9 @@ pub(crate) struct Measurements {
     pub last_confirmation_us: u64,
     pub longest_confirmation_gap_us: u64,
     pub counts: Counts,
+    /// The payments of the confirmed batches in which every payment applied.
+    #[serde(default)]
+    pub batch_payment_count: u64,
     pub refusals_by_reason: BTreeMap<String, u64>,
     pub payment: Latencies,
     pub market: Latencies,
@@ -218,6 +221,9 @@ impl Measurements {
         counts.timed_out += u64::from(!is_confirmed && !observation.was_refused);
         counts.confirmed_after_refusal += u64::from(is_confirmed && observation.was_refused);
         counts.confirmed_after_timeout += u64::from(!is_confirmed && outcome.is_some());
+        if is_confirmed && !observation.is_partial && outcome.is_some_and(|outcome| outcome.code == 0) {
+            self.batch_payment_count += u64::from(entry.batch_payment_count);
+        }
         let class = if entry.class == Class::Payment { &mut self.payment } else { &mut self.market };
         let groups = std::iter::once(class).chain(entry.unaffected.then_some(&mut self.unaffected));
         if entry.time_us / SECOND_US >= self.warmup_seconds {
@@ -258,6 +264,7 @@ impl Measurements {
         self.longest_confirmation_gap_us =
             self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);
         self.counts.merge_counts(&other.counts);
+        self.batch_payment_count += other.batch_payment_count;
         for (reason, count) in &other.refusals_by_reason {
             *self.refusals_by_reason.entry(reason.clone()).or_default() += count;
         }

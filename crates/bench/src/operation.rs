@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use mesa_testnet::{StateLayout, derive_wallet_key};
+use mesa_types::batch::Payment;
 use mesa_types::transaction::MAX_SIGNERS;
 use mesa_types::{
     AssetId, Funding, Instruction, Leg, MarketId, PublicKey, Quote, Reference, SelfTrade, ShortList, Side,
@@ -45,6 +46,10 @@ pub enum Action {
     Settle {
         legs: Vec<SettlementLeg>,
     },
+    TransferBatch {
+        asset: AssetId,
+        payments: Vec<BatchPayment>,
+    },
     OpenWallet,
     OpenAccount {
         owner: WalletId,
@@ -80,6 +85,13 @@ pub struct SettlementLeg {
     pub to: WalletId,
     pub asset: AssetId,
     pub amount: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchPayment {
+    pub to: WalletId,
+    pub amount: u64,
+    pub reference: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +160,15 @@ impl Operation {
                 cosigners.dedup();
                 let legs = ShortList::try_from_iter(resolved_legs).context("legs")?;
                 Instruction::Settle { legs, reference: Reference::default() }
+            }
+            Action::TransferBatch { asset, ref payments } => {
+                let payments = payments.iter().map(|&BatchPayment { to, amount, reference }| {
+                    let reference = Reference::try_from_iter(format!("{reference:016x}").bytes())?;
+                    Ok(Payment { to: find_account(to, asset)?, amount, reference })
+                });
+                let payments = ShortList::try_from_iter(payments.collect::<anyhow::Result<Vec<_>>>()?)
+                    .context("payments")?;
+                Instruction::TransferBatch { from: find_account(wallet, asset)?, payments }
             }
             Action::OpenWallet => Instruction::OpenWallet { key: *NEW_WALLET_KEY },
             Action::OpenAccount { owner, asset } => {

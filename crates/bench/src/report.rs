@@ -26,6 +26,10 @@ pub struct Report {
     #[serde(flatten)]
     pub counts: Counts,
     pub confirmed_per_second: f64,
+    #[serde(default)]
+    pub batch_payments: u64,
+    #[serde(default)]
+    pub batch_payments_per_second: f64,
     #[serde(flatten)]
     pub latency: LatencyReport,
     pub by_class: ClassReport,
@@ -158,6 +162,9 @@ impl Report {
             warmup_seconds: measurements.warmup_seconds,
             counts,
             confirmed_per_second: (counts.confirmed as f64 * 1e7 / elapsed_us as f64).round() / 10.0,
+            batch_payments: measurements.batch_payment_count,
+            batch_payments_per_second: (measurements.batch_payment_count as f64 * 1e6 / elapsed_us as f64)
+                .round(),
             latency: (&all_classes).into(),
             by_class: ClassReport { payment: payment.into(), market: market.into() },
             unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
@@ -271,6 +278,10 @@ impl fmt::Display for Report {
             write_row("warm-up", &format!("the percentiles omit the first {} s", self.warmup_seconds))?;
         }
         write_row("confirmed per second", &self.confirmed_per_second)?;
+        if self.batch_payments > 0 {
+            let (rate, count) = (self.batch_payments_per_second, self.batch_payments);
+            write_row("payments in batches", &format!("{rate} payments/s, {count} in all"))?;
+        }
         write_row("confirm, ms", &self.latency.confirm_ms)?;
         write_row("  payments", &self.by_class.payment.confirm_ms)?;
         write_row("  markets", &self.by_class.market.confirm_ms)?;

@@ -24,6 +24,8 @@ pub(crate) struct Entry {
     pub class: Class,
     pub unaffected: bool,
     pub retry: bool,
+    /// The number of payments in a `transfer_batch`, and otherwise 0.
+    pub batch_payment_count: u8,
     offset: u32,
     length: u16,
     signer_count: u8,
@@ -132,6 +134,7 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
         let fee_account = context.layout.get_fee_account(wallet);
         let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
         let signer_count = 1 + cosigners.len() as u8;
+        let batch_payment_count = instruction.get_payments().len() as u8;
         let body = context.build_body(envelope, cosigners, instruction);
         let (_, bytes) = body.encode_signed(&context.chain_id, |signer, id| {
             keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize_transaction(id)
@@ -144,6 +147,7 @@ fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]
             class,
             unaffected,
             retry,
+            batch_payment_count,
             offset,
             length,
             signer_count,

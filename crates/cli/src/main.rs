@@ -74,6 +74,8 @@ enum Command {
     Balances(commands::balances::Arguments),
     /// Pay another wallet.
     Transfer(commands::transfer::Arguments),
+    /// Pay several wallets under one signature, with a result for each payment.
+    TransferBatch(commands::transfer_batch::Arguments),
     /// Deposit, place and cancel orders, and show the book.
     Order(commands::order::Arguments),
     /// Reserve funds, then capture or void them.
@@ -132,6 +134,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Balance(arguments) => commands::balance::run_command(arguments, output),
         Command::Balances(arguments) => commands::balances::run_command(arguments, output),
         Command::Transfer(arguments) => commands::transfer::run_command(arguments, output),
+        Command::TransferBatch(arguments) => commands::transfer_batch::run_command(arguments, output),
         Command::Order(arguments) => commands::order::run_command(arguments, output),
         Command::Hold(arguments) => commands::hold::run_command(arguments, output),
         Command::Settle(arguments) => commands::settle::run_command(arguments, output),

@@ -67,6 +67,8 @@ pub enum StreamEnding {
         code: u16,
         /// Its position in the block.
         entry_index: u32,
+        /// Whether it applied with a failed payment or a skipped quote.
+        is_partial: bool,
     },
     /// Another transaction consumed its nonce.
     Superseded,
@@ -345,9 +347,14 @@ impl State {
     fn handle_outcomes(&mut self, endpoint: usize, block: BlockOutcomes, now: Duration) {
         let BlockOutcomes { slot, height, .. } = block;
         self.router.get_selector().record_height(endpoint, now, height);
-        let executions = (block.codes.into_iter().zip(block.entry_indexes))
-            .map(|(code, entry_index)| StreamEnding::Executed { code, entry_index });
-        let endings = (block.sequences.into_iter().zip(executions))
+        let mut partial_sequences = block.partial.into_iter().peekable();
+        let executions = (block.sequences.into_iter().zip(block.codes).zip(block.entry_indexes)).map(
+            |((sequence, code), entry_index)| {
+                let is_partial = partial_sequences.next_if_eq(&sequence).is_some();
+                (sequence, StreamEnding::Executed { code, entry_index, is_partial })
+            },
+        );
+        let endings = executions
             .chain(block.superseded.into_iter().map(|sequence| (sequence, StreamEnding::Superseded)))
             .chain(block.expired.into_iter().map(|sequence| (sequence, StreamEnding::Expired)));
         for (sequence, ending) in endings {

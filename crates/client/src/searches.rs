@@ -80,4 +80,23 @@ impl Client {
             _ => Err(ClientError::InvalidInput(format!("account {from} has placed no hold {hold_id}"))),
         }
     }
+
+    /// Like [`Self::build_capture`], but the rest of `hold` stays live. It needs rules version 5.
+    pub async fn build_partial_capture(
+        &self,
+        hold: &HoldInfo,
+        amount: u64,
+    ) -> Result<Instruction, ClientError> {
+        let reference = match self.build_capture(hold, amount).await? {
+            Instruction::CaptureHoldWithReference { reference, .. } => reference,
+            _ => Default::default(),
+        };
+        Ok(Instruction::CaptureHoldPart {
+            from: hold.from,
+            to: hold.to,
+            hold_id: hold.hold_id,
+            amount,
+            reference,
+        })
+    }
 }

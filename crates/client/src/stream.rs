@@ -68,6 +68,7 @@ pub struct StreamReceiver {
 
 /// A report on streamed transactions.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is the largest variant")]
 pub enum StreamEvent {
     /// A confirmed block ended these transactions. A retry may name an earlier block.
     Outcomes(BlockOutcomes),

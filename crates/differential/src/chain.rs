@@ -128,7 +128,7 @@ impl Chain {
                 quote_asset: AssetId(quote),
                 tick_size,
                 lot_size,
-                next_sequence: 0,
+                ..Market::default()
             },
             ..MarketTables::default()
         });

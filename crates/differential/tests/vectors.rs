@@ -69,6 +69,6 @@ fn replay_vectors(rules_version: u8, json: &str) -> Vec<Code> {
         codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
-    let last_code = if rules_version < 3 { Code::SeatSuspended as u16 } else { 255 };
+    let last_code = if rules_version < 3 { Code::SeatSuspended as u16 } else { Code::ChangePending as u16 };
     (0..=last_code).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
 }

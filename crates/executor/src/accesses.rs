@@ -136,7 +136,13 @@ fn add_to_each_record(accesses: &mut Vec<RecordAccess>, entry_index: u32) {
 /// Estimates the serial execution time of `entry`. It is never 0. The figures come from the executor benchmark.
 fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
-    match &transaction.body.instruction {
+    estimate_instruction_ns(&transaction.body.instruction)
+}
+
+fn estimate_instruction_ns(instruction: &Instruction) -> u32 {
+    match instruction {
+        Instruction::TransferBatch { payments, .. } => 100 + 50 * payments.len() as u32,
+        Instruction::AtomicBatch(parts) => 200 + parts.iter().map(estimate_instruction_ns).sum::<u32>(),
         Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
         Instruction::PlaceOrder { .. }
         | Instruction::PlaceExpiringOrder { .. }
@@ -160,6 +166,9 @@ fn estimate_duration_ns(entry: &Entry) -> u32 {
         | Instruction::PlaceHold { .. }
         | Instruction::CaptureHold { .. }
         | Instruction::VoidHold { .. }
+        | Instruction::ExtendHold { .. }
+        | Instruction::CaptureHoldPart { .. }
+        | Instruction::SetMarketStatus { .. }
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
         | Instruction::GrantTradeKey { .. }

@@ -22,6 +22,17 @@ pub(crate) struct BookUndo {
     orders: Journal<Order>,
     /// One per removal in `orders`.
     predecessors: Vec<Predecessor>,
+    /// The seat of the last write in `seats`, unless a savepoint follows that. Its next write needs no prior value.
+    last_saved_seat: Option<u32>,
+}
+
+/// A market's record, and the lengths of its tables and of their undo, at one point of a block.
+pub(crate) struct Savepoint {
+    market: Market,
+    seat_count: usize,
+    order_count: usize,
+    seat_write_count: usize,
+    order_write_count: usize,
 }
 
 #[derive(Default)]
@@ -69,6 +80,14 @@ impl Book {
 
     pub(crate) fn get_market(&self) -> &Market {
         &self.market
+    }
+
+    pub(crate) fn is_cancel_only(&self) -> bool {
+        self.market.is_cancel_only != 0
+    }
+
+    pub(crate) fn set_cancel_only(&mut self, is_cancel_only: bool) {
+        self.market.is_cancel_only = is_cancel_only.into();
     }
 
     pub(crate) fn as_tables(&self) -> (&[Seat], &[Order]) {
@@ -145,7 +164,7 @@ impl Book {
 
     pub(crate) fn update_seat(&mut self, index: u32, update: impl FnOnce(&mut Seat)) {
         let mut seat = *self.get_seat(index);
-        if self.undo.seats.priors.last().is_none_or(|(last_index, _)| *last_index != index) {
+        if self.undo.last_saved_seat.replace(index) != Some(index) {
             self.undo.seats.priors.push((index, seat));
         }
         update(&mut seat);
@@ -154,8 +173,8 @@ impl Book {
 
     /// Stores `order` at the lowest vacant index, with the next sequence number.
     pub(crate) fn insert_order(&mut self, mut order: Order) {
-        order.sequence = self.market.next_sequence;
-        self.market.next_sequence += 1;
+        order.sequence = self.market.get_next_sequence();
+        self.market.set_next_sequence(order.sequence + 1);
         let index = self.vacancies.find_lowest().unwrap_or_else(|| {
             self.orders.push(Order::default());
             self.orders.len() as u32 - 1
@@ -212,7 +231,9 @@ impl Book {
 
     /// Returns the number of writes since the last commit.
     pub(crate) fn count_writes(&self) -> usize {
-        self.undo.seats.priors.len() + self.undo.orders.priors.len()
+        self.undo.seats.priors.len()
+            + self.undo.orders.priors.len()
+            + usize::from(self.market != self.undo.market)
     }
 
     /// Hashes the changes since the last commit, and returns them with their undo. Returns `None` if the market
@@ -227,33 +248,59 @@ impl Book {
     }
 
     /// Reverts the latest commit.
-    pub(crate) fn roll_back(&mut self, undo: &BookUndo) {
-        let mut predecessors = undo.predecessors.iter().copied();
-        for &(index, prior) in undo.orders.priors.iter().rev() {
+    pub(crate) fn roll_back(&mut self, undo: BookUndo) {
+        let (seats, orders) = (undo.seats.list_written(), undo.orders.list_written());
+        let savepoint = Savepoint {
+            market: undo.market,
+            seat_count: undo.seats.length as usize,
+            order_count: undo.orders.length as usize,
+            seat_write_count: 0,
+            order_write_count: 0,
+        };
+        self.undo = undo;
+        self.revert_to_savepoint(&savepoint);
+        self.rehash_tables(&seats, &orders);
+        self.take_undo();
+    }
+
+    /// Marks the current records, for [`Self::revert_to_savepoint`] before the next commit.
+    pub(crate) fn create_savepoint(&mut self) -> Savepoint {
+        self.undo.last_saved_seat = None;
+        Savepoint {
+            market: self.market,
+            seat_count: self.seats.len(),
+            order_count: self.orders.len(),
+            seat_write_count: self.undo.seats.priors.len(),
+            order_write_count: self.undo.orders.priors.len(),
+        }
+    }
+
+    /// Reverts the writes since `savepoint`, and removes them from the undo.
+    pub(crate) fn revert_to_savepoint(&mut self, savepoint: &Savepoint) {
+        let Savepoint { market, seat_count, order_count, seat_write_count, order_write_count } = *savepoint;
+        for (index, prior) in self.undo.orders.priors.split_off(order_write_count).into_iter().rev() {
             if prior.quantity == 0 {
                 self.remove_order(index);
             } else if self.get_order(index).quantity == 0 {
-                self.store_order(index, prior, predecessors.next_back());
+                let predecessor = self.undo.predecessors.pop();
+                self.store_order(index, prior, predecessor);
             } else {
                 self.orders[index as usize] = prior;
             }
         }
-        for index in undo.orders.length..self.orders.len() as u32 {
-            self.vacancies.set_vacant(index, false);
+        for index in order_count..self.orders.len() {
+            self.vacancies.set_vacant(index as u32, false);
         }
-        let seat_count = undo.seats.length as usize;
         for seat in &self.seats[seat_count..] {
             self.seat_by_wallet.remove(&seat.wallet);
         }
-        for (index, prior) in undo.seats.priors.iter().rev() {
-            self.replace_seat(*index, *prior);
+        for (index, prior) in self.undo.seats.priors.split_off(seat_write_count).into_iter().rev() {
+            self.replace_seat(index, prior);
         }
-        self.market = undo.market;
-        self.orders.truncate(undo.orders.length as usize);
+        (self.market, self.undo.last_saved_seat) = (market, None);
+        self.orders.truncate(order_count);
         self.seats.truncate(seat_count);
         self.orders_by_seat.truncate(seat_count);
-        self.rehash_tables(&undo.seats.list_written(), &undo.orders.list_written());
-        self.take_undo();
     }
 
     /// Returns the market's leaf as of the last commit.
@@ -272,7 +319,7 @@ impl Book {
             market: *market,
             seats: Journal::new(seats.len()),
             orders: Journal::new(orders.len()),
-            predecessors: Vec::new(),
+            ..BookUndo::default()
         };
         std::mem::replace(&mut self.undo, empty)
     }

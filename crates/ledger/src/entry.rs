@@ -27,6 +27,8 @@ impl VerifiedTransaction {
         visit(Resource::Account(self.body.envelope.fee_account), Access::Write);
         self.body.cosigners.iter().for_each(|wallet| visit(Resource::Wallet(*wallet), Access::Read));
         if self.is_declared {
+            let payments = self.body.instruction.get_payments();
+            payments.iter().for_each(|payment| visit(Resource::Account(payment.to), Access::Write));
             self.body.instruction.visit_required_resources(visit);
         }
     }

@@ -10,7 +10,7 @@ use crate::table::Table;
 use crate::undo::{Journal, list_indexes};
 use crate::vacancy::VacancySet;
 
-type HoldKey = (AccountId, AccountId, u64);
+pub(crate) type HoldKey = (AccountId, AccountId, u64);
 
 pub(crate) struct Holds {
     table: Table<Hold>,
@@ -79,13 +79,18 @@ impl Holds {
 
     pub(crate) fn insert(&mut self, hold: Hold, accounts: &Table<Account>) {
         let index = self.vacancies.find_lowest().unwrap_or_else(|| self.table.push(&Hold::default()));
-        let prior = self.replace_hold(index, hold, accounts);
-        self.journal.priors.push((index, prior));
+        self.update_hold(index, hold, accounts);
     }
 
     pub(crate) fn remove(&mut self, index: u32, accounts: &Table<Account>) {
-        let prior = self.replace_hold(index, Hold::default(), accounts);
+        self.update_hold(index, Hold::default(), accounts);
+    }
+
+    /// Writes `hold` at `index`, and returns the prior record.
+    pub(crate) fn update_hold(&mut self, index: u32, hold: Hold, accounts: &Table<Account>) -> Hold {
+        let prior = self.replace_hold(index, hold, accounts);
         self.journal.priors.push((index, prior));
+        prior
     }
 
     fn replace_hold(&mut self, index: u32, hold: Hold, accounts: &Table<Account>) -> Hold {

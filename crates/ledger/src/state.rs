@@ -357,11 +357,12 @@ impl State {
         self.account_tree.update_table(&self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
         self.asset_tree.update_table(&self.assets, &changed);
-        for (id, book_undo) in &undo.books {
+        let changed = Vec::from_iter(undo.books.iter().map(|(id, _)| id.0));
+        for (id, book_undo) in undo.books {
             self.books[id.to_index()].get_mut().roll_back(book_undo);
         }
         self.books.truncate(market_count);
-        self.rehash_markets(&Vec::from_iter(undo.books.iter().map(|(id, _)| id.0)));
+        self.rehash_markets(&changed);
     }
 
     /// Discards the undo of the oldest block that has one, which can then not be rolled back.

@@ -2,25 +2,26 @@
 
 use mesa_memory::MappedVec;
 
-/// A two-level bitmap with constant-time updates and a fast minimum.
+/// A three-level bitmap with constant-time updates and a fast minimum.
 #[derive(Default)]
 pub(crate) struct VacancySet {
-    words: MappedVec<u64>,
-    /// Bit `i` is set if `words[i]` is not zero.
-    summary: MappedVec<u64>,
+    /// The first has a bit per index. Each later one has a bit per word of the previous, which is set if that is not zero.
+    levels: [MappedVec<u64>; 3],
 }
 
 impl VacancySet {
     pub(crate) fn set_vacant(&mut self, index: u32, is_vacant: bool) {
-        let word_index = index as usize / 64;
-        let is_word_occupied = set_bit(&mut self.words, index as usize, is_vacant) != 0;
-        set_bit(&mut self.summary, word_index, is_word_occupied);
+        let (mut index, mut value) = (index as usize, is_vacant);
+        for words in &mut self.levels {
+            (index, value) = (index / 64, set_bit(words, index, value) != 0);
+        }
     }
 
     pub(crate) fn find_lowest(&self) -> Option<u32> {
-        let summary_index = self.summary.iter().position(|word| *word != 0)?;
-        let word_index = summary_index * 64 + self.summary[summary_index].trailing_zeros() as usize;
-        Some(word_index as u32 * 64 + self.words[word_index].trailing_zeros())
+        let top_index = self.levels[2].iter().position(|word| *word != 0)?;
+        let descend =
+            |index: usize, words: &MappedVec<u64>| index * 64 + words[index].trailing_zeros() as usize;
+        Some(self.levels.iter().rev().fold(top_index, descend) as u32)
     }
 }
 
@@ -30,4 +31,21 @@ fn set_bit(words: &mut MappedVec<u64>, index: usize, value: bool) -> u64 {
     let word = &mut words[index / 64];
     *word = *word & !(1 << (index % 64)) | u64::from(value) << (index % 64);
     *word
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_vacancy_is_found_across_every_level() {
+        let (mut vacancies, indexes) =
+            (VacancySet::default(), [0, 63, 64, 4095, 4096, 1 << 18, (1 << 28) - 1]);
+        indexes.iter().rev().for_each(|index| vacancies.set_vacant(*index, true));
+        for index in indexes {
+            assert_eq!(vacancies.find_lowest(), Some(index));
+            vacancies.set_vacant(index, false);
+        }
+        assert_eq!(vacancies.find_lowest(), None);
+    }
 }

@@ -5,14 +5,16 @@
 
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use mesa_types::block::Entries;
-use mesa_types::{Envelope, PayloadBuilder, TimeInForce, Transaction, WalletId};
+use mesa_types::{Envelope, Instruction, PayloadBuilder, TimeInForce, Transaction, WalletId};
 
 use crate::pool::MIN_ENTRY_BYTES;
 
 const TRANSFER_TAG: u8 = 1;
+const ATOMIC_BATCH_TAG: u8 = 33;
 /// `cancel_order`, `replace_quotes`, `schedule_cancel` and `reduce_order`.
 const MAKER_TAGS: [u8; 4] = [12, 13, 14, 27];
 /// `place_order` and `place_expiring_order`.
@@ -20,23 +22,40 @@ const ORDER_TAGS: [u8; 2] = [11, 28];
 /// In both orders, `time_in_force` follows the tag, the market and the quote.
 const TIME_IN_FORCE_OFFSET: usize = 30;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
     /// It changes orders, and cannot take liquidity.
     Maker,
-    /// It never advances: an order that may take liquidity, or a key change, which could revoke an earlier entry's key.
-    Barrier,
     /// It advances only with a later [`Class::Maker`] entry of its wallet.
     Other,
+    /// It never advances: an order that may take liquidity, or a key change, which could revoke an earlier entry's key.
+    Barrier,
 }
 
 fn classify_entry(entry: &[u8]) -> Class {
-    let Some(instruction @ [tag, ..]) = Transaction::peek_instruction(entry) else { return Class::Other };
+    match Transaction::peek_instruction(entry).unwrap_or_default() {
+        [TRANSFER_TAG, ..] => Class::Other,
+        [ATOMIC_BATCH_TAG, count, instructions @ ..] => classify_batch(*count, instructions),
+        _ if Transaction::peek_key_change(entry).is_some() => Class::Barrier,
+        instruction => classify_instruction(instruction),
+    }
+}
+
+/// A batch is a barrier if any instruction is, and has a maker's priority only if each one has.
+fn classify_batch(instruction_count: u8, mut instructions: &[u8]) -> Class {
+    let classes = (0..instruction_count).map_while(|_| {
+        let class = classify_instruction(instructions);
+        Instruction::deserialize(&mut instructions).ok().map(|_| class)
+    });
+    classes.max().unwrap_or(Class::Other)
+}
+
+fn classify_instruction(instruction: &[u8]) -> Class {
+    let [tag, ..] = instruction else { return Class::Other };
     let is_post_only = || instruction.get(TIME_IN_FORCE_OFFSET) == Some(&(TimeInForce::PostOnly as u8));
     match *tag {
-        TRANSFER_TAG => Class::Other,
         _ if MAKER_TAGS.contains(tag) || (ORDER_TAGS.contains(tag) && is_post_only()) => Class::Maker,
-        _ if ORDER_TAGS.contains(tag) || Transaction::peek_key_change(entry).is_some() => Class::Barrier,
+        _ if ORDER_TAGS.contains(tag) => Class::Barrier,
         _ => Class::Other,
     }
 }
@@ -107,4 +126,47 @@ pub(crate) fn build_payload(prefix: &[u8], parts: &[&[u8]]) -> Bytes {
     let mut bytes = [&[prefix], parts].concat().concat();
     advance_makers(&mut bytes[prefix.len()..]);
     bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::*;
+
+    use super::{Class, classify_entry};
+
+    #[test]
+    fn only_a_batch_of_cancels_and_quotes_has_a_makers_priority() {
+        let (market, account) = (MarketId(0), AccountId(0));
+        let quote = Quote { client_order_id: 1, side: Side::Buy, price: 2, quantity: 2 };
+        let [post_only, taker] =
+            [TimeInForce::PostOnly, TimeInForce::Gtc].map(|time_in_force| Instruction::PlaceOrder {
+                market,
+                quote,
+                time_in_force,
+                self_trade: SelfTrade::default(),
+                funding: Funding::Seat,
+            });
+        let replace =
+            Instruction::ReplaceQuotes { market, quotes: ShortList::try_from_iter([quote]).unwrap() };
+        let cancel = Instruction::CancelOrder { market, client_order_id: 1 };
+        let deposit = Instruction::Deposit { market, account, amount: 1 };
+        for (parts, expected) in [
+            (vec![&replace, &cancel, &post_only], Class::Maker),
+            (vec![&replace, &cancel, &taker], Class::Barrier),
+            (vec![&taker, &deposit], Class::Barrier),
+            (vec![&cancel, &deposit, &replace], Class::Other),
+            (vec![], Class::Other),
+        ] {
+            let batch = Instruction::build_atomic_batch(parts.into_iter().cloned()).unwrap();
+            let envelope = Envelope {
+                wallet: WalletId(0),
+                nonce: 0,
+                expiry_slot: Slot(0),
+                fee: 0,
+                fee_account: account,
+            };
+            let body = TransactionBody::new(envelope, ShortList::default(), batch);
+            assert!(classify_entry(&body.encode()) == expected, "{body:?}");
+        }
+    }
 }

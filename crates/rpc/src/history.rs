@@ -193,6 +193,11 @@ impl HistoryRead for FindTransactions {
         let request = build_page_request(backend, context, self.cursor.as_deref(), self.limit)?;
         let mut page =
             convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))?;
+        // A batch has no single reference, and clients require the requested one.
+        page.items
+            .iter_mut()
+            .filter(|item| item.reference.is_empty())
+            .for_each(|item| item.reference.clone_from(&self.reference));
         if page.next_cursor.is_none() {
             check_not_restored(backend).or_else(|error| defer_page_error(backend, &mut page, error))?;
         }

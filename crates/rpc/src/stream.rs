@@ -165,6 +165,9 @@ fn push_executed(outcomes: &mut BlockOutcomes, sequence: u64, receipt: ReceiptVi
     outcomes.codes.push(receipt.get_code() as u16);
     outcomes.entry_indexes.push(entry_index);
     outcomes.ids.push(receipt.get_id().into());
+    if receipt.get_index() != 0 && receipt.get_code() == mesa_types::Code::Applied {
+        outcomes.partial.push(sequence);
+    }
 }
 
 fn push_superseded(outcomes: &mut BlockOutcomes, submission: &Submission) {

@@ -307,26 +307,29 @@ impl IndexedBlock {
                 continue;
             }
             let Ok(Transaction { body, .. }) = Transaction::decode(entry) else { continue };
-            let (Instruction::PlaceOrder { quote, .. } | Instruction::PlaceExpiringOrder { quote, .. }) =
-                body.instruction
-            else {
-                continue;
-            };
-            trades.extend(receipt.iter_events().filter_map(|event| {
-                let Event::Fill { maker, remaining } = event else { return None };
-                Some(Trade {
-                    market: maker.market,
-                    transaction_id: receipt.get_id(),
-                    price: maker.price,
-                    quantity: maker.quantity,
-                    maker_side: maker.side,
-                    maker_wallet: maker.wallet,
-                    maker_order_id: maker.client_order_id,
-                    maker_remaining: remaining,
-                    taker_wallet: body.envelope.wallet,
-                    taker_order_id: quote.client_order_id,
-                })
-            }));
+            let events = Vec::from_iter(receipt.iter_events());
+            for group in body.instruction.split_events(&events) {
+                let (Instruction::PlaceOrder { quote, .. } | Instruction::PlaceExpiringOrder { quote, .. }) =
+                    group.instruction
+                else {
+                    continue;
+                };
+                trades.extend(group.events.iter().filter_map(|&event| {
+                    let Event::Fill { maker, remaining } = event else { return None };
+                    Some(Trade {
+                        market: maker.market,
+                        transaction_id: receipt.get_id(),
+                        price: maker.price,
+                        quantity: maker.quantity,
+                        maker_side: maker.side,
+                        maker_wallet: maker.wallet,
+                        maker_order_id: maker.client_order_id,
+                        maker_remaining: remaining,
+                        taker_wallet: body.envelope.wallet,
+                        taker_order_id: quote.client_order_id,
+                    })
+                }));
+            }
         }
         trades
     }

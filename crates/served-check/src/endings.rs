@@ -449,7 +449,7 @@ impl Reference {
                     actual.height
                 );
                 let (sequences, ids) = match audit.outcome {
-                    Outcome::Executed { entry_index, code, .. } => {
+                    Outcome::Executed { entry_index, code, ref receipt } => {
                         ensure_correct!(
                             (actual.slot.0, actual.height) == (audit.slot, audit.height),
                             "an execution is reported at slot {} and height {}, expected {audit:?}",
@@ -457,6 +457,9 @@ impl Reference {
                             actual.height
                         );
                         expected.codes.push(code);
+                        if code == 0 && require_known(Receipt::decode(receipt))?.index != 0 {
+                            expected.partial.push(audit.submission.sequence);
+                        }
                         expected.entry_indexes.push(entry_index);
                         (&mut expected.sequences, &mut expected.ids)
                     }

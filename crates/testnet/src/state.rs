@@ -92,7 +92,7 @@ pub(crate) fn append_wallet(
 
 fn build_market(base_asset: AssetId, seats: Vec<Seat>) -> MarketTables {
     let market =
-        Market { base_asset, quote_asset: AssetId::FEE, tick_size: 1, lot_size: 1, next_sequence: 0 };
+        Market { base_asset, quote_asset: AssetId::FEE, tick_size: 1, lot_size: 1, ..Market::default() };
     MarketTables { market, seats, orders: Vec::new() }
 }
 

@@ -13,6 +13,8 @@ const SCAN_COST: u64 = 2_000;
 const FILL_OR_KILL_COST: u64 = 1_000;
 /// An approval's signature is verified on the executing thread.
 const APPROVE_CHANGE_COST: u64 = 20_000;
+/// An atomic batch that fails has run and reverted instructions up to its event limit.
+const ATOMIC_BATCH_COST: u64 = 4_000;
 
 impl Transaction<'_> {
     /// Computes the part of the cost that does not depend on execution.
@@ -22,6 +24,7 @@ impl Transaction<'_> {
             Instruction::OpenAccount { .. } | Instruction::FreezeWallet { .. } => SCAN_COST,
             Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. } => FILL_OR_KILL_COST,
             Instruction::ApproveChange(_) => APPROVE_CHANGE_COST,
+            Instruction::AtomicBatch(_) => ATOMIC_BATCH_COST,
             _ => 0,
         };
         length as u64 + SIGNATURE_COST * self.authorizations.len() as u64 + surcharge
@@ -60,14 +63,19 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::FreezeAccount { .. }
         | Instruction::FreezeSeat { .. }
         | Instruction::RecoverWallet { .. }
+        | Instruction::ExtendHold { .. }
+        | Instruction::SetMarketStatus { .. }
         | Instruction::ReduceOrder { .. } => 1,
         Instruction::Transfer { .. } | Instruction::OpenWallet { .. } => 2,
         // At most a partial fill, a debit and a credit; an order that rests has had no partial fill.
         Instruction::PlaceOrder { .. }
         | Instruction::PlaceExpiringOrder { .. }
         | Instruction::CaptureHold { .. }
+        | Instruction::CaptureHoldPart { .. }
         | Instruction::CaptureHoldWithReference { .. } => 3,
         Instruction::FreezeWallet { .. } => 1 + MAX_MARKETS as u64,
+        Instruction::TransferBatch { payments, .. } => 2 * payments.len() as u64,
+        Instruction::AtomicBatch(parts) => parts.iter().map(|part| 1 + count_max_events(part)).sum(),
         Instruction::Settle { legs, .. } => 2 * legs.len() as u64,
         Instruction::ReplaceQuotes { quotes, .. } => 2 * quotes.len() as u64,
     }

@@ -7,6 +7,7 @@ use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
 
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
+const PAYMENTS_PER_FEE_UNIT: usize = 8;
 
 impl Instruction {
     /// What `approve_change` adds to a transaction's multiple of `min_fee`.
@@ -46,6 +47,8 @@ impl TransactionBody {
         let surcharge = match self.instruction {
             Instruction::ApproveChange(_) => Instruction::APPROVE_CHANGE_FEE_UNITS,
             Instruction::FreezeWallet { .. } => Instruction::FREEZE_WALLET_FEE_UNITS,
+            Instruction::TransferBatch { ref payments, .. } => (payments.len() / PAYMENTS_PER_FEE_UNIT) as u8,
+            Instruction::AtomicBatch(_) => 1,
             _ => 0,
         };
         (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8 + surcharge

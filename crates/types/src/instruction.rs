@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::batch::{AtomicInstructions, MAX_PAYMENTS, Payment};
 use crate::{AccountId, AssetId, ChangeApproval, MarketId, PublicKey, ShortList, Slot, WalletId};
 
 pub const MAX_REFERENCE_BYTES: usize = 64;
@@ -269,6 +270,29 @@ pub enum Instruction {
         account: AccountId,
         is_frozen: bool,
     },
+    TransferBatch {
+        from: AccountId,
+        payments: ShortList<Payment, MAX_PAYMENTS, 0>,
+    },
+    AtomicBatch(AtomicInstructions),
+    ExtendHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        added_amount: u64,
+        expiry_slot: Slot,
+    },
+    CaptureHoldPart {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        reference: Reference,
+    },
+    SetMarketStatus {
+        market: MarketId,
+        is_cancel_only: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -280,13 +304,19 @@ pub enum Access {
 impl Instruction {
     /// Calls `visit` for each entry of the specification's "must declare" column. Entries may repeat.
     pub fn visit_required_resources(&self, mut visit: impl FnMut(Resource, Access)) {
+        self.as_parts().iter().for_each(|part| part.visit_own_resources(&mut visit));
+    }
+
+    #[inline]
+    fn visit_own_resources(&self, mut visit: impl FnMut(Resource, Access)) {
         use Resource::{Account, Asset, Market, Wallet};
         let mut declare = |writes: &[Resource], reads: &[Resource]| {
             writes.iter().for_each(|resource| visit(*resource, Access::Write));
             reads.iter().for_each(|resource| visit(*resource, Access::Read));
         };
         match *self {
-            Self::Noop | Self::RotateKey { .. } | Self::SetTradeKey { .. } => {}
+            Self::Noop | Self::RotateKey { .. } | Self::SetTradeKey { .. } | Self::AtomicBatch(_) => {}
+            Self::TransferBatch { from, .. } => declare(&[Account(from)], &[]),
             Self::Transfer { leg, .. } => declare(&[Account(leg.from), Account(leg.to)], &[]),
             Self::Settle { ref legs, .. } => {
                 legs.iter().for_each(|leg| declare(&[Account(leg.from), Account(leg.to)], &[]));
@@ -320,11 +350,16 @@ impl Instruction {
             | Self::ReduceOrder { market, .. }
             | Self::CancelOrder { market, .. }
             | Self::ReplaceQuotes { market, .. }
+            | Self::SetMarketStatus { market, .. }
             | Self::ScheduleCancel { market, .. } => declare(&[Market(market)], &[]),
-            Self::PlaceHold { leg: Leg { from, to, .. }, .. } | Self::VoidHold { from, to, .. } => {
+            Self::PlaceHold { leg: Leg { from, to, .. }, .. }
+            | Self::ExtendHold { from, to, .. }
+            | Self::VoidHold { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from)], &[Account(to)]);
             }
-            Self::CaptureHold { from, to, .. } | Self::CaptureHoldWithReference { from, to, .. } => {
+            Self::CaptureHold { from, to, .. }
+            | Self::CaptureHoldWithReference { from, to, .. }
+            | Self::CaptureHoldPart { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from), Account(to)], &[])
             }
             Self::FreezeAccount { asset, account, .. } => declare(&[Account(account)], &[Asset(asset)]),
@@ -350,7 +385,14 @@ impl Instruction {
             | Self::RecoverWallet { .. }
             | Self::ReduceOrder { .. }
             | Self::PlaceExpiringOrder { .. } => 3,
-            Self::GrantTradeKey { .. } | Self::RevokeTradeKey { .. } | Self::FreezeWallet { .. } => 5,
+            Self::GrantTradeKey { .. }
+            | Self::RevokeTradeKey { .. }
+            | Self::FreezeWallet { .. }
+            | Self::TransferBatch { .. }
+            | Self::AtomicBatch(_)
+            | Self::ExtendHold { .. }
+            | Self::CaptureHoldPart { .. }
+            | Self::SetMarketStatus { .. } => 5,
             _ if self.get_reference().len() > MAX_SHORT_REFERENCE_BYTES => 3,
             _ => 1,
         }
@@ -369,24 +411,27 @@ impl Instruction {
 
     /// Whether a trade key may sign this instruction.
     pub fn permits_trade_key(&self) -> bool {
-        matches!(
-            self,
-            Self::Noop
-                | Self::PlaceOrder { funding: Funding::Seat, .. }
-                | Self::PlaceExpiringOrder { .. }
-                | Self::ReduceOrder { .. }
-                | Self::CancelOrder { .. }
-                | Self::ReplaceQuotes { .. }
-                | Self::ScheduleCancel { .. }
-        )
+        self.as_parts().iter().all(|part| {
+            matches!(
+                part,
+                Self::Noop
+                    | Self::PlaceOrder { funding: Funding::Seat, .. }
+                    | Self::PlaceExpiringOrder { .. }
+                    | Self::ReduceOrder { .. }
+                    | Self::CancelOrder { .. }
+                    | Self::ReplaceQuotes { .. }
+                    | Self::ScheduleCancel { .. }
+            )
+        })
     }
 
-    /// Returns the payment reference, which is empty for instructions without one.
+    /// Returns the payment reference, which is empty for instructions without one. A batch has [`Self::iter_references`].
     pub fn get_reference(&self) -> &[u8] {
         match self {
             Self::Transfer { reference, .. }
             | Self::Settle { reference, .. }
             | Self::PlaceHold { reference, .. }
+            | Self::CaptureHoldPart { reference, .. }
             | Self::CaptureHoldWithReference { reference, .. } => reference,
             Self::Noop
             | Self::Mint { .. }
@@ -415,7 +460,11 @@ impl Instruction {
             | Self::PlaceExpiringOrder { .. }
             | Self::GrantTradeKey { .. }
             | Self::RevokeTradeKey { .. }
-            | Self::FreezeWallet { .. } => &[],
+            | Self::FreezeWallet { .. }
+            | Self::TransferBatch { .. }
+            | Self::AtomicBatch(_)
+            | Self::ExtendHold { .. }
+            | Self::SetMarketStatus { .. } => &[],
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Identifiers, transactions, blocks, receipts and state records, with the canonical encodings of
 //! `docs/specification.md`. Every crate except the auditor shares these types.
 
+pub mod batch;
 pub mod block;
 pub mod block_time;
 pub mod catalog;

@@ -1,7 +1,10 @@
 //! The limits on holds, markets and orders (specification, section 4).
 
 /// The maximum number of live holds.
-pub const MAX_LIVE_HOLDS: usize = 1 << 22;
+pub const MAX_LIVE_HOLDS: usize = 1 << 28;
+const MAX_LIVE_HOLDS_BEFORE_VERSION_5: usize = 1 << 22;
+/// The number of live holds from which the hold fee applies.
+const HOLD_FEE_THRESHOLD: usize = 1 << 18;
 /// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 31 days at 10 ms.
 pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
 /// The maximum number of markets.
@@ -11,21 +14,42 @@ pub const MAX_MARKET_ORDERS: usize = 250_000;
 /// The maximum number of resting orders of one seat.
 pub const MAX_SEAT_ORDERS: u16 = 20_000;
 
-/// Returns the maximum number of live holds on one account while the ledger has `live_hold_count`. The second half
-/// of the table is reserved for accounts with few holds.
-pub fn get_account_hold_limit(live_hold_count: usize) -> u32 {
-    if live_hold_count < MAX_LIVE_HOLDS / 2 { 16_384 } else { 16 }
+/// Whether an account with `account_hold_count` live holds can place another while the ledger has `live_hold_count`.
+pub fn has_hold_capacity(rules_version: u8, live_hold_count: usize, account_hold_count: u32) -> bool {
+    let account_limit = match rules_version {
+        5.. => return live_hold_count < MAX_LIVE_HOLDS,
+        ..=1 => u32::MAX,
+        // The second half of the table is reserved for accounts with few holds.
+        _ if live_hold_count < MAX_LIVE_HOLDS_BEFORE_VERSION_5 / 2 => 16_384,
+        _ => 16,
+    };
+    live_hold_count < MAX_LIVE_HOLDS_BEFORE_VERSION_5 && account_hold_count < account_limit
 }
 
-/// The first rules version with a hold fee.
-pub const HOLD_FEE_RULES_VERSION: u8 = 3;
+/// Returns the multiple of `min_fee` that `lifetime_slots` of a hold require while the ledger has `live_hold_count`
+/// holds and its wallet has `wallet_hold_count`. `lifetime_slots` is at most [`MAX_HOLD_LIFETIME_SLOTS`].
+pub fn count_hold_fee_units(
+    rules_version: u8,
+    live_hold_count: usize,
+    wallet_hold_count: u32,
+    lifetime_slots: u64,
+) -> u64 {
+    if rules_version < 3 || live_hold_count < HOLD_FEE_THRESHOLD {
+        return 0;
+    }
+    (u64::from(wallet_hold_count) * lifetime_slots) >> if rules_version < 5 { 32 } else { 38 }
+}
 
-/// Returns the multiple of `min_fee` that a new hold requires while the ledger has `live_hold_count` holds and its
-/// wallet has `wallet_hold_count`. `lifetime_slots` is at most [`MAX_HOLD_LIFETIME_SLOTS`].
-pub fn count_hold_fee_units(live_hold_count: usize, wallet_hold_count: u32, lifetime_slots: u64) -> u64 {
-    if live_hold_count < MAX_LIVE_HOLDS / 16 {
-        0
-    } else {
-        (u64::from(wallet_hold_count) * lifetime_slots) >> 32
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A full table is too large for a test of the executors.
+    #[test]
+    fn the_hold_table_has_2_to_the_28_records_from_version_5() {
+        for (rules_version, limit) in [(1, 1 << 22), (4, 1 << 22), (5, 1 << 28)] {
+            assert!(has_hold_capacity(rules_version, limit - 1, 0));
+            assert!(!has_hold_capacity(rules_version, limit, 0));
+        }
     }
 }

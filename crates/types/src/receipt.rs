@@ -65,6 +65,7 @@ pub enum Code {
     NotFilled = 126,
     OrderExpired = 127,
     ChangePending = 128,
+    CancelOnly = 129,
     // A client's name for a failure of a later rules version. It has no wire value.
     #[serde(other)]
     #[schemars(skip)]
@@ -80,6 +81,14 @@ impl Code {
     /// Converts a wire value.
     pub fn from_number(number: u16) -> Option<Self> {
         borsh::from_slice(&[u8::try_from(number).ok()?]).ok().filter(|code| *code != Self::Unknown)
+    }
+
+    fn write_number<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&(*self as u16), writer)
+    }
+
+    fn read_number<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::from_number(u16::deserialize_reader(reader)?).ok_or(std::io::ErrorKind::InvalidData.into())
     }
 }
 
@@ -194,6 +203,26 @@ pub enum Event {
         remaining: u64,
     },
     OrderExpired(OrderChange),
+    PaymentFailed {
+        index: u8,
+        #[borsh(serialize_with = "Code::write_number", deserialize_with = "Code::read_number")]
+        code: Code,
+    },
+    InstructionStarted {
+        index: u8,
+    },
+    /// It has the hold's values after the change.
+    HoldChanged {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        expiry_slot: Slot,
+    },
+    MarketStatusSet {
+        market: MarketId,
+        is_cancel_only: bool,
+    },
 }
 
 /// A byte string is not a receipt.
@@ -234,8 +263,8 @@ impl<'a> ReceiptView<'a> {
         Code::from_number(u16::from_le_bytes([self.0[32], self.0[33]])).expect("the code was validated")
     }
 
-    /// Returns the index of the failing leg or quote. In an applied `replace_quotes`, it is the code of the first
-    /// skipped quote, or 0.
+    /// Returns the index of the failing leg, quote or instruction. If the transaction applied, it is the code of the
+    /// first skipped quote or failed payment, or 0.
     pub fn get_index(&self) -> u16 {
         u16::from_le_bytes([self.0[34], self.0[35]])
     }

@@ -100,7 +100,34 @@ pub struct Market {
     pub quote_asset: AssetId,
     pub tick_size: u64,
     pub lot_size: u64,
-    pub next_sequence: u64,
+    pub next_sequence: [u8; 7],
+    pub is_cancel_only: u8,
+}
+
+impl Market {
+    #[inline]
+    pub fn get_next_sequence(&self) -> u64 {
+        decode_u56(self.next_sequence)
+    }
+
+    /// `sequence` is below 2^56.
+    #[inline]
+    pub fn set_next_sequence(&mut self, sequence: u64) {
+        self.next_sequence = encode_u56(sequence);
+    }
+}
+
+#[inline]
+fn decode_u56(field: [u8; 7]) -> u64 {
+    let mut bytes = [0; 8];
+    bytes[..7].copy_from_slice(&field);
+    u64::from_le_bytes(bytes)
+}
+
+#[inline]
+fn encode_u56(value: u64) -> [u8; 7] {
+    let [field @ .., _] = value.to_le_bytes();
+    field
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -155,14 +182,12 @@ impl Order {
     /// Returns the last slot in which the order can be filled, if it has one.
     #[inline]
     pub fn get_expiry_slot(&self) -> Option<Slot> {
-        let mut bytes = [0; 8];
-        bytes[..7].copy_from_slice(&self.expiry_slot);
-        Some(Slot(u64::from_le_bytes(bytes))).filter(|slot| slot.0 != 0)
+        Some(Slot(decode_u56(self.expiry_slot))).filter(|slot| slot.0 != 0)
     }
 
     /// `slot` is at most [`Self::MAX_EXPIRY_SLOT`].
     pub fn set_expiry_slot(&mut self, slot: Option<Slot>) {
-        self.expiry_slot.copy_from_slice(&slot.unwrap_or_default().0.to_le_bytes()[..7]);
+        self.expiry_slot = encode_u56(slot.unwrap_or_default().0);
     }
 
     pub fn get_side(&self) -> Side {

@@ -9,7 +9,7 @@ from .validator_sets import hash_bytes, require_proof
 _ZERO = bytes(32)
 _MERKLE_DEPTH = 16
 _ASSET = struct.Struct("<IB?2xQ16s")
-_MARKET = struct.Struct("<IIQQ80x")
+_MARKET = struct.Struct("<IIQQ7x?72x")
 """The preimage of a market's leaf."""
 _STATE = struct.Struct("<96xI32s36xI32s")
 """Selects the length and root of the assets and of the markets."""

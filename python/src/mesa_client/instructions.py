@@ -9,6 +9,9 @@ from .encoding import decode_hex, encode_choice, encode_integer, encode_list
 from .models import Side
 
 MAX_REFERENCE_BYTES = 64
+MAX_PAYMENTS = 255
+MAX_TRANSACTION_BYTES = 8192
+_EMPTY_BATCH_BYTES, _COSIGNER_BYTES = 149, 100
 
 
 class ResourceKind(IntEnum):
@@ -21,7 +24,10 @@ class ResourceKind(IntEnum):
 
 
 Resource = tuple[ResourceKind, int]
-PLACE_HOLD_TAG = 15
+PLACE_HOLD_TAG, EXTEND_HOLD_TAG = 15, 34
+HOLD_FEE_TAGS = (PLACE_HOLD_TAG, EXTEND_HOLD_TAG)
+TRANSFER_BATCH_TAG, ATOMIC_BATCH_TAG = 32, 33
+_ATOMIC_TAGS = (1, 9, 10, 11, 12, 13, 14, 27, 28)
 GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG, FREEZE_WALLET_TAG = 29, 30, 31
 KEY_CHANGE_TAGS = (18, 19, GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG)
 _HOLDS = (ResourceKind.HOLDS, 0)
@@ -49,6 +55,19 @@ class Leg:
         return _encode_ids(from_account=self.from_account, to_account=self.to_account) + encode_integer(
             "amount", self.amount, 8
         )
+
+
+@dataclass(frozen=True, slots=True)
+class Payment:
+    """One payment of a `transfer_batch`."""
+
+    to_account: int
+    amount: int
+    reference: str | bytes = ""
+
+    def encode(self) -> bytes:
+        to_account = encode_integer("to_account", self.to_account, 4)
+        return to_account + encode_integer("amount", self.amount, 8) + _encode_reference(self.reference)
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,6 +137,48 @@ def settle(legs: Sequence[Leg], reference: str = "") -> Instruction:
     return Instruction(bytes([2]) + fields, _list_accounts(*accounts))
 
 
+def transfer_batch(from_account: int, payments: Iterable[Payment]) -> Instruction:
+    """Makes up to 255 payments. Each applies or fails alone, as `Receipt.list_payment_codes` shows."""
+    return _build_transfer_batch(from_account, [payment.encode() for payment in payments])
+
+
+def _build_transfer_batch(from_account: int, payments: Sequence[bytes]) -> Instruction:
+    fields = _encode_ids(from_account=from_account) + encode_list("payments", payments, MAX_PAYMENTS)
+    return Instruction(bytes([TRANSFER_BATCH_TAG]) + fields, _list_accounts(from_account))
+
+
+def split_payments(
+    from_account: int, payments: Iterable[Payment], cosigner_count: int = 0
+) -> list[Instruction]:
+    """Returns the fewest `transfer_batch`es that each fit in a transaction. A sponsor is a cosigner."""
+    batches: list[list[bytes]] = []
+    free_bytes = 0
+    for encoding in map(Payment.encode, payments):
+        if len(encoding) > free_bytes or len(batches[-1]) == MAX_PAYMENTS:
+            batches.append([])
+            free_bytes = MAX_TRANSACTION_BYTES - _EMPTY_BATCH_BYTES - _COSIGNER_BYTES * cosigner_count
+        batches[-1].append(encoding)
+        free_bytes -= len(encoding)
+    return [_build_transfer_batch(from_account, batch) for batch in batches]
+
+
+def count_payments(instruction: Instruction) -> int:
+    """Returns the number of payments in a `transfer_batch`, and 0 for any other instruction."""
+    return instruction.encoding[5] if instruction.encoding[0] == TRANSFER_BATCH_TAG else 0
+
+
+def atomic_batch(parts: Sequence[Instruction]) -> Instruction:
+    """Runs up to 32 instructions in order. If one fails, none has an effect."""
+    for index, part in enumerate(parts):
+        if (tag := part.encoding[0]) not in _ATOMIC_TAGS:
+            raise ValueError(
+                f"instruction {index} of an atomic batch has tag {tag}, expected a transfer, a deposit, "
+                "a withdrawal, an order, a quote or a cancellation"
+            )
+    fields = encode_list("parts", [part.encoding for part in parts], 32)
+    return Instruction(bytes([ATOMIC_BATCH_TAG]) + fields, [item for part in parts for item in part.writes])
+
+
 def mint(asset: int, account: int, amount: int) -> Instruction:
     """Creates units. The issuer must sign."""
     return _build_supply_instruction(3, asset, account, amount)
@@ -184,6 +245,11 @@ def create_market(base_asset: int, quote_asset: int, tick_size: int, lot_size: i
     return Instruction(
         bytes([8]) + assets + _encode_values(tick_size=tick_size, lot_size=lot_size), [_REGISTRY]
     )
+
+
+def set_market_status(market: int, is_cancel_only: bool) -> Instruction:
+    """Lets a market accept only cancellations, or orders again. The operator must sign."""
+    return _build_market_instruction(36, market, bytes([is_cancel_only]))
 
 
 def deposit(market: int, account: int, amount: int) -> Instruction:
@@ -283,6 +349,23 @@ def capture_hold_with_reference(
     """Like `capture_hold`. `Client.build_capture` looks up the hold's reference."""
     capture = capture_hold(from_account, to_account, hold_id, amount)
     return Instruction(bytes([21]) + capture.encoding[1:] + _encode_reference(reference), capture.writes)
+
+
+def capture_hold_part(
+    from_account: int, to_account: int, hold_id: int, amount: int, reference: str | bytes = ""
+) -> Instruction:
+    """Takes `amount` of a hold and keeps the rest held. The recipient must sign."""
+    capture = capture_hold_with_reference(from_account, to_account, hold_id, amount, reference)
+    return Instruction(bytes([35]) + capture.encoding[1:], capture.writes)
+
+
+def extend_hold(
+    from_account: int, to_account: int, hold_id: int, added_amount: int = 0, expiry_slot: int = 0
+) -> Instruction:
+    """Adds to a hold, and keeps it live until at least `expiry_slot`. The payer must sign."""
+    void = void_hold(from_account, to_account, hold_id)
+    fields = void.encoding[1:] + _encode_values(added_amount=added_amount, expiry_slot=expiry_slot)
+    return Instruction(bytes([EXTEND_HOLD_TAG]) + fields, void.writes, void.reads)
 
 
 def void_hold(from_account: int, to_account: int, hold_id: int) -> Instruction:

@@ -253,6 +253,7 @@ class Market(_Model):
     quote_asset: int
     tick_size: int
     lot_size: int
+    is_cancel_only: bool = False
 
 
 class Catalog(_Model):
@@ -421,6 +422,28 @@ class WalletRecovered(_TypedModel, tag="wallet_recovered"):
     wallet: int
 
 
+class PaymentFailed(_TypedModel, tag="payment_failed"):
+    """A payment of a `transfer_batch` that had no effect."""
+
+    index: int
+    code: str
+
+
+class InstructionStarted(_TypedModel, tag="instruction_started"):
+    """Precedes the events of one instruction of an `atomic_batch`."""
+
+    index: int
+
+
+class HoldChanged(Hold, tag="hold_changed"):
+    """A hold's values after an extension or a partial capture."""
+
+
+class MarketStatusSet(_TypedModel, tag="market_status_set"):
+    market: int
+    is_cancel_only: bool
+
+
 class UnknownEvent(_TypedModel, tag="unknown"):
     """An event of a later rules version. `fields` is its JSON object, and empty in a proven receipt."""
 
@@ -446,6 +469,10 @@ Event = (
     | AccountFrozen
     | SeatFrozen
     | WalletRecovered
+    | PaymentFailed
+    | InstructionStarted
+    | HoldChanged
+    | MarketStatusSet
     | UnknownEvent
 )
 
@@ -457,6 +484,11 @@ class Receipt(_Model):
     code: str
     index: int
     events: list[Event]
+
+    def list_payment_codes(self, payment_count: int) -> list[str]:
+        """Returns the result of each payment of a `transfer_batch`. Only `applied` paid."""
+        codes = {event.index: event.code for event in self.events if isinstance(event, PaymentFailed)}
+        return [codes.get(index, self.code) for index in range(payment_count)]
 
     def list_skipped_quotes(self) -> list[OrderCancelled]:
         """Returns the quotes of an applied `replace_quotes` that do not rest."""

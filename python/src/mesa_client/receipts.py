@@ -37,6 +37,7 @@ _FAILURE_NAMES = (
     "not_filled",
     "order_expired",
     "change_pending",
+    "cancel_only",
 )
 FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
 """The codes with which a transaction consumes its nonce."""
@@ -84,6 +85,10 @@ _EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
     15: ("<I", models.WalletRecovered),
     16: ("<IIQBQQQ", lambda *fields: models.OrderReduced(models.OrderChange(*_name_side(fields)), fields[6])),
     17: ("<IIQBQQ", lambda *fields: models.OrderExpired(*_name_side(fields))),
+    18: ("<BH", lambda index, code: models.PaymentFailed(index, FINAL_CODE_NAMES[code])),
+    19: ("<B", models.InstructionStarted),
+    20: ("<IIQQQ", models.HoldChanged),
+    21: ("<I?", models.MarketStatusSet),
 }
 
 

@@ -4,6 +4,7 @@ import struct
 from collections.abc import Sequence
 
 from . import models
+from .batches import list_parts, split_events
 from .errors import InvalidResponseError
 from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
 from .receipts import FINAL_CODE_NAMES, REJECTION_NAMES
@@ -14,7 +15,8 @@ _QUOTE = struct.Struct("<Q?QQ")
 _FEE_OFFSET, _LISTS_OFFSET = 21, 33
 _IOC, _POST_ONLY, _FOK = 1, 2, 3
 _FUNDING_OFFSET = 31
-_LATEST_TAG = 31
+_REFERENCE_OFFSETS = {1: 16, 15: 24, 21: 24, 35: 24}
+_LATEST_TAG = 36
 _Leg = tuple[int, int, int]
 _Quote = tuple[int, bool, int, int]
 """The client order id, whether it sells, the price and the quantity."""
@@ -48,9 +50,12 @@ def read_instruction(encoding: bytes) -> tuple[int, bytes, bytes]:
     for item_bytes in (4, 5, 5):
         offset += 1 + item_bytes * encoding[offset]
     tag, fields = encoding[offset], encoding[offset + 1 :]
-    start = {1: _LEG.size, 2: 1 + _LEG.size * fields[0], 15: _LEG.size + 8, 21: _LEG.size + 8}.get(tag)
-    reference = fields[start + 1 : start + 1 + fields[start]] if start else b""
-    return tag, fields, reference
+    return tag, fields, _read_reference(tag, fields)
+
+
+def _read_reference(tag: int, fields: bytes) -> bytes:
+    start = 1 + _LEG.size * fields[0] if tag == 2 else _REFERENCE_OFFSETS.get(tag)
+    return fields[start + 1 : start + 1 + fields[start]] if start else b""
 
 
 def _is_known_transaction(encoding: bytes) -> bool:
@@ -58,6 +63,13 @@ def _is_known_transaction(encoding: bytes) -> bool:
     if encoding[0] > MAX_TRANSACTION_VERSION:
         return False
     tag, fields, _ = read_instruction(encoding)
+    try:
+        return all(_is_known_instruction(*part) for part in list_parts(tag, fields))
+    except KeyError:
+        return False
+
+
+def _is_known_instruction(tag: int, fields: bytes) -> bool:
     if tag in (11, 28):
         time_in_force, self_trade, funding = fields[_FUNDING_OFFSET - 2 : _FUNDING_OFFSET + 1]
         return time_in_force <= _FOK and self_trade <= 1 and (tag == 28 or funding <= 1)
@@ -76,7 +88,10 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     is_known, is_exit = _is_known_transaction(encoding), False
     if is_known:
         tag, fields, reference = read_instruction(encoding)
-        require_equal("reference", record.reference, reference.decode(errors="replace"))
+        # `findTransactions` gives a batch the reference by which it was found.
+        references = (_read_reference(*part) for part in list_parts(tag, fields))
+        if record.reference.encode() not in references:
+            require_equal("reference", record.reference, reference.decode(errors="replace"))
         is_sponsored = encoding[0] in SPONSORED_VERSIONS
         require_equal(
             "sponsor",
@@ -104,9 +119,9 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     if not (may_pay_less and fee < signed_fee):
         require_equal("the fee", fee, signed_fee)
     if receipt.code == "applied":
-        has_skipped_quote = any(isinstance(event, OrderCancelled) and not event.quantity for event in effects)
+        is_partial = bool(receipt.list_skipped_quotes()) or models.PaymentFailed in map(type, effects)
         is_valid = not is_known or (
-            has_skipped_quote == bool(receipt.index) and _matches_instruction(signed, tag, fields, effects)
+            is_partial == bool(receipt.index) and _matches_instruction(signed, tag, fields, effects)
         )
     else:
         is_valid = not effects
@@ -211,6 +226,24 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return _matches_instruction(signed, 23, fields, [account_event]) and _matches_seat_freezes(
                 signed, fields, seat_events
             )
+        case 32 | 33, _:
+            parts, groups = list_parts(tag, fields), split_events(tag, events)
+            return len(parts) == len(groups) and all(
+                _matches_part(signed, tag, index, parts[index], group) for index, group in enumerate(groups)
+            )
+        case 34, [models.HoldChanged(source, target, hold_id, held, expiry_slot)]:
+            added_amount, min_expiry_slot = struct.unpack_from("<QQ", fields, _LEG.size)
+            is_own_hold = (source, target, hold_id) == _LEG.unpack_from(fields)
+            return is_own_hold and held > added_amount and expiry_slot >= min_expiry_slot
+        case 35, [models.HoldChanged(source, target, hold_id), *payment]:
+            *hold_key, amount = struct.unpack_from("<IIQQ", fields)
+            return [source, target, hold_id] == hold_key and _matches_legs(
+                payment, [(source, target, amount)]
+            )
+        case 35, [models.HoldClosed(amount=held), Debit(amount=amount), _]:
+            return held == amount and _matches_instruction(signed, 16, fields, events)
+        case 36, [models.MarketStatusSet(market, is_cancel_only)]:
+            return (market, is_cancel_only) == struct.unpack_from("<I?", fields)
         case 26, [models.WalletRecovered(wallet)]:
             return (wallet,) == struct.unpack_from("<I", fields)
         case 0 | 14 | 18 | 19 | 20 | 25 | 29 | 30, _:
@@ -218,6 +251,18 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
         case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]):
             return True
     return False
+
+
+def _matches_part(
+    signed: SignedTransaction, batch_tag: int, index: int, part: tuple[int, bytes], events: list[Event]
+) -> bool:
+    """Whether `events` are those of the payment or instruction at `index` of a batch."""
+    match batch_tag, events:
+        case 32, [models.PaymentFailed(actual_index, code)]:
+            return actual_index == index and code != "applied"
+        case 32, _:
+            return _matches_instruction(signed, *part, events)
+    return events[0] == models.InstructionStarted(index) and _matches_instruction(signed, *part, events[1:])
 
 
 def _matches_replacement(sender: int, fields: bytes, events: Sequence[Event]) -> bool:

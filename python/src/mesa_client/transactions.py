@@ -9,13 +9,20 @@ from typing import Self
 from blake3 import blake3
 
 from .encoding import decode_hex, encode_integer, encode_list
-from .instructions import FREEZE_WALLET_TAG, Instruction, Resource, ResourceKind
+from .instructions import (
+    ATOMIC_BATCH_TAG,
+    FREEZE_WALLET_TAG,
+    MAX_TRANSACTION_BYTES,
+    Instruction,
+    Resource,
+    ResourceKind,
+    count_payments,
+)
 from .keys import TRANSACTION_DOMAIN, SigningKey, build_signed_message
 from .signatures import verify_signature
 
 MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS = 4, (2, 4)
 _AUTHORIZATION_BYTES = 96
-_MAX_TRANSACTION_BYTES = 8192
 _FIRST_SALT = 1 << 16
 _CLIENT_FIELDS = struct.Struct("<IH")
 """The salt and the count of reserved nonces, which end a body of version 3 or 4."""
@@ -47,9 +54,9 @@ class SignedTransaction:
     def decode(cls, chain_id: str, encoding: bytes) -> Self:
         """Reads the envelope and computes the id. The validator checks the rest."""
         minimum = _ENVELOPE.size + _AUTHORIZATION_BYTES
-        if not minimum <= len(encoding) <= _MAX_TRANSACTION_BYTES:
+        if not minimum <= len(encoding) <= MAX_TRANSACTION_BYTES:
             raise ValueError(
-                f"encoding has {len(encoding)} bytes, expected {minimum} to {_MAX_TRANSACTION_BYTES}"
+                f"encoding has {len(encoding)} bytes, expected {minimum} to {MAX_TRANSACTION_BYTES}"
             )
         _, wallet, nonce, expiry_slot, _, _, cosigner_count = _ENVELOPE.unpack_from(encoding)
         if len(encoding) < minimum + _AUTHORIZATION_BYTES * cosigner_count:
@@ -99,7 +106,8 @@ class TransactionBody:
         """Returns the lowest `fee` that every rules version accepts."""
         cosigner_count = len(self.list_cosigners())
         length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
-        surcharge = 50 if self.instruction.encoding[0] == FREEZE_WALLET_TAG else 0
+        surcharge = {FREEZE_WALLET_TAG: 50, ATOMIC_BATCH_TAG: 1}.get(self.instruction.encoding[0], 0)
+        surcharge += count_payments(self.instruction) // 8
         return min_fee * (1 + length // 1024 + cosigner_count // 4 + surcharge)
 
     def encode(self) -> bytes:

@@ -16,8 +16,8 @@ from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, Rp
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import (
     GRANT_TRADE_KEY_TAG,
+    HOLD_FEE_TAGS,
     KEY_CHANGE_TAGS,
-    PLACE_HOLD_TAG,
     REVOKE_TRADE_KEY_TAG,
     Instruction,
     noop,
@@ -579,7 +579,7 @@ class Wallet:
             sponsor,
             has_fields,
         )
-        hold_fee = self.hold_fee if instruction.encoding[0] == PLACE_HOLD_TAG else 0
+        hold_fee = self.hold_fee if instruction.encoding[0] in HOLD_FEE_TAGS else 0
         if (fee := max(body.compute_required_fee(min_fee), hold_fee)) != body.fee:
             body = replace(body, fee=fee)
         return body

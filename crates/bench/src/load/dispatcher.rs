@@ -61,7 +61,8 @@ impl Dispatcher {
         match event {
             ForwarderEvent::Ended { tag, endpoint, slot, ending, .. }
             | ForwarderEvent::Repeated { tag, endpoint, slot, ending, .. } => match ending {
-                StreamEnding::Executed { code, entry_index } => {
+                StreamEnding::Executed { code, entry_index, is_partial } => {
+                    self.record.observations[tag as usize].is_partial |= is_partial;
                     self.handle_outcome(endpoint, tag as usize, Outcome { slot, entry_index, code }, now_us)
                 }
                 StreamEnding::Superseded => self.handle_refusal(tag as usize, None, None, now_us),

@@ -28,6 +28,8 @@ pub(crate) struct Observation {
     pub status: Status,
     /// Whether it, or an earlier transaction of its wallet that it had to wait for, was refused.
     pub was_refused: bool,
+    /// Whether it applied with a failed payment or a skipped quote.
+    pub is_partial: bool,
     /// Whether it was last sent at its scheduled time.
     pub is_first_submission: bool,
     /// The endpoint that first reported its outcome.

@@ -13,7 +13,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use self::markets::MarketModel;
 use self::wallets::WalletSampler;
-use crate::operation::{Action, Operation, SettlementLeg};
+use crate::operation::{Action, BatchPayment, Operation, SettlementLeg};
 
 const MARKET_SHARE: f64 = 0.08;
 const SETTLEMENT_SHARE_OF_PAYMENTS: f64 = 0.02;
@@ -32,6 +32,8 @@ const BURST_SENDER_COUNT: u32 = 3;
 const LARGE_SETTLEMENT_RATE: f64 = 4_200.0 * BURST_SENDER_COUNT as f64;
 const LARGE_SETTLEMENT_SIGNER_COUNT: usize = 17;
 const LARGE_SETTLEMENT_LEG_COUNT: usize = 32;
+const BATCH_SENDER_COUNT: u32 = 40;
+const BATCH_PAYMENT_COUNT: usize = 200;
 const HOLD_LIFETIME_SLOTS: u32 = 10_000;
 const RETRY_SHARE: f64 = 0.01;
 const GROWTH_READ_RATE: u32 = 200;
@@ -74,6 +76,8 @@ pub enum WorkloadName {
     RequoteBursts,
     /// Half of the transactions open wallets and accounts and 5% place holds, with retries and reads.
     Growth,
+    /// 40 wallets send batches of 200 payments, each with a reference, to uniformly distributed payees.
+    Batches,
 }
 
 impl WorkloadName {
@@ -105,7 +109,7 @@ impl Workload {
         // The last two wallets are reserved: one owns the hot account and is the single sender, and the very last
         // funds other clients that run beside the benchmark.
         let wallets = layout.market_maker_count..layout.wallet_count - 2;
-        let is_uniform = self.name == WorkloadName::Uniform;
+        let is_uniform = matches!(self.name, WorkloadName::Uniform | WorkloadName::Batches);
         Ok(Generator {
             workload: self,
             layout,
@@ -199,6 +203,18 @@ impl Generator {
         Operation { time_us, wallet, action, unaffected: false, retry: false }
     }
 
+    fn draw_batch(&mut self, time_us: u64) -> Operation {
+        let sender_count = BATCH_SENDER_COUNT.min(self.layout.market_maker_count);
+        let wallet = WalletId(self.random.random_range(0..sender_count));
+        let payments = (0..BATCH_PAYMENT_COUNT).map(|_| BatchPayment {
+            to: self.payees.draw_wallet(&mut self.random),
+            amount: self.random.random_range(1..=MAX_AMOUNT),
+            reference: self.random.random(),
+        });
+        let action = Action::TransferBatch { asset: AssetId::FEE, payments: payments.collect() };
+        Operation { time_us, wallet, action, unaffected: false, retry: false }
+    }
+
     fn draw_operation(&mut self, time_us: u64) -> Operation {
         use WorkloadName::{DeepBook, Growth, HotAccount, OneSender, SettlementBursts};
         let name = self.workload.name;
@@ -257,6 +273,8 @@ impl Iterator for Generator {
             } else if has_requotes && self.random.random_bool(1.0 - 1.0 / REQUOTE_BURSTS.factor) {
                 let (wallet, action) = self.markets.draw_maker_action(true, &mut self.random);
                 Operation { time_us, wallet, action, unaffected: false, retry: false }
+            } else if self.workload.name == WorkloadName::Batches {
+                self.draw_batch(time_us)
             } else {
                 self.draw_operation(time_us)
             }

@@ -255,6 +255,6 @@ pub async fn run_setup(
         genesis,
         freezing_issuer,
         wallets,
-        market: MarketInfo { id, base_asset, quote_asset, tick_size, lot_size },
+        market: MarketInfo { id, base_asset, quote_asset, tick_size, lot_size, is_cancel_only: false },
     })
 }

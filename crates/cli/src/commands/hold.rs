@@ -45,6 +45,26 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
+    /// As the payer, add to a hold or postpone its expiry.
+    Extend {
+        /// The hold's recipient.
+        #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
+        to: WalletArgument,
+        /// The id that `mesa hold place` and `mesa hold list` show.
+        #[arg(long)]
+        id: u64,
+        /// The amount by which the hold rises.
+        #[arg(long, required_unless_present = "expires_in")]
+        add: Option<String>,
+        /// The approximate time from now until the funds are released. It never shortens the hold.
+        #[arg(long, value_parser = parse_duration)]
+        expires_in: Option<Duration>,
+        /// The fee in asset 0, if the wallet's live holds need more than the minimum.
+        #[arg(long)]
+        fee: Option<String>,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
     /// As the recipient, take the held funds or part of them. The rest is released. The capture has the hold's reference.
     Capture {
         #[command(flatten)]
@@ -52,6 +72,9 @@ enum Command {
         /// The default is the whole hold.
         #[arg(long)]
         amount: Option<String>,
+        /// Keep the rest held, for a later capture.
+        #[arg(long, requires = "amount")]
+        keep_remainder: bool,
         #[command(flatten)]
         signer: SignerArguments,
     },
@@ -111,14 +134,22 @@ async fn list_holds<'a>(
 
 impl HoldArguments {
     async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
-        let (from, id, to) =
-            (self.from.resolve_wallet(sender.get_client()).await?, self.id, sender.wallet.get_id());
-        let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
-        let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
-        let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
-        let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];
-        verify_owners(sender.get_client(), owners).await.map(|()| found)
+        let from = self.from.resolve_wallet(sender.get_client()).await?;
+        find_verified_hold(sender, from, sender.wallet.get_id(), self.id).await
     }
+}
+
+async fn find_verified_hold(
+    sender: &Sender,
+    from: WalletId,
+    to: WalletId,
+    id: u64,
+) -> anyhow::Result<ResolvedHold<'_>> {
+    let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
+    let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
+    let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
+    let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];
+    verify_owners(sender.get_client(), owners).await.map(|()| found)
 }
 
 impl ResolvedHold<'_> {
@@ -137,7 +168,7 @@ impl ResolvedHold<'_> {
         };
         ensure!(
             receipt.value.events.iter().any(is_placement),
-            "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt"
+            "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt; pass --amount if the hold was extended or partly captured"
         );
         Ok(amount)
     }
@@ -160,25 +191,36 @@ async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow:
     Ok(Instruction::CaptureHold { from: hold.from, to: hold.to, hold_id: hold.hold_id, amount })
 }
 
+async fn open_payer(
+    signer: &SignerArguments,
+    network: &NetworkArguments,
+    fee: Option<String>,
+) -> anyhow::Result<Sender> {
+    let mut sender = signer.open_sender(network).await?;
+    if let Some(fee) = fee {
+        sender.wallet.set_hold_fee(parse_positive_amount(&fee, sender.catalog.get_asset(AssetId::FEE)?)?);
+    }
+    Ok(sender)
+}
+
+async fn estimate_expiry_slot(sender: &Sender, expires_in: Duration) -> anyhow::Result<Slot> {
+    let slot_duration_ms = sender.get_client().get_genesis().genesis.slot_duration_ms;
+    let max_lifetime = Duration::from_millis(MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms);
+    ensure!(
+        expires_in <= max_lifetime,
+        "--expires-in is too long, expected at most {}h with this chain's {slot_duration_ms} ms slots",
+        max_lifetime.as_secs() / 3600
+    );
+    Ok(sender.get_client().estimate_slot_after(expires_in).await?)
+}
+
 pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
         match command {
             Command::Place { payment, expires_in, fee, signer } => {
-                let mut sender = signer.open_sender(&network).await?;
-                if let Some(fee) = fee {
-                    sender
-                        .wallet
-                        .set_hold_fee(parse_positive_amount(&fee, sender.catalog.get_asset(AssetId::FEE)?)?);
-                }
+                let sender = open_payer(&signer, &network, fee).await?;
                 let leg = payment.resolve_leg(&sender).await?;
-                let slot_duration_ms = sender.get_client().get_genesis().genesis.slot_duration_ms;
-                let max_lifetime = Duration::from_millis(MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms);
-                ensure!(
-                    expires_in <= max_lifetime,
-                    "--expires-in is too long, expected at most {}h with this chain's {slot_duration_ms} ms slots",
-                    max_lifetime.as_secs() / 3600
-                );
-                let expiry_slot = sender.get_client().estimate_slot_after(expires_in).await?;
+                let expiry_slot = estimate_expiry_slot(&sender, expires_in).await?;
                 sender
                     .execute_instruction(
                         Instruction::PlaceHold { leg, expiry_slot, reference: payment.reference },
@@ -186,19 +228,31 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                     )
                     .await
             }
-            Command::Capture { hold, amount, signer } => {
+            Command::Extend { to, id, add, expires_in, fee, signer } => {
+                let sender = open_payer(&signer, &network, fee).await?;
+                let payee = to.resolve_wallet(sender.get_client()).await?;
+                let found = find_verified_hold(&sender, sender.wallet.get_id(), payee, id).await?;
+                let added_amount = add.map_or(Ok(0), |text| parse_positive_amount(&text, found.asset))?;
+                let expiry_slot = match expires_in {
+                    Some(expires_in) => estimate_expiry_slot(&sender, expires_in).await?,
+                    None => Slot(0),
+                };
+                let HoldInfo { from, to, hold_id, .. } = found.hold;
+                let instruction = Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot };
+                sender.execute_instruction(instruction, output).await
+            }
+            Command::Capture { hold, amount, keep_remainder, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let found = hold.find_hold(&sender).await?;
                 let amount = match amount {
                     Some(text) => parse_positive_amount(&text, found.asset)?,
                     None => found.prove_amount(sender.get_client()).await?,
                 };
-                sender
-                    .execute_instruction(
-                        build_capture(sender.get_client(), &found.hold, amount).await?,
-                        output,
-                    )
-                    .await
+                let instruction = match keep_remainder {
+                    true => sender.get_client().build_partial_capture(&found.hold, amount).await?,
+                    false => build_capture(sender.get_client(), &found.hold, amount).await?,
+                };
+                sender.execute_instruction(instruction, output).await
             }
             Command::Void { hold, signer } => {
                 let sender = signer.open_sender(&network).await?;

@@ -36,6 +36,21 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
+    /// Let a market accept orders, or only cancellations. The sender must be the operator.
+    SetStatus {
+        /// BASE/QUOTE or an id.
+        market: String,
+        #[arg(value_enum)]
+        status: Status,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Status {
+    Active,
+    CancelOnly,
 }
 
 pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -46,10 +61,20 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let rows = catalog.markets.iter().map(|market| {
                     let lot = catalog.format_funds(market.base_asset, market.lot_size);
                     let tick = catalog.format_funds(market.quote_asset, market.tick_size);
-                    [market.id.to_string(), catalog.format_market_name(market), lot, tick]
+                    let status = if market.is_cancel_only { "cancel-only" } else { "active" };
+                    [market.id.to_string(), catalog.format_market_name(market), lot, tick, status.into()]
                 });
-                output
-                    .print_result(&catalog.markets, || format_table([">ID", "MARKET", ">LOT", ">TICK"], rows))
+                output.print_result(&catalog.markets, || {
+                    format_table([">ID", "MARKET", ">LOT", ">TICK", "STATUS"], rows)
+                })
+            }
+            Command::SetStatus { market, status, signer } => {
+                let sender = signer.open_sender(&network).await?;
+                let (market, is_cancel_only) =
+                    (sender.catalog.find_market(&market)?.id, status == Status::CancelOnly);
+                sender
+                    .execute_instruction(Instruction::SetMarketStatus { market, is_cancel_only }, output)
+                    .await
             }
             Command::Create { pair, lot_size, tick_size, signer } => {
                 let (base, quote) = pair

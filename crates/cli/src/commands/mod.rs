@@ -31,5 +31,6 @@ pub mod statement;
 pub mod status;
 pub mod transaction;
 pub mod transfer;
+pub mod transfer_batch;
 pub mod validator;
 pub mod wallet;

@@ -46,6 +46,8 @@ enum Command {
     Withdraw(Signed<FundsArguments>),
     /// Place a limit order.
     Place(Signed<PlaceArguments>),
+    /// Trade a fill-or-kill order and make a payment. Either both apply or neither does.
+    Convert(Signed<ConvertArguments>),
     /// Lower the quantity of a resting order. It keeps its time priority.
     Reduce(Signed<ReduceArguments>),
     /// Cancel one order, or all.
@@ -73,7 +75,7 @@ enum SideArgument {
 }
 
 #[derive(clap::Args)]
-struct PlaceArguments {
+struct QuoteArguments {
     #[arg(long, value_enum)]
     side: SideArgument,
     /// The number of lots.
@@ -82,6 +84,20 @@ struct PlaceArguments {
     /// The limit price per lot, such as 101.25.
     #[arg(long)]
     price: String,
+}
+
+#[derive(clap::Args)]
+struct ConvertArguments {
+    #[command(flatten)]
+    quote: QuoteArguments,
+    #[command(flatten)]
+    payment: super::transfer::PaymentArguments,
+}
+
+#[derive(clap::Args)]
+struct PlaceArguments {
+    #[command(flatten)]
+    quote: QuoteArguments,
     /// Fill what is possible now and discard the rest. It is paid from the wallet's accounts and needs no deposit.
     #[arg(long, group = "immediate")]
     ioc: bool,
@@ -168,6 +184,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                     .await
             }
             Command::Place(signed) => arguments.execute_order(signed, output, build_order).await,
+            Command::Convert(signed) => arguments.execute_order(signed, output, build_conversion).await,
             Command::Reduce(signed) => arguments.execute_order(signed, output, build_reduction).await,
             Command::Cancel(signed) => arguments.execute_order(signed, output, build_cancellation).await,
             Command::Replace(signed) => arguments.execute_order(signed, output, build_replacement).await,
@@ -309,24 +326,57 @@ fn generate_order_id() -> u64 {
     jiff::Timestamp::now().as_microsecond().unsigned_abs()
 }
 
+fn build_quote(
+    order: &QuoteArguments,
+    id: Option<u64>,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Quote> {
+    ensure!(order.quantity > 0, "quantity is 0, expected at least 1");
+    Ok(Quote {
+        client_order_id: id.unwrap_or_else(generate_order_id),
+        side: if matches!(order.side, SideArgument::Buy) { Side::Buy } else { Side::Sell },
+        price: parse_price(&order.price, &sender.catalog, market)?,
+        quantity: order.quantity,
+    })
+}
+
+async fn find_funding_accounts(sender: &Sender, market: &MarketInfo) -> anyhow::Result<Funding> {
+    let find_account = async |asset| sender.find_own_account(sender.catalog.get_asset(asset)?).await;
+    Ok(Funding::Accounts {
+        base_account: find_account(market.base_asset).await?,
+        quote_account: find_account(market.quote_asset).await?,
+    })
+}
+
+async fn build_conversion(
+    ConvertArguments { quote, payment }: &ConvertArguments,
+    sender: &Sender,
+    market: &MarketInfo,
+) -> anyhow::Result<Instruction> {
+    // The order never rests. A fixed id lets a repeated command be recognized while the first is unresolved.
+    let order = Instruction::PlaceOrder {
+        market: market.id,
+        quote: build_quote(quote, Some(0), sender, market)?,
+        time_in_force: TimeInForce::Fok,
+        self_trade: SelfTrade::default(),
+        funding: find_funding_accounts(sender, market).await?,
+    };
+    let transfer = Instruction::Transfer {
+        leg: payment.resolve_leg(sender).await?,
+        reference: payment.reference.clone(),
+    };
+    Ok(Instruction::build_atomic_batch([order, transfer])?)
+}
+
 async fn build_order(
     order: &PlaceArguments,
     sender: &Sender,
     market: &MarketInfo,
 ) -> anyhow::Result<Instruction> {
-    ensure!(order.quantity > 0, "quantity is 0, expected at least 1");
-    let quote = Quote {
-        client_order_id: order.id.unwrap_or_else(generate_order_id),
-        side: if matches!(order.side, SideArgument::Buy) { Side::Buy } else { Side::Sell },
-        price: parse_price(&order.price, &sender.catalog, market)?,
-        quantity: order.quantity,
-    };
+    let quote = build_quote(&order.quote, order.id, sender, market)?;
     let funding = if (order.ioc || order.fok) && !order.from_deposit {
-        let find_account = async |asset| sender.find_own_account(sender.catalog.get_asset(asset)?).await;
-        Funding::Accounts {
-            base_account: find_account(market.base_asset).await?,
-            quote_account: find_account(market.quote_asset).await?,
-        }
+        find_funding_accounts(sender, market).await?
     } else {
         Funding::Seat
     };

@@ -382,7 +382,7 @@ impl Search<'_> {
                     verify_records(client, &records).await?;
                     records.into_iter().try_for_each(&mut visit_record)?;
                 }
-                for Posting { record, kind, other_account, amount, .. } in postings {
+                for Posting { record, kind, reference, other_account, amount, .. } in postings {
                     let Ok(amount) = u64::try_from(-amount) else { continue };
                     // An unknown instruction counts as a payment if it credits a row's recipient with the debited amount.
                     let find_credited_row = |event: &EventInfo| match event {
@@ -402,9 +402,11 @@ impl Search<'_> {
                         continue;
                     }
                     let mut payment = EarlierPayment::new(record, row, payer, false);
+                    payment.payment.reference = reference;
                     // The recipient chooses the reference of a capture.
                     if let Ok(transaction) = Transaction::decode(&record.transaction.0)
                         && let Instruction::CaptureHold { hold_id, .. }
+                        | Instruction::CaptureHoldPart { hold_id, .. }
                         | Instruction::CaptureHoldWithReference { hold_id, .. } =
                             transaction.body.instruction
                     {

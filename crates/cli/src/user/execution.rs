@@ -156,6 +156,7 @@ fn get_failure_hint(code: Code) -> &'static str {
         Code::NoSeat => "; fund the market with `mesa order deposit` first",
         Code::InsufficientFunds => "; `mesa balance` and `mesa order list` show the available funds",
         Code::Frozen => "; `mesa balance` and `mesa order list` show what the issuer has frozen",
+        Code::CancelOnly => "; the operator lets this market accept only cancellations",
         Code::InvalidPrice => "; `mesa market list` shows the tick size",
         Code::SeatSuspended => {
             "; the scheduled cancel is due, so renew or clear it with `mesa order schedule-cancel`"
@@ -332,6 +333,15 @@ impl ExecutionReport {
             Some(record) if record.receipt.code == Code::Applied => {
                 match Code::from_number(record.receipt.index) {
                     Some(Code::Applied) | None => Ok(()),
+                    Some(code) if super::format::get_instruction_name(record) == "transfer_batch" => {
+                        let is_failure =
+                            |event: &&EventInfo| matches!(event, EventInfo::PaymentFailed { .. });
+                        bail!(
+                            "{} of the batch's payments failed, the first with {}; the others are paid, so do not repeat the batch",
+                            record.receipt.events.iter().filter(is_failure).count(),
+                            super::format::format_name(&code)
+                        )
+                    }
                     Some(code) => bail!(
                         "the old orders are replaced, but a quote was skipped with {}{}",
                         super::format::format_name(&code),
@@ -340,8 +350,10 @@ impl ExecutionReport {
                 }
             }
             Some(record) => {
-                let is_list =
-                    matches!(super::format::get_instruction_name(record), "settle" | "replace_quotes");
+                let is_list = matches!(
+                    super::format::get_instruction_name(record),
+                    "settle" | "replace_quotes" | "atomic_batch"
+                );
                 let position =
                     if is_list { format!(" at index {}", record.receipt.index) } else { String::new() };
                 bail!("transaction {}{position}{}", self.outcome, get_failure_hint(record.receipt.code))

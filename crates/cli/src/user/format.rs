@@ -81,7 +81,12 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
     let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
         return if record.wallet.is_none() { "end_of_block" } else { "unknown" };
     };
-    match transaction.body.instruction {
+    get_tag_name(&transaction.body.instruction)
+}
+
+/// Returns the specification's name of `instruction`.
+pub fn get_tag_name(instruction: &Instruction) -> &'static str {
+    match instruction {
         Instruction::Noop => "noop",
         Instruction::Transfer { .. } => "transfer",
         Instruction::Settle { .. } => "settle",
@@ -98,8 +103,10 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
         Instruction::ReplaceQuotes { .. } => "replace_quotes",
         Instruction::ScheduleCancel { .. } => "schedule_cancel",
         Instruction::PlaceHold { .. } => "place_hold",
-        // A statement has one type for both.
-        Instruction::CaptureHold { .. } | Instruction::CaptureHoldWithReference { .. } => "capture_hold",
+        // A statement has one type for all captures.
+        Instruction::CaptureHold { .. }
+        | Instruction::CaptureHoldWithReference { .. }
+        | Instruction::CaptureHoldPart { .. } => "capture_hold",
         Instruction::VoidHold { .. } => "void_hold",
         Instruction::RotateKey { .. } => "rotate_key",
         Instruction::SetTradeKey { .. } => "set_trade_key",
@@ -114,6 +121,10 @@ pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
         Instruction::GrantTradeKey { .. } => "grant_trade_key",
         Instruction::RevokeTradeKey { .. } => "revoke_trade_key",
         Instruction::FreezeWallet { .. } => "freeze_wallet",
+        Instruction::TransferBatch { .. } => "transfer_batch",
+        Instruction::AtomicBatch(_) => "atomic_batch",
+        Instruction::ExtendHold { .. } => "extend_hold",
+        Instruction::SetMarketStatus { .. } => "set_market_status",
     }
 }
 
@@ -127,7 +138,9 @@ pub async fn format_events(
     let account_ids = events.iter().flat_map(|event| match *event {
         EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => vec![change.account],
         EventInfo::HoldPlaced { from, to, .. } | EventInfo::HoldClosed { from, to, .. } => vec![from, to],
-        EventInfo::AccountFrozen { account, .. } => vec![account],
+        EventInfo::AccountFrozen { account, .. } | EventInfo::HoldChanged { from: account, .. } => {
+            vec![account]
+        }
         _ => Vec::new(),
     });
     let accounts = super::catalog::read_accounts(client, account_ids, record.slot).await?;
@@ -190,6 +203,17 @@ pub async fn format_events(
             format!("removed from {}, {remaining} remaining", format_order(order))
         }
         EventInfo::OrderExpired(order) => format!("expired {}", format_order(order)),
+        EventInfo::PaymentFailed { index, code } => format!("payment {index} failed: {}", format_name(&code)),
+        EventInfo::InstructionStarted { index } => format!("instruction {index}:"),
+        EventInfo::HoldChanged { from, hold_id, amount, expiry_slot, .. } => {
+            format!("hold {hold_id} is now {} until slot {expiry_slot}", format_funds(from, amount))
+        }
+        EventInfo::MarketStatusSet { market, is_cancel_only } => {
+            format!(
+                "market {market} accepts {}",
+                if is_cancel_only { "only cancellations" } else { "orders" }
+            )
+        }
         EventInfo::Unknown => match &record.original {
             Some(original) => {
                 format!(

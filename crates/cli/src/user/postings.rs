@@ -2,16 +2,18 @@
 
 use mesa_api::{EventInfo, TransactionRecord, WalletAddress};
 use mesa_client::Client;
-use mesa_types::{AccountId, Leg, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 
 use super::catalog::read_accounts;
-use super::format::get_instruction_name;
+use super::format::{get_instruction_name, get_tag_name};
 
 /// One change of an account's balance.
 pub struct Posting<'a> {
     pub record: &'a TransactionRecord,
-    /// `fee`, or the name of the instruction.
+    /// `fee`, or the name of the instruction. A payment of a batch is a `transfer`.
     pub kind: &'static str,
+    /// The reference of the instruction, or of the batch's payment.
+    pub reference: String,
     /// The other account of a payment.
     pub other_account: Option<AccountId>,
     /// The owner of `other_account`, or the sender of a sponsored fee, once [`resolve_counterparties`] has run.
@@ -48,7 +50,7 @@ impl Posting<'_> {
             kind: self.kind,
             counterparty: self.counterparty,
             counterparty_address: self.counterparty_address,
-            reference: self.record.reference.clone(),
+            reference: self.reference.clone(),
             amount: Some(super::amount::format_amount(self.amount, decimals)),
             balance: super::amount::format_amount(self.balance, decimals),
             transaction_id: Some(self.record.receipt.id),
@@ -58,8 +60,33 @@ impl Posting<'_> {
 
 /// Lists the changes that `record` made to `account`, in order.
 pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Posting<'_>> {
-    let events: Vec<_> = record.receipt.events.iter().filter(|event| **event != EventInfo::Unknown).collect();
-    let name = get_instruction_name(record);
+    let events =
+        Vec::from_iter(record.receipt.events.iter().copied().filter(|event| *event != EventInfo::Unknown));
+    let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
+        return list_group_postings(
+            record,
+            account,
+            get_instruction_name(record),
+            record.reference.as_bytes(),
+            &events,
+        );
+    };
+    let groups = transaction.body.instruction.split_events(&events);
+    Vec::from_iter(groups.flat_map(|group| {
+        let is_batched = matches!(group.instruction, Instruction::TransferBatch { .. });
+        let name = if is_batched { "transfer" } else { get_tag_name(group.instruction) };
+        list_group_postings(record, account, name, group.reference, group.events)
+    }))
+}
+
+/// Lists the changes of `account` among the `events` of one instruction, or of one payment of a batch.
+fn list_group_postings<'a>(
+    record: &'a TransactionRecord,
+    account: AccountId,
+    name: &'static str,
+    reference: &[u8],
+    events: &[EventInfo],
+) -> Vec<Posting<'a>> {
     // A payment emits each debit directly before its credit.
     let get_other_account = |index: Option<usize>| match events.get(index?)? {
         EventInfo::Debit(other) | EventInfo::Credit(other)
@@ -77,9 +104,10 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
             _ => return None,
         };
         let (amount, other_account) = (sign * i128::from(change.amount), get_other_account(other_index));
-        (change.account == account).then_some(Posting {
+        (change.account == account).then(|| Posting {
             record,
             kind,
+            reference: String::from_utf8_lossy(reference).into(),
             other_account,
             counterparty: None,
             counterparty_address: None,
@@ -90,19 +118,23 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
     postings.collect()
 }
 
-/// Checks that the signed instruction moves the posting's amount from or to `other_account`.
-fn check_other_account(posting: &Posting<'_>, other_account: AccountId) -> anyhow::Result<()> {
-    let legs = super::terms::list_legs(&Transaction::decode(&posting.record.transaction.0)?.body.instruction);
-    let is_match = |leg: &Leg| {
-        i128::from(leg.amount) == posting.amount.abs()
-            && other_account == if posting.amount < 0 { leg.to } else { leg.from }
-    };
-    anyhow::ensure!(
-        legs.iter().any(is_match),
-        "transaction {} has no payment of {} minor units with account {other_account}",
-        posting.record.receipt.id,
-        posting.amount
-    );
+/// Checks that the signed instruction of `postings`, which share a record, moves each amount from or to the other account.
+fn check_other_accounts(postings: &[Posting<'_>]) -> anyhow::Result<()> {
+    let Some(first) = postings.iter().find(|posting| posting.other_account.is_some()) else { return Ok(()) };
+    let legs = super::terms::list_legs(&Transaction::decode(&first.record.transaction.0)?.body.instruction);
+    for posting in postings {
+        let Some(other_account) = posting.other_account else { continue };
+        let is_match = |leg: &Leg| {
+            i128::from(leg.amount) == posting.amount.abs()
+                && other_account == if posting.amount < 0 { leg.to } else { leg.from }
+        };
+        anyhow::ensure!(
+            legs.iter().any(is_match),
+            "transaction {} has no payment of {} minor units with account {other_account}",
+            posting.record.receipt.id,
+            posting.amount
+        );
+    }
     Ok(())
 }
 
@@ -110,10 +142,10 @@ pub async fn resolve_counterparties(client: &Client, postings: &mut [Posting<'_>
     let slot = postings.iter().map(|posting| posting.record.slot).max().unwrap_or_default();
     let accounts =
         read_accounts(client, postings.iter().filter_map(|posting| posting.other_account), slot).await?;
+    postings
+        .chunk_by(|first, second| std::ptr::eq(first.record, second.record))
+        .try_for_each(check_other_accounts)?;
     for posting in postings {
-        if let Some(other_account) = posting.other_account {
-            check_other_account(posting, other_account)?;
-        }
         let customer =
             posting.record.wallet.filter(|_| posting.kind == "fee" && posting.record.sponsor.is_some());
         posting.counterparty = posting.other_account.map(|account| accounts[&account].wallet).or(customer);

@@ -89,7 +89,13 @@ pub fn list_legs(instruction: &Instruction) -> Vec<Leg> {
     match *instruction {
         Instruction::Transfer { leg, .. } | Instruction::PlaceHold { leg, .. } => vec![leg],
         Instruction::Settle { ref legs, .. } => legs.to_vec(),
+        Instruction::TransferBatch { from, ref payments } => {
+            payments.iter().map(|payment| payment.to_leg(from)).collect()
+        }
+        Instruction::AtomicBatch(ref parts) => parts.iter().flat_map(list_legs).collect(),
         Instruction::CaptureHold { from, to, amount, .. }
+        | Instruction::CaptureHoldPart { from, to, amount, .. }
+        | Instruction::ExtendHold { from, to, added_amount: amount, .. }
         | Instruction::CaptureHoldWithReference { from, to, amount, .. } => vec![Leg { from, to, amount }],
         _ => Vec::new(),
     }
@@ -116,6 +122,22 @@ async fn describe_instruction(
         PlaceHold { expiry_slot, .. } => format!("place a hold until slot {expiry_slot}"),
         CaptureHold { hold_id, .. } | CaptureHoldWithReference { hold_id, .. } => {
             format!("capture hold {hold_id}")
+        }
+        TransferBatch { .. } => {
+            format!(
+                "pay a batch with the references {:?}",
+                Vec::from_iter(instruction.iter_references().map(String::from_utf8_lossy))
+            )
+        }
+        CaptureHoldPart { hold_id, .. } => format!("capture part of hold {hold_id}, and keep the rest held"),
+        ExtendHold { hold_id, expiry_slot, .. } => {
+            format!("add to hold {hold_id}, and keep it at least until slot {expiry_slot}")
+        }
+        SetMarketStatus { market, is_cancel_only } => {
+            format!(
+                "let market {market} accept {}",
+                if is_cancel_only { "only cancellations" } else { "orders" }
+            )
         }
         Mint { asset, account, amount } => {
             format!("mint {} to wallet {}", catalog.format_funds(asset, amount), read_owner(account).await?)

@@ -64,6 +64,14 @@ fn encode_receipt(receipt: &Receipt) -> Vec<u8> {
                 append!(remaining)
             }
             EventInfo::OrderExpired(order) => append_order!(17u8, order),
+            EventInfo::PaymentFailed { index, code } => append!(18u8, index, code as u16),
+            EventInfo::InstructionStarted { index } => append!(19u8, index),
+            EventInfo::HoldChanged { from, to, hold_id, amount, expiry_slot } => {
+                append!(20u8, from.0, to.0, hold_id, amount, expiry_slot.0)
+            }
+            EventInfo::MarketStatusSet { market, is_cancel_only } => {
+                append!(21u8, market.0, u8::from(is_cancel_only))
+            }
             _ => panic!("the encoder lacks {event:?}"),
         }
     }
@@ -105,6 +113,7 @@ fn every_receipt_of_the_vectors_encodes_to_its_source() {
         include_str!("../../../../docs/execution-vectors.json"),
         include_str!("../../../../docs/execution-vectors-2.json"),
         include_str!("../../../../docs/execution-vectors-3.json"),
+        include_str!("../../../../docs/execution-vectors-5.json"),
     ] {
         let vectors: Value = serde_json::from_str(text).unwrap();
         let blocks = vectors["blocks"].as_array().unwrap();

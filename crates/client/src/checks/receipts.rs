@@ -38,11 +38,14 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     if let Some(Transaction { body, body_bytes, .. }) = &transaction {
         require!(body.encode() == *body_bytes, "transaction {id} differs after decoding");
         require_equal("sponsor", record.sponsor, body.is_sponsored.then(|| body.get_fee_payer()))?;
-        require_equal(
-            "reference",
-            &*record.reference,
-            &*String::from_utf8_lossy(body.instruction.get_reference()),
-        )?;
+        // `findTransactions` gives a batch the reference by which it was found.
+        if !body.instruction.iter_references().any(|reference| reference == record.reference.as_bytes()) {
+            require_equal(
+                "reference",
+                &*record.reference,
+                &*String::from_utf8_lossy(body.instruction.get_reference()),
+            )?;
+        }
     }
     let body = transaction.as_ref().map(|transaction| &transaction.body);
     require!(
@@ -68,11 +71,15 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         envelope.fee
     );
     let effects: Vec<_> = effects.iter().copied().filter(|event| *event != EventInfo::Unknown).collect();
-    let has_skipped_quote =
-        effects.iter().any(|event| matches!(event, EventInfo::OrderCancelled(order) if order.quantity == 0));
+    let has_skipped_part = effects.iter().any(|event| {
+        matches!(
+            event,
+            EventInfo::OrderCancelled(OrderEvent { quantity: 0, .. }) | EventInfo::PaymentFailed { .. }
+        )
+    });
     require!(
-        code != Code::Applied || body.is_none() || has_skipped_quote == (record.receipt.index != 0),
-        "index {} of transaction {id} contradicts its skipped quotes",
+        code != Code::Applied || body.is_none() || has_skipped_part == (record.receipt.index != 0),
+        "index {} of transaction {id} contradicts its skipped quotes or failed payments",
         record.receipt.index
     );
     require!(
@@ -114,6 +121,18 @@ fn matches_legs(legs: &[Leg], events: &[EventInfo]) -> bool {
         })
 }
 
+/// Whether `events` are exactly `group_count` groups of `batch`, and `matches_group` accepts each with its index.
+fn matches_groups(
+    batch: &Instruction,
+    group_count: usize,
+    events: &[EventInfo],
+    matches_group: impl Fn(usize, &[EventInfo]) -> bool,
+) -> bool {
+    let groups = Vec::from_iter(batch.split_events(events).skip(1).map(|group| group.events));
+    (groups.len(), groups.iter().map(|group| group.len()).sum()) == (group_count, events.len())
+        && groups.into_iter().enumerate().all(|(index, group)| matches_group(index, group))
+}
+
 fn build_placement(market: MarketId, wallet: WalletId, quote: Quote) -> EventInfo {
     let Quote { client_order_id, side, price, quantity } = quote;
     EventInfo::OrderPlaced(OrderEvent { market, wallet, client_order_id, side, price, quantity })
@@ -136,6 +155,16 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
         | Instruction::ScheduleCancel { .. } => events.is_empty(),
         Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),
         Instruction::Settle { ref legs, .. } => matches_legs(legs, events),
+Instruction::TransferBatch { from, ref payments } => matches_groups(instruction, payments.len(), events, |index, group| {
+    match *group {
+        [PaymentFailed { index: actual, code }] => usize::from(actual) == index && code != Code::Applied,
+        _ => matches_legs(&[payments[index].to_leg(from)], group),
+    }
+}),
+Instruction::AtomicBatch(ref parts) => matches_groups(instruction, parts.len(), events, |index, group| {
+    group[0] == InstructionStarted { index: index as u8 } && matches_instruction(envelope, &parts[index], &group[1..])
+}),
+Instruction::SetMarketStatus { market, is_cancel_only } => events == [MarketStatusSet { market, is_cancel_only }],
         Instruction::Mint { account, amount, .. } | Instruction::Withdraw { account, amount, .. } => {
             matches!(events, [Credit(change)] if matches_change(change, account, amount))
         }
@@ -179,6 +208,20 @@ fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &
                 if closing == HoldClosed { from, to, hold_id, amount: held, reason: HoldCloseReason::Captured }
                     && amount <= held
                     && matches_legs(&[Leg { from, to, amount }], payment))
+        }
+        Instruction::CaptureHoldPart { from, to, hold_id, amount, .. } => {
+            let Some((&change, payment)) = events.split_first() else { return false };
+            let expected = match change {
+                HoldChanged { amount, expiry_slot, .. } => HoldChanged { from, to, hold_id, amount, expiry_slot },
+                _ => HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Captured },
+            };
+            change == expected && matches_legs(&[Leg { from, to, amount }], payment)
+        }
+        Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot: min_expiry_slot } => {
+            matches!(*events, [change @ HoldChanged { amount, expiry_slot, .. }]
+                if change == HoldChanged { from, to, hold_id, amount, expiry_slot }
+                    && amount > added_amount
+                    && expiry_slot >= min_expiry_slot)
         }
         Instruction::VoidHold { from, to, hold_id } => {
             matches!(*events, [closing @ HoldClosed { amount, .. }]

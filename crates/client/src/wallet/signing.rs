@@ -175,7 +175,12 @@ impl Wallet {
         let cosigners = self.iter_cosigners().filter(|cosigner| is_included(cosigner));
         let cosigners = ShortList::try_from_iter(cosigners.map(|cosigner| cosigner.wallet))
             .expect("add_cosigner limits the count");
-        let hold_fee = if matches!(instruction, Instruction::PlaceHold { .. }) { self.hold_fee } else { 0 };
+        let hold_fee =
+            if matches!(instruction, Instruction::PlaceHold { .. } | Instruction::ExtendHold { .. }) {
+                self.hold_fee
+            } else {
+                0
+            };
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.is_sponsored = sponsor.is_some();
         if let Some(count) = reserved_count {

@@ -14,8 +14,8 @@ fn a_hold_expires_within_2_to_the_28_slots() {
 }
 
 #[test]
-fn an_account_has_16_384_live_holds() {
-    let mut pair = start_pair(|tables| add_holds(tables, 16_383, Slot(100)));
+fn before_version_5_an_account_has_16_384_live_holds() {
+    let mut pair = start_pair_under(4, |tables| add_holds(tables, 16_383, Slot(100)));
     let genesis = pair.chain.clone();
     let void = (2, Instruction::VoidHold { from: get_account(1, 1), to: get_account(2, 1), hold_id: 0 });
     let instructions = [build_hold(1, 100), build_hold(1, 100), build_hold(3, 100), void, build_hold(1, 100)];
@@ -27,8 +27,8 @@ fn an_account_has_16_384_live_holds() {
 }
 
 #[test]
-fn the_second_half_of_the_table_is_for_accounts_with_fewer_than_16_holds() {
-    let mut pair = start_pair(|tables| add_holds(tables, (1 << 21) - 17, Slot(u64::MAX)));
+fn before_version_5_the_second_half_of_the_table_is_for_accounts_with_fewer_than_16_holds() {
+    let mut pair = start_pair_under(4, |tables| add_holds(tables, (1 << 21) - 17, Slot(u64::MAX)));
     for (wallet, expected_count) in [(1, 0), (3, 17), (4, 16)] {
         let codes = list_codes(&pair.execute_instructions(vec![build_hold(wallet, 100); expected_count + 1]));
         assert_eq!(codes, [vec![Code::Applied; expected_count], vec![Code::LimitExceeded]].concat());
@@ -76,7 +76,7 @@ fn from_262_144_live_holds_the_fee_grows_with_a_wallets_holds_and_the_lifetime()
 /// About 57,000 such wallets fill half of the table.
 #[test]
 fn min_fee_buys_32_holds_of_the_longest_lifetime_and_a_half_full_table_leaves_16_per_account() {
-    let mut pair = start_pair(|tables| {
+    let mut pair = start_pair_under(4, |tables| {
         tables.global.min_fee = 5;
         add_holds(tables, (1 << 21) - 64, Slot(u64::MAX));
     });

@@ -36,7 +36,7 @@ pub fn add_seats(tables: &mut StateTables, order_counts: &[u16]) {
             book.orders.push(Order { seat: index, wallet, side: Side::Sell as u8, ..order });
         }
     }
-    book.market.next_sequence = book.orders.len() as u64;
+    book.market.set_next_sequence(book.orders.len() as u64);
 }
 
 /// Fills the market with sell orders, 30 of them wallet 0's. Wallets 14 and 15 have empty seats.

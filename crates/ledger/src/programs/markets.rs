@@ -135,6 +135,7 @@ impl<'a> Context<'a> {
         expiry_slot: Option<Slot>,
     ) -> Result<(), Code> {
         let book = &mut *self.lock_book(market)?;
+        require_condition(!book.is_cancel_only(), Code::CancelOnly)?;
         let can_rest = time_in_force.can_rest();
         if let Some(slot) = expiry_slot {
             require_condition(
@@ -172,6 +173,7 @@ impl<'a> Context<'a> {
             &quote,
             self_trade,
             &mut self.output.events,
+            self.event_limit,
         );
         match source {
             _ if result.paid == 0 => {}
@@ -235,6 +237,14 @@ impl<'a> Context<'a> {
         let mut book = self.lock_book(market)?;
         let order_index = self.find_own_order(&book, client_order_id)?;
         self.emit_event(matching::cancel_order(&mut book, order_index));
+        Ok(())
+    }
+
+    pub(super) fn set_market_status(&mut self, market: MarketId, is_cancel_only: bool) -> Result<(), Code> {
+        let mut book = self.lock_book(market)?;
+        self.require_signer(self.state.global.operator)?;
+        book.set_cancel_only(is_cancel_only);
+        self.emit_event(Event::MarketStatusSet { market, is_cancel_only });
         Ok(())
     }
 

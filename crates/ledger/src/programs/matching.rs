@@ -160,6 +160,7 @@ pub(super) struct MatchResult {
 }
 
 /// Fills `quote` against the book and settles with the makers. The caller settles with the taker.
+/// It stops once there are more than `event_limit` events, and the caller then reverts the transaction.
 pub(super) fn match_quote(
     book: &mut Book,
     staleness: Staleness,
@@ -167,11 +168,13 @@ pub(super) fn match_quote(
     quote: &Quote,
     self_trade: SelfTrade,
     events: &mut Vec<Event>,
+    event_limit: usize,
 ) -> MatchResult {
     let (market, maker_side) = (*book.get_market(), get_opposite(quote.side));
     let mut result = MatchResult { remainder: quote.quantity, ..MatchResult::default() };
     for step_count in 0.. {
-        let Some((index, order)) = find_crossed_order(book, quote).filter(|_| result.remainder > 0) else {
+        let continues = result.remainder > 0 && events.len() <= event_limit;
+        let Some((index, order)) = find_crossed_order(book, quote).filter(|_| continues) else {
             break;
         };
         if step_count < MAX_MATCH_STEPS && staleness.is_stale(book, &order) {

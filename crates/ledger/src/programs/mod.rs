@@ -1,10 +1,12 @@
 //! Executes entries and the end of a block (specification, section 4).
 //!
-//! Every program finishes its checks before its first write, except `settle`, which reverts its own legs.
+//! Every program finishes its checks before its first write, except `settle` and `atomic_batch`, which revert their own.
 
+mod atomic_batch;
 mod freezing;
 mod governance;
 mod guardians;
+mod holds;
 mod markets;
 mod matching;
 mod payments;
@@ -43,7 +45,7 @@ pub struct ExecutionOutput {
     pub cost: u64,
     /// The events of the current entry.
     events: Vec<Event>,
-    /// The code of the first quote that the current entry skipped.
+    /// The code of the current entry's first skipped quote or failed payment.
     first_skip_code: Option<Code>,
 }
 
@@ -84,6 +86,14 @@ impl From<Code> for Failure {
 }
 
 type Outcome = Result<(), Failure>;
+
+/// How an instruction that did not fail has ended under shared access to the state.
+#[derive(PartialEq, Eq)]
+enum Completion {
+    Applied,
+    /// It has not run, because it appends to a table.
+    NeedsRegistry,
+}
 
 fn require_condition(condition: bool, code: Code) -> Result<(), Code> {
     if condition { Ok(()) } else { Err(code) }
@@ -130,76 +140,15 @@ impl State {
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
         let transaction = entry.transaction.as_ref().map_err(|(code, _)| *code)?;
         let BlockHeader { slot, rules_version, .. } = *header;
-        let mut context = Context { state: self, slot, rules_version, transaction, output };
+        let mut context =
+            Context { state: self, slot, rules_version, transaction, output, event_limit: usize::MAX };
         let sender = context.check_rejection()?;
         context.consume_nonce();
         context.check_approvals(&sender)?;
         context.take_fee()?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
-        match transaction.body.instruction {
-            Instruction::Noop => {}
-            Instruction::Transfer { leg, .. } => context.transfer_funds(leg)?,
-            Instruction::Settle { ref legs, .. } => context.settle_legs(legs)?,
-            Instruction::Mint { asset, account, amount } => context.mint_funds(asset, account, amount)?,
-            Instruction::Burn { asset, account, amount } => context.burn_funds(asset, account, amount)?,
-            Instruction::OpenWallet { .. }
-            | Instruction::OpenAccount { .. }
-            | Instruction::CreateAsset { .. }
-            | Instruction::CreateFreezableAsset { .. }
-            | Instruction::SetGuardians { .. }
-            | Instruction::ApproveChange(_)
-            | Instruction::CreateMarket { .. } => return Ok(Some(transaction)),
-            Instruction::Deposit { market, account, amount } => {
-                context.deposit_funds(market, account, amount)?
-            }
-            Instruction::Withdraw { market, account, amount } => {
-                context.withdraw_funds(market, account, amount)?
-            }
-            Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding } => {
-                context.place_order(market, quote, time_in_force, self_trade, funding, None)?;
-            }
-            Instruction::PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot } => {
-                context.place_order(
-                    market,
-                    quote,
-                    time_in_force,
-                    self_trade,
-                    Funding::Seat,
-                    Some(expiry_slot),
-                )?;
-            }
-            Instruction::ReduceOrder { market, client_order_id, quantity } => {
-                context.reduce_order(market, client_order_id, quantity)?
-            }
-            Instruction::CancelOrder { market, client_order_id } => {
-                context.cancel_order(market, client_order_id)?
-            }
-            Instruction::ReplaceQuotes { market, ref quotes } => context.replace_quotes(market, quotes)?,
-            Instruction::ScheduleCancel { market, cancel_at_slot } => {
-                context.schedule_cancel(market, cancel_at_slot)?
-            }
-            Instruction::PlaceHold { leg, expiry_slot, .. } => context.place_hold(leg, expiry_slot)?,
-            Instruction::CaptureHold { from, to, hold_id, amount }
-            | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
-                context.release_hold((from, to, hold_id), Some(amount))?;
-            }
-            Instruction::VoidHold { from, to, hold_id } => context.release_hold((from, to, hold_id), None)?,
-            Instruction::RotateKey { key } => context.rotate_key(context.get_sender(), key)?,
-            Instruction::SetTradeKey { key } => context.set_trade_key(key)?,
-            Instruction::GrantTradeKey { key } => context.grant_trade_key(key)?,
-            Instruction::RevokeTradeKey { key } => context.revoke_trade_key(key)?,
-            Instruction::FreezeWallet { asset, account, is_frozen } => {
-                context.freeze_wallet(asset, account, is_frozen)?
-            }
-            Instruction::FreezeAccount { asset, account, is_frozen } => {
-                context.freeze_account(asset, account, is_frozen)?
-            }
-            Instruction::FreezeSeat { asset, market, wallet, is_frozen } => {
-                context.freeze_seat(asset, market, wallet, is_frozen)?
-            }
-            Instruction::RecoverWallet { wallet, key } => context.recover_wallet(wallet, key)?,
-        }
-        Ok(None)
+        let completion = context.run_instruction(&transaction.body.instruction)?;
+        Ok((completion == Completion::NeedsRegistry).then_some(transaction))
     }
 
     /// Runs the end-of-block steps and appends the block receipt.
@@ -295,9 +244,83 @@ struct Context<'a> {
     rules_version: u8,
     transaction: &'a VerifiedTransaction,
     output: &'a mut ExecutionOutput,
+    /// The transaction fails if it has more events. Only an atomic batch has a limit.
+    event_limit: usize,
 }
 
 impl Context<'_> {
+    #[inline(always)]
+    fn run_instruction(&mut self, instruction: &Instruction) -> Result<Completion, Failure> {
+        match *instruction {
+            Instruction::Noop => {}
+            Instruction::Transfer { leg, .. } => self.transfer_funds(leg)?,
+            Instruction::Settle { ref legs, .. } => self.settle_legs(legs)?,
+            Instruction::TransferBatch { from, ref payments } => self.transfer_batch(from, payments)?,
+            Instruction::AtomicBatch(ref instructions) => self.run_atomic_batch(instructions)?,
+            Instruction::SetMarketStatus { market, is_cancel_only } => {
+                self.set_market_status(market, is_cancel_only)?
+            }
+            Instruction::Mint { asset, account, amount } => self.mint_funds(asset, account, amount)?,
+            Instruction::Burn { asset, account, amount } => self.burn_funds(asset, account, amount)?,
+            Instruction::OpenWallet { .. }
+            | Instruction::OpenAccount { .. }
+            | Instruction::CreateAsset { .. }
+            | Instruction::CreateFreezableAsset { .. }
+            | Instruction::SetGuardians { .. }
+            | Instruction::ApproveChange(_)
+            | Instruction::CreateMarket { .. } => return Ok(Completion::NeedsRegistry),
+            Instruction::Deposit { market, account, amount } => {
+                self.deposit_funds(market, account, amount)?
+            }
+            Instruction::Withdraw { market, account, amount } => {
+                self.withdraw_funds(market, account, amount)?
+            }
+            Instruction::PlaceOrder { market, quote, time_in_force, self_trade, funding } => {
+                self.place_order(market, quote, time_in_force, self_trade, funding, None)?;
+            }
+            Instruction::PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot } => {
+                self.place_order(market, quote, time_in_force, self_trade, Funding::Seat, Some(expiry_slot))?;
+            }
+            Instruction::ReduceOrder { market, client_order_id, quantity } => {
+                self.reduce_order(market, client_order_id, quantity)?
+            }
+            Instruction::CancelOrder { market, client_order_id } => {
+                self.cancel_order(market, client_order_id)?
+            }
+            Instruction::ReplaceQuotes { market, ref quotes } => self.replace_quotes(market, quotes)?,
+            Instruction::ScheduleCancel { market, cancel_at_slot } => {
+                self.schedule_cancel(market, cancel_at_slot)?
+            }
+            Instruction::PlaceHold { leg, expiry_slot, .. } => self.place_hold(leg, expiry_slot)?,
+            Instruction::CaptureHold { from, to, hold_id, amount }
+            | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
+                self.capture_hold((from, to, hold_id), amount, false)?;
+            }
+            Instruction::CaptureHoldPart { from, to, hold_id, amount, .. } => {
+                self.capture_hold((from, to, hold_id), amount, true)?
+            }
+            Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot } => {
+                self.extend_hold((from, to, hold_id), added_amount, expiry_slot)?
+            }
+            Instruction::VoidHold { from, to, hold_id } => self.void_hold((from, to, hold_id))?,
+            Instruction::RotateKey { key } => self.rotate_key(self.get_sender(), key)?,
+            Instruction::SetTradeKey { key } => self.set_trade_key(key)?,
+            Instruction::GrantTradeKey { key } => self.grant_trade_key(key)?,
+            Instruction::RevokeTradeKey { key } => self.revoke_trade_key(key)?,
+            Instruction::FreezeWallet { asset, account, is_frozen } => {
+                self.freeze_wallet(asset, account, is_frozen)?
+            }
+            Instruction::FreezeAccount { asset, account, is_frozen } => {
+                self.freeze_account(asset, account, is_frozen)?
+            }
+            Instruction::FreezeSeat { asset, market, wallet, is_frozen } => {
+                self.freeze_seat(asset, market, wallet, is_frozen)?
+            }
+            Instruction::RecoverWallet { wallet, key } => self.recover_wallet(wallet, key)?,
+        }
+        Ok(Completion::Applied)
+    }
+
     fn is_version_1(&self) -> bool {
         self.rules_version == FIRST_RULES_VERSION
     }

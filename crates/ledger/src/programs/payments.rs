@@ -1,21 +1,16 @@
-//! Transfers, settlements, issuance and holds.
+//! Transfers, settlements and issuance.
 
-use mesa_types::limits::{
-    HOLD_FEE_RULES_VERSION, MAX_HOLD_LIFETIME_SLOTS, MAX_LIVE_HOLDS, count_hold_fee_units,
-    get_account_hold_limit,
-};
-use mesa_types::receipt::HoldCloseReason;
-use mesa_types::state::{Account, Asset, Hold};
-use mesa_types::{AccountId, AssetId, Code, Event, Leg, Slot};
+use mesa_types::batch::Payment;
+use mesa_types::state::{Account, Asset};
+use mesa_types::{AccountId, AssetId, Code, Event, Leg};
 
 use super::{Context, Failure, Outcome, require_condition};
 use crate::fault::LedgerFault;
-use crate::state::State;
 
 impl Context<'_> {
     /// Returns the source account.
     #[inline]
-    fn check_route(&self, leg: Leg) -> Result<Account, Code> {
+    pub(super) fn check_route(&self, leg: Leg) -> Result<Account, Code> {
         require_condition(leg.amount != 0, Code::InvalidAmount)?;
         let (from, to) = (self.state.get_account(leg.from)?, self.state.get_account(leg.to)?);
         require_condition(from.asset == to.asset, Code::AssetMismatch)?;
@@ -26,7 +21,7 @@ impl Context<'_> {
     }
 
     #[inline]
-    fn move_funds(&mut self, leg: Leg, created_amount: u64) {
+    pub(super) fn move_funds(&mut self, leg: Leg, created_amount: u64) {
         self.emit_event(self.state.debit_account(leg.from, leg.amount));
         self.emit_event(self.state.credit_account(leg.to, leg.amount + created_amount));
     }
@@ -35,6 +30,20 @@ impl Context<'_> {
     pub(super) fn transfer_funds(&mut self, leg: Leg) -> Result<(), Code> {
         self.check_route(leg)?;
         self.move_funds(leg, self.state.fault.is_armed(LedgerFault::CreateValue).into());
+        Ok(())
+    }
+
+    pub(super) fn transfer_batch(&mut self, from: AccountId, payments: &[Payment]) -> Result<(), Code> {
+        require_condition(!payments.is_empty(), Code::InvalidAmount)?;
+        let source = self.state.get_account(from)?;
+        self.require_signer(source.wallet)?;
+        require_condition(!source.is_frozen(), Code::Frozen)?;
+        for (index, payment) in payments.iter().enumerate() {
+            if let Err(code) = self.transfer_funds(payment.to_leg(from)) {
+                self.emit_event(Event::PaymentFailed { index: index as u8, code });
+                self.output.first_skip_code.get_or_insert(code);
+            }
+        }
         Ok(())
     }
 
@@ -94,70 +103,5 @@ impl Context<'_> {
         self.state.assets.write(asset_id.0, &Asset { supply: asset.supply - amount, ..asset });
         self.emit_event(self.state.debit_account(account_id, amount));
         Ok(())
-    }
-
-    pub(super) fn place_hold(&mut self, leg: Leg, expiry_slot: Slot) -> Result<(), Code> {
-        let source = self.check_route(leg)?;
-        require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
-        require_condition(source.wallet == self.get_sender(), Code::NotAuthorized)?;
-        let mut holds = self.state.holds.lock();
-        if !self.is_version_1() {
-            require_condition(
-                expiry_slot.0 - self.slot.0 <= MAX_HOLD_LIFETIME_SLOTS,
-                Code::InvalidParameter,
-            )?;
-            let account_limit = get_account_hold_limit(holds.count_live());
-            require_condition(holds.count_account_holds(leg.from) < account_limit, Code::LimitExceeded)?;
-        }
-        require_condition(holds.count_live() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
-        if self.rules_version >= HOLD_FEE_RULES_VERSION {
-            let (wallet_hold_count, lifetime) =
-                (holds.count_wallet_holds(source.wallet), expiry_slot.0 - self.slot.0);
-            let fee_units = count_hold_fee_units(holds.count_live(), wallet_hold_count, lifetime);
-            let hold_fee = u128::from(self.state.global.min_fee) * u128::from(fee_units);
-            require_condition(
-                u128::from(self.transaction.body.envelope.fee) >= hold_fee,
-                Code::LimitExceeded,
-            )?;
-        }
-        let (Leg { from, to, amount }, hold_id) = (leg, self.transaction.body.envelope.nonce);
-        self.state.accounts.write(from.0, &Account { held: source.held + amount, ..source });
-        holds.insert(Hold { from, to, hold_id, amount, expiry_slot }, &self.state.accounts);
-        self.emit_event(Event::HoldPlaced { from, to, hold_id, amount, expiry_slot });
-        Ok(())
-    }
-
-    /// Captures `captured_amount` of a hold, or voids it if that is `None`.
-    pub(super) fn release_hold(
-        &mut self,
-        key: (AccountId, AccountId, u64),
-        captured_amount: Option<u64>,
-    ) -> Result<(), Code> {
-        let mut holds = self.state.holds.lock();
-        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-        let (from, to) = (self.state.get_account(hold.from)?, self.state.get_account(hold.to)?);
-        self.require_signer(to.wallet)?;
-        if let Some(amount) = captured_amount {
-            require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
-            require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
-            require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
-        }
-        holds.remove(index, &self.state.accounts);
-        let reason = captured_amount.map_or(HoldCloseReason::Voided, |_| HoldCloseReason::Captured);
-        self.emit_event(self.state.close_hold(&hold, reason));
-        if let Some(amount) = captured_amount {
-            self.move_funds(Leg { from: hold.from, to: hold.to, amount }, 0);
-        }
-        Ok(())
-    }
-}
-
-impl State {
-    /// Frees the funds of a hold that was removed from the table.
-    pub(super) fn close_hold(&self, hold: &Hold, reason: HoldCloseReason) -> Event {
-        let Hold { from, to, hold_id, amount, .. } = *hold;
-        let account = self.accounts.read(from.0);
-        self.accounts.write(from.0, &Account { held: account.held - amount, ..account });
-        Event::HoldClosed { from, to, hold_id, amount, reason }
     }
 }

@@ -43,6 +43,9 @@ impl Context<'_> {
                 .map_err(|code| Failure { code, index: index as u16 })?;
             kept_orders[index] = find_equal_order(book, seat_index, quote).filter(|_| !is_suspended);
         }
+        self.check_event_limit(
+            usize::from(book.get_seat(seat_index).order_count).saturating_sub(quotes.len()),
+        )?;
         for order_index in book.list_seat_orders(seat_index) {
             if !kept_orders.contains(&Some(order_index)) {
                 self.emit_event(cancel_order(book, order_index));
@@ -52,10 +55,12 @@ impl Context<'_> {
         for (quote, _) in quotes.iter().zip(kept_orders).filter(|(_, kept_order)| kept_order.is_none()) {
             // The clients of release 0.3.0 accept another wallet's `order_cancelled` here, but no `order_expired`.
             while !is_suspended
+                && !book.is_cancel_only()
                 && stale_count < MAX_MATCH_STEPS
                 && let Some((order_index, order)) = find_crossed_order(book, quote)
                 && self.is_removable(book, &order)
             {
+                self.check_event_limit(1)?;
                 self.emit_event(cancel_order(book, order_index));
                 stale_count += 1;
             }
@@ -74,6 +79,7 @@ impl Context<'_> {
 
     /// Checks that a valid `quote` can rest in the current state.
     fn check_resting(&self, book: &Book, seat_index: u32, quote: &Quote) -> Result<(), Code> {
+        require_condition(!book.is_cancel_only(), Code::CancelOnly)?;
         require_condition(!self.is_suspended(book, seat_index), Code::SeatSuspended)?;
         if let Some((_, order)) = find_crossed_order(book, quote) {
             return Err(if self.is_removable(book, &order) { Code::LimitExceeded } else { Code::WouldCross });

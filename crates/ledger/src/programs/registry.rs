@@ -69,7 +69,7 @@ pub(super) fn run_instruction(
             )?;
             require_condition(state.books.len() < MAX_MARKETS, Code::LimitExceeded)?;
             let id = MarketId(state.books.len() as u32);
-            let market = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
+            let market = Market { base_asset, quote_asset, tick_size, lot_size, ..Market::default() };
             state.books.push(Mutex::new(Book::new(id, &MarketTables { market, ..MarketTables::default() })));
             events.push(Event::MarketCreated { market: id });
         }

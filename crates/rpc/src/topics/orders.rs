@@ -56,8 +56,35 @@ pub(super) fn append_updates(
     receipt: ReceiptView<'_>,
 ) {
     let body = Transaction::decode(entry).ok().map(|transaction| transaction.body);
-    let own_instruction =
-        body.as_ref().filter(|body| body.envelope.wallet == wallet).map(|body| &body.instruction);
+    let events = Vec::from_iter(receipt.iter_events());
+    let Some(body) = body else { return append_instruction_updates(updates, wallet, receipt, None, &events) };
+    let mut append = |instruction, events| {
+        append_instruction_updates(
+            updates,
+            wallet,
+            receipt,
+            Some((body.envelope.wallet, instruction)),
+            events,
+        )
+    };
+    match receipt.get_code() {
+        Code::Applied => {
+            body.instruction.split_events(&events).for_each(|group| append(group.instruction, group.events))
+        }
+        _ => body.instruction.as_parts().iter().for_each(|instruction| append(instruction, &[])),
+    }
+}
+
+/// `source` is the sender and the instruction that emitted `all_events`, or `None` for the block receipt.
+fn append_instruction_updates(
+    updates: &mut Vec<OrderUpdate>,
+    wallet: WalletId,
+    receipt: ReceiptView<'_>,
+    source: Option<(WalletId, &Instruction)>,
+    all_events: &[Event],
+) {
+    let instruction = source.map(|(_, instruction)| instruction);
+    let own_instruction = instruction.filter(|_| source.is_some_and(|(sender, _)| sender == wallet));
     // The wallet's arriving order, with the lots that have neither been filled nor begun to rest.
     let mut arrival = match own_instruction {
         Some(
@@ -88,7 +115,7 @@ pub(super) fn append_updates(
             transaction_id,
         });
     };
-    let mut events = receipt.iter_events().enumerate().peekable();
+    let mut events = all_events.iter().copied().enumerate().peekable();
     while let Some((event_index, event)) = events.next() {
         let Some(order) = get_order(event) else { continue };
         match (event, &mut arrival) {
@@ -111,7 +138,7 @@ pub(super) fn append_updates(
                 push_update(Discarded, Some("skipped".into()), OrderChange { quantity, ..order }, 0);
             }
             (_, arrival) => {
-                let cause = match body.as_ref().map(|body| &body.instruction) {
+                let cause = match instruction {
                     None => "scheduled",
                     Some(Instruction::FreezeSeat { .. } | Instruction::FreezeWallet { .. }) => "frozen",
                     // An eviction directly precedes a placement that crosses no order.
@@ -123,7 +150,7 @@ pub(super) fn append_updates(
                     },
                     _ if arrival.is_some_and(|arrival| crosses_order(&arrival, &order)) => "self_trade",
                     _ if own_instruction.is_none() || arrival.is_some() => "evicted",
-                    _ if is_evicted_quote(&order, quotes, receipt.iter_events().skip(event_index + 1)) => {
+                    _ if is_evicted_quote(&order, quotes, all_events[event_index + 1..].iter().copied()) => {
                         "evicted"
                     }
                     _ => "requested",

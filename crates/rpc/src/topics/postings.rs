@@ -83,6 +83,17 @@ impl AccountCache<'_> {
     ) -> RpcResult<()> {
         let body = std::cell::LazyCell::new(|| Some(Transaction::decode(execution.entry).ok()?.body));
         let (mut events, mut previous) = ((0..).zip(receipt.iter_events()).peekable(), None);
+        // For a batch, the instruction and the reference of each event.
+        let batch_events = std::cell::LazyCell::new(|| Vec::from_iter(receipt.iter_events()));
+        let causes = std::cell::LazyCell::new(|| match body.as_ref().map(|body| &body.instruction) {
+            Some(batch @ (Instruction::TransferBatch { .. } | Instruction::AtomicBatch(_))) => batch
+                .split_events(&batch_events[..])
+                .flat_map(|group| {
+                    std::iter::repeat_n((group.instruction, group.reference), group.events.len())
+                })
+                .collect(),
+            _ => Vec::new(),
+        });
         while let Some((event_index, event)) = events.next() {
             // A payment emits each debit directly before its credit.
             let (kind, change, other_event) = match (event, previous.replace(event)) {
@@ -94,12 +105,15 @@ impl AccountCache<'_> {
             if !self.load_account(change.account)?.is_selected {
                 continue;
             }
-            let instruction = body.as_ref().map(|body| &body.instruction);
+            let own_cause = body.as_ref().map(|body| (&body.instruction, body.instruction.get_reference()));
+            let (instruction, reference) = causes.get(event_index as usize).copied().or(own_cause).unzip();
             let counterparty = match (instruction, other_event) {
                 (
                     Some(
                         Instruction::Transfer { .. }
                         | Instruction::Settle { .. }
+                        | Instruction::TransferBatch { .. }
+                        | Instruction::CaptureHoldPart { .. }
                         | Instruction::CaptureHold { .. }
                         | Instruction::CaptureHoldWithReference { .. },
                     ),
@@ -124,8 +138,7 @@ impl AccountCache<'_> {
                 amount: change.amount,
                 balance: change.balance,
                 counterparty,
-                reference: String::from_utf8_lossy(instruction.map_or(&[], Instruction::get_reference))
-                    .into(),
+                reference: String::from_utf8_lossy(reference.unwrap_or_default()).into(),
             });
         }
         Ok(())

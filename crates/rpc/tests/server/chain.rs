@@ -100,7 +100,7 @@ fn build_tables(wallet_count: u32) -> StateTables {
         quote_asset: AssetId(0),
         tick_size: 1,
         lot_size: 1,
-        next_sequence: 0,
+        ..Market::default()
     };
     let markets =
         vec![MarketTables { market, seats: (0..SEAT_COUNT).map(build_seat).collect(), orders: Vec::new() }];

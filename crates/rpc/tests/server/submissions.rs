@@ -195,6 +195,7 @@ async fn stream_reports_each_ending_and_then_finality() {
         sequences: vec![10, 11, 12],
         codes: vec![0; 3],
         entry_indexes: vec![1, 2, 3],
+        partial: Vec::new(),
         superseded: vec![14],
         expired: vec![13],
         ids: get_ids(0..3),

@@ -118,8 +118,11 @@ impl Query<'_> {
             Self::Id(id) => receipt.get_id() == *id,
             Self::Nonce(wallet, nonce) => Envelope::peek(&record.entry)
                 .is_some_and(|envelope| (envelope.wallet, envelope.nonce) == (wallet, nonce)),
-            Self::Reference(reference) => Transaction::decode(&record.entry)
-                .is_ok_and(|transaction| transaction.body.instruction.get_reference() == reference),
+            Self::Reference(reference) => {
+let mut is_match = false;
+visit_references(&record.entry, receipt, |other| is_match |= other == reference);
+is_match
+}
             Self::Trader(wallet) => {
                 let is_sender = Envelope::peek(&record.entry).is_some_and(|envelope| envelope.wallet == wallet);
                 receipt.iter_events().any(|event| matches!(event, Event::Fill { maker, .. } if is_sender || maker.wallet == wallet))
@@ -144,7 +147,9 @@ fn get_account(event: &Event) -> Option<AccountId> {
 fn list_other_accounts(event: &Event) -> [Option<AccountId>; 2] {
     match *event {
         Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
-        Event::HoldPlaced { from, to, .. } | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
+        Event::HoldPlaced { from, to, .. }
+        | Event::HoldChanged { from, to, .. }
+        | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     }
 }
@@ -164,13 +169,25 @@ fn peek_transfer_reference(entry: &[u8]) -> Option<&[u8]> {
     entry.get(reference_offset + 1..skip_list(reference_offset, 1)?)
 }
 
-/// Calls `visit` with the query of the payment reference of `entry`, if it has one.
-fn visit_reference(entry: &[u8], mut visit: impl FnMut(Query<'_>)) -> Option<()> {
-    let mut visit_bytes =
-        |reference: &[u8]| (!reference.is_empty()).then(|| visit(Query::Reference(reference)));
-    match peek_transfer_reference(entry) {
-        Some(reference) => visit_bytes(reference),
-        None => visit_bytes(Transaction::decode(entry).ok()?.body.instruction.get_reference()),
+/// Calls `visit` with each reference of `entry` that is not empty, except those of a batch's failed payments. A
+/// record that is found by a reference and has applied has therefore paid it.
+fn visit_references(entry: &[u8], receipt: ReceiptView<'_>, mut visit: impl FnMut(&[u8])) {
+    if let Some(reference) = peek_transfer_reference(entry) {
+        return Some(reference).into_iter().filter(|reference| !reference.is_empty()).for_each(visit);
+    }
+    let Ok(transaction) = Transaction::decode(entry) else { return };
+    let mut has_failed = [false; 1 << u8::BITS];
+    if receipt.get_index() != 0 {
+        for event in receipt.iter_events() {
+            if let Event::PaymentFailed { index, .. } = event {
+                has_failed[usize::from(index)] = true;
+            }
+        }
+    }
+    for (reference, has_failed) in transaction.body.instruction.iter_references().zip(has_failed) {
+        if !reference.is_empty() && !has_failed {
+            visit(reference);
+        }
     }
 }
 
@@ -211,7 +228,7 @@ pub(super) fn visit_queries(
         if has_fill {
             visit(Query::Trader(envelope.wallet));
         }
-        visit_reference(entry, visit);
+        visit_references(entry, receipt, |reference| visit(Query::Reference(reference)));
     }
 }
 

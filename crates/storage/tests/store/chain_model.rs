@@ -231,7 +231,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         side: random.draw_below(2) as u8,
         ..Order::default()
     });
-    let market = Market { next_sequence: height, ..Market::default() };
+    let market = Market { tick_size: height, ..Market::default() };
     // The fixture's heights have no record of snapshot version 2.
     let is_due = |period| height > 20 && height.is_multiple_of(period);
     let sequence_index = (state.trade_sequences.len() as u32).min(height as u32 % 7);

@@ -62,7 +62,7 @@ fn simulate_load(shard: Shard, get_behavior: impl Fn(u64) -> Behavior) -> Sender
             let entry = schedule.get_entry(tag as usize);
             if entry.nonce == nonces[entry.wallet.to_index()] {
                 nonces[entry.wallet.to_index()] += 1;
-                let ending = StreamEnding::Executed { code: 0, entry_index: tag as u32 };
+                let ending = StreamEnding::Executed { code: 0, entry_index: tag as u32, is_partial: false };
                 outcomes
                     .insert(tag, ForwarderEvent::Ended { tag, endpoint: 0, slot, height: slot.0, ending });
             }

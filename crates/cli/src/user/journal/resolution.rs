@@ -34,7 +34,9 @@ impl From<Option<&Resolution>> for Ending {
 /// Clears the fields that differ between two runs of one command.
 pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
     match &mut instruction {
-        Instruction::PlaceHold { expiry_slot, .. } => *expiry_slot = Slot(0),
+        Instruction::PlaceHold { expiry_slot, .. } | Instruction::ExtendHold { expiry_slot, .. } => {
+            *expiry_slot = Slot(0)
+        }
         Instruction::PlaceOrder { quote, .. } => quote.client_order_id = 0,
         Instruction::PlaceExpiringOrder { quote, expiry_slot, .. } => {
             (quote.client_order_id, *expiry_slot) = (0, Slot(0))

@@ -38,10 +38,16 @@ const KINDS = [
   "trade key change",
   "trade key revocation",
   "wallet freeze or unfreeze",
+  "payment batch",
+  "atomic batch",
+  "hold extension",
+  "hold capture",
+  "market status change",
 ];
 
 // Returns the `kind` of the instruction and its `legs`. A leg lacks `from` or `to` if that side is not an account.
-export function decodeInstruction({ transaction }) {
+// A batch's failed payments have no leg.
+export function decodeInstruction({ transaction, receipt }) {
   if (!transaction) return { kind: "end of block", legs: [] };
   const view = new DataView(Uint8Array.from(atob(transaction), (character) => character.charCodeAt(0)).buffer);
   if (view.getUint8(0) > LATEST_VERSION) return { kind: `unknown version ${view.getUint8(0)}`, legs: [] };
@@ -57,6 +63,15 @@ export function decodeInstruction({ transaction }) {
       return { kind, legs: [readLeg(0)] };
     case "settlement":
       return { kind, legs: Array.from({ length: view.getUint8(start) }, (_, index) => readLeg(1 + index * LEG_BYTES)) };
+    case "payment batch": {
+      const failedIndexes = receipt.events.flatMap(({ type, index }) => (type === "payment_failed" ? index : []));
+      const legs = [];
+      for (let index = 0, offset = 5; index < view.getUint8(start + 4); index++) {
+        if (!failedIndexes.includes(index)) legs.push({ from: readId(0), to: readId(offset), amount: readAmount(offset + 4) });
+        offset += 13 + view.getUint8(start + offset + 12);
+      }
+      return { kind, legs };
+    }
     case "hold capture":
       return { kind, legs: [{ ...readLeg(0), amount: readAmount(LEG_BYTES) }] };
     case "mint":

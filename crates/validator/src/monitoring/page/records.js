@@ -53,7 +53,9 @@ function createHoldState(record, catalog) {
   return ending.wallet === null ? text : createLink("transaction", ending.receipt.id, text);
 }
 
-function createResult({ receipt: { code } }) {
+function createResult(record) {
+  const [{ code }, failureCount] = [record.receipt, listEvents(record, "payment_failed").length];
+  if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${failureCount + record.legs.length} payments failed`);
   return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}`);
 }
 
@@ -129,7 +131,7 @@ function createOwners(catalog, accounts) {
 // Returns the other accounts and the amounts of `account`, with one line for each change of its balance except the fee.
 // Without a change, the lines are the instruction's legs that involve its wallet.
 function listAccountLines(record, catalog, account) {
-  const changes = listEvents(record, "debit", "credit");
+  const changes = listEvents(record, "debit", "credit", "instruction_started");
   // A payment emits each debit directly before its credit.
   const lines = changes.flatMap(({ type, account: id, amount }, index) => {
     const [sign, other] = type === "debit" ? ["−", changes[index + 1]] : ["+", changes[index - 1]];

@@ -1,0 +1,66 @@
+//! `mesa transfer-batch`: pays several wallets under one signature, with a result for each payment.
+
+use anyhow::{Context, bail, ensure};
+use mesa_api::AssetInfo;
+use mesa_types::batch::{Payment, count_fitting_payments};
+use mesa_types::{Instruction, ShortList};
+
+use crate::output::OutputFormat;
+use crate::user::catalog::{find_verified_account, parse_positive_amount};
+use crate::user::execution::{Sender, SignerArguments, parse_reference};
+use crate::user::keys::parse_wallet;
+use crate::user::network::NetworkArguments;
+use crate::user::run_future;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// One payment, such as bob,100.00,INV-7. Repeat it for up to 255 payments, which run in order.
+    #[arg(long, required = true, value_name = "TO,AMOUNT[,REFERENCE]")]
+    payment: Vec<String>,
+    /// The asset's symbol or id. The default is the asset that pays fees.
+    #[arg(long)]
+    asset: Option<String>,
+    #[command(flatten)]
+    signer: SignerArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+async fn resolve_payment(text: &str, sender: &Sender, asset: &AssetInfo) -> anyhow::Result<Payment> {
+    let (payee, amount, reference) = match Vec::from_iter(text.splitn(3, ',').map(str::trim))[..] {
+        [payee, amount] => (payee, amount, ""),
+        [payee, amount, reference] => (payee, amount, reference),
+        _ => bail!("expected TO,AMOUNT or TO,AMOUNT,REFERENCE"),
+    };
+    let may_be_one_amount = !amount.contains('.')
+        && reference.starts_with(|character: char| character.is_ascii_digit())
+        && text.contains(&format!("{amount},{reference}"));
+    ensure!(
+        !may_be_one_amount,
+        "{amount},{reference} may be one amount; write an amount without a comma, or a space before the reference"
+    );
+    let payee = parse_wallet(payee).map_err(anyhow::Error::msg)?;
+    let wallet = payee.resolve_wallet(sender.get_client()).await?;
+    let to = find_verified_account(sender.get_client(), wallet, asset).await?.id;
+    sender.id_policy.check_argument(payee)?;
+    let reference = parse_reference(reference).map_err(anyhow::Error::msg)?;
+    Ok(Payment { to, amount: parse_positive_amount(amount, asset)?, reference })
+}
+
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    run_future(async {
+        let sender = arguments.signer.open_sender(&arguments.network).await?;
+        let (asset, mut payments) = (sender.catalog.find_asset(arguments.asset.as_deref())?, Vec::new());
+        for text in &arguments.payment {
+            let payment = resolve_payment(text, &sender, asset).await;
+            payments.push(payment.with_context(|| format!("--payment {text} is invalid"))?);
+        }
+        let (actual, limit) = (payments.len(), count_fitting_payments(&payments, 0));
+        ensure!(
+            actual == limit,
+            "there are {actual} payments, but only {limit} fit in a batch; use `mesa payout`"
+        );
+        let (from, payments) = (sender.find_own_account(asset).await?, ShortList::try_from_iter(payments)?);
+        sender.execute_instruction(Instruction::TransferBatch { from, payments }, output).await
+    })
+}
