@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use mesa_client::api::{AuditorState, Readiness};
 use mesa_emulation::{PauseModel, SiteMap, parse_loss_percent, spread_indexes};
-use mesa_testnet::LocalCluster;
+use mesa_testnet::{LocalCluster, LocalGateway};
 use mesa_types::Slot;
 use mesa_validator::admin::AdminRequest;
 use tokio::runtime::Handle;
@@ -168,7 +168,7 @@ impl FaultPlan {
     }
 
     /// Returns the number of validators that are replaced.
-    pub(crate) fn count_replacements(&self) -> usize {
+    pub fn count_replacements(&self) -> usize {
         let replacements = self.faults.iter().filter(|fault| fault.kind == FaultKind::Replace);
         replacements.filter_map(|fault| fault.validator_count).max().unwrap_or(0)
     }
@@ -191,7 +191,8 @@ impl FaultPlan {
             offset.as_micros() < context.duration_us.into(),
             "the faults start after {offset:?}, expected a time within the run"
         );
-        let (cluster_size, replacement_count) = (context.home_count, self.count_replacements());
+        let replacement_count = self.count_replacements();
+        let cluster_size = cluster.get_validator_count() - replacement_count;
         let (genesis, indexes) =
             (cluster.get_directory().read_genesis()?, cluster_size - replacement_count..cluster_size);
         let mut replacement = Replacement::new(runtime.clone(), genesis, context.layout, indexes);
@@ -301,6 +302,16 @@ impl Injector<'_> {
         self.site_network.context("the cluster has no sites")
     }
 
+    fn select_gateways<'c>(
+        &self,
+        cluster: &'c mut LocalCluster,
+        site: usize,
+    ) -> anyhow::Result<&'c mut [LocalGateway]> {
+        let gateways = cluster.get_gateways_mut();
+        let indexes = self.get_site_network()?.sites.list_validators(site, gateways.len());
+        Ok(&mut gateways[indexes])
+    }
+
     fn send_fault(&self, cluster: &LocalCluster, index: usize, kind: String) -> anyhow::Result<()> {
         let (slot, repeat_interval_transactions) = (self.slot, self.plan.repeat_interval_transactions);
         cluster.send_admin_request(
@@ -325,6 +336,9 @@ impl Injector<'_> {
                 self.starvations
                     .retain(|(starved_index, _)| indexes.clone().all(|index| index != *starved_index));
                 running_indexes.into_iter().try_for_each(|index| cluster.pause_validator(index))?;
+                self.select_gateways(cluster, *site)?
+                    .iter_mut()
+                    .try_for_each(|gateway| gateway.set_paused(true))?;
                 let name = &self.get_site_network()?.sites.list_names()[*site];
                 format!("stopped site {name}, {validators}, without closing a connection")
             }
@@ -390,7 +404,10 @@ impl Injector<'_> {
         indexes: &[usize],
     ) -> anyhow::Result<()> {
         match kind {
-            FaultKind::SiteLoss(_) => {
+            FaultKind::SiteLoss(site) => {
+                for gateway in self.select_gateways(cluster, *site)? {
+                    gateway.kill_process().and_then(|()| gateway.start_process())?;
+                }
                 cluster.kill_together(indexes.iter().copied())?;
                 indexes.iter().try_for_each(|index| cluster.restart_validator(*index))?;
             }

@@ -142,7 +142,8 @@ impl Measurements {
         // Confirmations that stop before the schedule ends leave a last gap.
         times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
         total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
-        let addresses: Vec<_> = record.validators.iter().map(|validator| &validator.usage.address).collect();
+        let endpoints = record.validators.iter().take(record.endpoint_count);
+        let addresses: Vec<_> = endpoints.map(|validator| &validator.usage.address).collect();
         let measure_sender = |(index, sender): (usize, _)| {
             let (mut part, histograms) =
                 Self::from_sender(sender, timeout_us, warmup_seconds, addresses.len());

@@ -51,12 +51,16 @@ pub struct Report {
     pub reads: Option<ReadReport>,
     pub refusals_by_reason: BTreeMap<String, u64>,
     pub cpu_us_per_transaction: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateway_cpu_us_per_transaction: Option<f64>,
     pub vetoes: usize,
     pub faults: Vec<FaultReport>,
     /// `None` if the history check was skipped.
     pub check: Option<CheckReport>,
     pub violations: Vec<Violation>,
     pub validators: Vec<ValidatorUsage>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<ValidatorUsage>,
     pub timeline: Vec<SecondReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<ShardData>,
@@ -155,6 +159,9 @@ impl Report {
             latency_ms: reads.compute_percentiles(),
             scheduling_lag_ms: measurements.read_scheduling_lag.compute_percentiles(),
         };
+        let (gateways, validators): (Vec<_>, Vec<_>) =
+            measurements.validators.iter().cloned().partition(|usage| usage.is_gateway);
+        let compute_cpu = |nodes: &[_]| compute_cpu_per_transaction(nodes, &counts, shard.is_some());
         Self {
             report_version: REPORT_VERSION,
             workload,
@@ -196,12 +203,14 @@ impl Report {
             scheduling_lag_ms: measurements.scheduling_lag.compute_percentiles(),
             reads: (read_report.submitted > 0).then_some(read_report),
             refusals_by_reason: measurements.refusals_by_reason.clone(),
-            cpu_us_per_transaction: compute_cpu_per_transaction(&measurements, shard.is_some()),
+            cpu_us_per_transaction: compute_cpu(&validators),
+            gateway_cpu_us_per_transaction: (!gateways.is_empty()).then(|| compute_cpu(&gateways)),
             vetoes: measurements.vetoed_slots.len(),
             faults: Vec::new(),
             check: None,
             violations: Vec::new(),
-            validators: measurements.validators.clone(),
+            validators,
+            gateways,
             timeline,
             shard: shard.map(|shard| ShardData { shard, measurements }),
         }
@@ -214,8 +223,7 @@ fn summarize_groups(groups: &BTreeMap<String, LatencyHistogram>) -> BTreeMap<Str
 
 /// Averages over the validators that ran throughout, or over all if none did. A shard sees only its own
 /// confirmations, so it divides by the entries that the validators executed.
-fn compute_cpu_per_transaction(measurements: &Measurements, is_shard: bool) -> f64 {
-    let Measurements { counts, validators, .. } = measurements;
+fn compute_cpu_per_transaction(validators: &[ValidatorUsage], counts: &Counts, is_shard: bool) -> f64 {
     let has_complete_usage = validators.iter().any(|usage| usage.is_complete);
     let (mut cpu_us, mut transaction_count) = (0, 0);
     for usage in validators.iter().filter(|usage| usage.is_complete == has_complete_usage) {
@@ -346,6 +354,9 @@ impl fmt::Display for Report {
             (get_maximum(|usage| usage.peak_memory_bytes) >> 20, get_maximum(|usage| usage.skipped_slots));
         let cpu_us = self.cpu_us_per_transaction;
         write_row("per validator", &format!("{cpu_us} us of CPU per transaction, at most {memory_mib} MiB"))?;
+        if let Some(cpu_us) = self.gateway_cpu_us_per_transaction {
+            write_row("per gateway", &format!("{cpu_us} us of CPU per transaction"))?;
+        }
         write_row("consensus", &format!("{skipped_count} skipped slots, {} vetoes", self.vetoes))?;
         let timeouts = self.breakdown.iter().flat_map(|breakdown| &breakdown.timeouts_by_rule);
         let timeouts = Vec::from_iter(timeouts.map(|(rule, count)| format!("{rule} {count}")));

@@ -43,6 +43,8 @@ pub enum Target {
         genesis_arguments: Option<Vec<std::ffi::OsString>>,
         /// The cluster's size and settings.
         network: Box<TestNetwork>,
+        /// The number of gateways. If it is not 0, the clients use only those.
+        gateway_count: usize,
         /// The sites whose round trips are emulated.
         sites: Option<SiteMap>,
         /// Receives a copy of each validator's log.
@@ -128,6 +130,9 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let context = SigningContext::new(&genesis, layout, slot);
     let home_count = addresses.len();
     addresses.extend(prepare_replacements(&target, running.cluster.as_mut())?);
+    let upstream_addresses = (running.cluster.as_ref().filter(|cluster| !cluster.get_gateways().is_empty()))
+        .map_or(Vec::new(), LocalCluster::list_rpc_addresses);
+    let all_addresses = [&addresses[..], &upstream_addresses].concat();
     let plan = match &running.site_network {
         Some(network) => SenderPlan::from_sites(network, home_count),
         None => SenderPlan::new(&addresses, home_count, settings.sender_thread_count),
@@ -142,7 +147,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     );
     let create_checker = || {
         run_step("Loading the genesis state into the checker", || {
-            Checker::new(&addresses, &genesis, layout, snapshot_path.as_deref())
+            Checker::new(&all_addresses, &genesis, layout, snapshot_path.as_deref())
         })
     };
     let mut checker = (check_mode == CheckMode::Live).then(create_checker).transpose()?;
@@ -160,6 +165,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         chain_id: genesis.chain_id,
         addresses: addresses.clone(),
         home_count,
+        upstream_addresses,
         plan,
         layout,
         start_time: wait_for_start(start_time)?,
@@ -243,7 +249,7 @@ fn open_target(
     state: InitialState,
 ) -> anyhow::Result<(RunningTarget, Vec<String>, Option<PathBuf>)> {
     match target {
-        Target::Local { program, genesis_arguments, network, sites, .. } => {
+        Target::Local { program, genesis_arguments, network, gateway_count, sites, .. } => {
             let description =
                 format!("Building the genesis and starting {} validators", network.validators_per_host);
             let (cluster, site_network) = run_step(&description, || {
@@ -253,6 +259,7 @@ fn open_target(
                     }
                     None => LocalCluster::create(program, TestNetwork { state, ..*network.clone() })?,
                 };
+                (0..*gateway_count).try_for_each(|_| cluster.add_gateway(None).map(drop))?;
                 let connect_sites = |sites| SiteNetwork::connect_cluster(sites, &mut cluster);
                 let site_network = sites.clone().map(connect_sites).transpose()?;
                 cluster.start_stopped()?;
@@ -260,9 +267,9 @@ fn open_target(
                 Ok((cluster, site_network))
             })?;
             let (addresses, snapshot_path) =
-                (cluster.list_rpc_addresses(), cluster.get_directory().get_snapshot_path());
-            let listeners =
-                (0..addresses.len()).filter_map(|index| cluster.get_config(index).monitoring_listen);
+                (cluster.list_client_addresses(), cluster.get_directory().get_snapshot_path());
+            let listeners = (0..cluster.get_validator_count())
+                .filter_map(|index| cluster.get_config(index).monitoring_listen);
             let monitoring_addresses = listeners.map(|address| address.to_string()).collect();
             Ok((
                 RunningTarget { cluster: Some(cluster), site_network, monitoring_addresses },
@@ -415,7 +422,11 @@ fn measure_environment(
         match scrapes {
             (Ok(before), Ok(after)) => {
                 counters.insert(
-                    context.addresses[index].clone(),
+                    context
+                        .upstream_addresses
+                        .get(index)
+                        .unwrap_or_else(|| &context.addresses[index])
+                        .clone(),
                     CounterIncreases::from_scrapes(&before, &after),
                 );
             }
@@ -492,13 +503,7 @@ fn finish_cluster(
         violations.add_violation(ViolationKind::ValidatorFailure, || format!("{error:#}"));
     }
     if let Target::Local { log_directory: Some(directory), .. } = target {
-        let copy_log = |index| {
-            std::fs::copy(cluster.get_log_path(index), directory.join(format!("validator-{index}.log")))
-                .map(drop)
-        };
-        (std::fs::create_dir_all(directory)
-            .and_then(|()| (0..cluster.get_validator_count()).try_for_each(copy_log)))
-        .with_context(|| format!("cannot copy the logs to {}", directory.display()))?;
+        cluster.copy_logs(directory)?;
     }
     Ok(())
 }

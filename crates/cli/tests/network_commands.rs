@@ -292,6 +292,21 @@ mod faults {
     }
 
     #[test]
+    fn clients_of_gateways_lose_no_transaction_with_a_site() {
+        let (directory, faults) = (create_sites_directory(), "--fault site-loss:0 --fault-at-ms 0");
+        let arguments = format!("bench --local 4 {SMALL_LOAD} --sites sites.json {faults} --gateways");
+        let report = run_successfully(directory.path(), &format!("{arguments} 4"));
+        assert_complete_and_checked(&report);
+        let gateways = report["gateways"].as_array().unwrap();
+        let is_used =
+            |node: &Value| report["confirm_ms_by_validator"][node["address"].as_str().unwrap()].is_object();
+        assert!(gateways.len() == 4 && gateways.iter().all(is_used), "{report}");
+        assert!(!report["validators"].as_array().unwrap().iter().any(is_used), "{report}");
+        assert_eq!((&gateways[0]["is_complete"], &report["check"]["validators"]), (&false.into(), &8.into()));
+        assert_failure(directory.path(), &format!("{arguments} 3"), "at least one for each of the 4 sites");
+    }
+
+    #[test]
     fn halting_fault_ends_with_a_report() {
         let (report, _) = run_with_fault("--timeout-ms 5000 --fault program-bug");
         assert_eq!(

@@ -93,6 +93,8 @@ pub(crate) struct LoadContext {
     pub addresses: Vec<String>,
     /// The addresses from this index on are those of replacements.
     pub home_count: usize,
+    /// The validators behind `addresses`, if those are gateways of a local cluster. They are only monitored.
+    pub upstream_addresses: Vec<String>,
     pub plan: SenderPlan,
     pub layout: StateLayout,
     pub start_time: Instant,
@@ -112,7 +114,9 @@ impl LoadContext {
 pub(crate) struct LoadRecord {
     pub senders: Vec<SenderRecord>,
     pub reads: Vec<ReadRecord>,
+    /// The first `endpoint_count` are the nodes that the clients used.
     pub validators: Vec<ValidatorRecord>,
+    pub endpoint_count: usize,
 }
 
 /// Sends the schedule of each of `records` from its own thread. They are in the order of the [`SenderPlan`]'s threads.
@@ -124,9 +128,9 @@ pub(crate) fn run_load(
     let (ticker, ticks) = watch::channel(());
     let (stop_monitors, stop_signal) = watch::channel(());
     let endpoints = 0..context.addresses.len();
-    let monitors: Vec<_> = (endpoints.clone())
-        .map(|endpoint| {
-            runtime.spawn(monitor::monitor_validator(context.clone(), endpoint, stop_signal.clone()))
+    let monitors: Vec<_> = (context.addresses.iter().chain(&context.upstream_addresses))
+        .map(|address| {
+            runtime.spawn(monitor::monitor_validator(context.clone(), address.clone(), stop_signal.clone()))
         })
         .collect();
     let readers: Vec<_> = (endpoints.take(context.home_count).filter(|_| context.settings.read_rate > 0))
@@ -150,6 +154,7 @@ pub(crate) fn run_load(
     drop(stop_monitors);
     let senders = senders.into_iter().map(|thread| thread.join().expect("a sender thread does not panic"));
     Ok(LoadRecord {
+        endpoint_count: context.addresses.len(),
         senders: senders.collect::<Result<_, _>>()?,
         reads: runtime.block_on(join_all(readers)).into_iter().collect::<Result<_, _>>()?,
         validators: runtime.block_on(join_all(monitors)).into_iter().collect::<Result<_, _>>()?,

@@ -13,10 +13,12 @@ use tokio::sync::watch;
 use super::LoadContext;
 use crate::endpoints::Endpoint;
 
-/// What one validator consumed and reported during the timed phase.
+/// What one validator or gateway consumed and reported during the timed phase.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValidatorUsage {
     pub address: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_gateway: bool,
     /// Whether one process answered every sample. Otherwise the counters are incomplete.
     pub is_complete: bool,
     pub cpu_us: u64,
@@ -40,6 +42,7 @@ pub(crate) struct ValidatorRecord {
 impl ValidatorRecord {
     fn add_interval(&mut self, previous: &Status, current: &Status) {
         let usage = &mut self.usage;
+        usage.is_gateway = current.node.is_gateway;
         usage.is_complete &= current.node.cpu_time_us >= previous.node.cpu_time_us;
         let compute_increase =
             |get_counter: fn(&Status) -> u64| get_counter(current).saturating_sub(get_counter(previous));
@@ -60,13 +63,12 @@ impl ValidatorRecord {
 /// Samples from the start of the timed phase until `stop_signal` closes, and once more after that.
 pub(super) async fn monitor_validator(
     context: Arc<LoadContext>,
-    endpoint: usize,
+    address: String,
     mut stop_signal: watch::Receiver<()>,
 ) -> ValidatorRecord {
-    let address = &context.addresses[endpoint];
     let usage = ValidatorUsage { address: address.clone(), is_complete: true, ..ValidatorUsage::default() };
     let mut record = ValidatorRecord { usage, ..ValidatorRecord::default() };
-    let mut connection = Endpoint::open_connection(address).await.ok().map(|endpoint| endpoint.connection);
+    let mut connection = Endpoint::open_connection(&address).await.ok().map(|endpoint| endpoint.connection);
     let mut previous_status: Option<Status> = None;
     let mut is_stopped = false;
     while !is_stopped {
@@ -77,7 +79,7 @@ pub(super) async fn monitor_validator(
                 let open = open.with_timeout(Duration::from_secs(3));
                 open.call(&GetStatus {}).await.ok().map(|response| (open, response.value))
             }
-            None => Endpoint::open_connection(address)
+            None => Endpoint::open_connection(&address)
                 .await
                 .ok()
                 .map(|endpoint| (endpoint.connection, endpoint.status)),

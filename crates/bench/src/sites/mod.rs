@@ -30,8 +30,9 @@ struct RelayThread {
 /// Dropping it closes every connection.
 pub(crate) struct SiteNetwork {
     pub sites: SiteMap,
-    /// Per site, the address of each target. For a cluster, the RPC ports precede the peer ports.
+    /// Per site, the address of each target. The first `client_target_count` are the RPC ports that clients use.
     addresses: Vec<Vec<String>>,
+    client_target_count: usize,
     control: Arc<RelayControl>,
     threads: Vec<RelayThread>,
 }
@@ -42,39 +43,55 @@ pub(crate) fn raise_descriptor_limit() -> io::Result<()> {
 }
 
 impl SiteNetwork {
-    /// Starts the relay threads, and configures the stopped validators of `cluster` to reach each other through them.
+    /// Starts the relay threads, and configures the stopped nodes of `cluster` to reach each other through them.
     pub fn connect_cluster(sites: SiteMap, cluster: &mut LocalCluster) -> anyhow::Result<Self> {
         let count = cluster.get_validator_count();
         let configs = (0..count).map(|index| cluster.get_config(index));
-        let rpc_addresses = configs.clone().map(|config| config.rpc_listen);
-        let targets = Vec::from_iter(rpc_addresses.chain(configs.map(|config| config.peer_listen)));
-        let network = Self::start_relays(sites, &targets).context("cannot start the emulated network")?;
+        let gateways = cluster.get_gateways().iter();
+        let gateway_count = gateways.len();
+        let groups = [
+            gateways.map(|gateway| gateway.get_config().rpc_listen).collect(),
+            configs.clone().map(|config| config.rpc_listen).collect(),
+            configs.map(|config| config.peer_listen).collect(),
+        ];
+        let network = Self::start_relays(sites, &groups).context("cannot start the emulated network")?;
+        let list_addresses = |index, group_size| {
+            network.addresses[network.sites.get_site(index, group_size)][gateway_count..].split_at(count)
+        };
         for index in 0..count {
-            cluster.set_peer_addresses(
-                index,
-                &network.addresses[network.sites.get_site(index, count)][count..],
-            )?;
+            cluster.set_peer_addresses(index, list_addresses(index, count).1)?;
+        }
+        for (index, gateway) in cluster.get_gateways_mut().iter_mut().enumerate() {
+            gateway.set_config_value("validator_addresses", list_addresses(index, gateway_count).0)?;
         }
         Ok(network)
     }
 
-    fn start_relays(sites: SiteMap, targets: &[SocketAddr]) -> io::Result<Self> {
+    /// Each of `groups` is divided among the sites. Clients use the first nonempty one.
+    fn start_relays(sites: SiteMap, groups: &[Vec<SocketAddr>]) -> io::Result<Self> {
+        let client_target_count = groups.iter().map(Vec::len).find(|count| *count > 0).unwrap_or(0);
+        let mut targets = Vec::new();
+        for group in groups {
+            targets.extend(
+                (0..).zip(group).map(|(index, target)| (*target, sites.get_site(index, group.len()))),
+            );
+        }
         // A pair of validators takes up to four descriptors, so 40 exceed the usual soft limit of 1,024.
         raise_descriptor_limit()?;
         let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_RELAY_THREAD);
         let mut routes = Vec::from_iter((0..thread_count.min(targets.len())).map(|_| Vec::new()));
         let mut addresses = vec![Vec::new(); sites.list_names().len()];
         for (site, addresses) in addresses.iter_mut().enumerate() {
-            for (index, target) in targets.iter().enumerate() {
+            for (index, (target, target_site)) in targets.iter().enumerate() {
                 let listener = mio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
                 addresses.push(listener.local_addr()?.to_string());
-                let (validator_count, thread_index) = (targets.len() / 2, (site + index) % routes.len());
-                let round_trip =
-                    sites.get_round_trip(site, sites.get_site(index % validator_count, validator_count));
+                let (thread_index, round_trip) =
+                    ((site + index) % routes.len(), sites.get_round_trip(site, *target_site));
                 routes[thread_index].push(Route { listener, target: *target, round_trip });
             }
         }
-        let mut network = Self { sites, addresses, control: Arc::default(), threads: Vec::new() };
+        let mut network =
+            Self { sites, addresses, client_target_count, control: Arc::default(), threads: Vec::new() };
         for (index, routes) in routes.into_iter().enumerate() {
             let (relay, control, lag) = (
                 Relay::new(routes, network.sites.build_packet_loss(0.0))?,
@@ -92,9 +109,9 @@ impl SiteNetwork {
         Ok(network)
     }
 
-    /// Lists the addresses at which the clients of `site` reach each validator.
+    /// Lists the addresses at which the clients of `site` reach each gateway or, without gateways, each validator.
     pub fn list_rpc_addresses(&self, site: usize) -> &[String] {
-        &self.addresses[site][..self.addresses[site].len() / 2]
+        &self.addresses[site][..self.client_target_count]
     }
 
     /// Makes every connection lose each packet with `probability`.
@@ -141,7 +158,7 @@ mod tests {
     fn open_connection() -> (SiteNetwork, TcpStream, TcpStream) {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let sites = SiteMap::new_uniform(2, Duration::ZERO, ROUND_TRIP);
-        let network = SiteNetwork::start_relays(sites, &[listener.local_addr().unwrap(); 4]).unwrap();
+        let network = SiteNetwork::start_relays(sites, &[vec![listener.local_addr().unwrap(); 2]]).unwrap();
         let client = TcpStream::connect(&network.list_rpc_addresses(0)[1]).unwrap();
         (network, client, listener.accept().unwrap().0)
     }

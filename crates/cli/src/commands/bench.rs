@@ -110,7 +110,10 @@ pub struct Arguments {
 
     #[command(flatten, next_help_heading = "Local cluster")]
     overrides: OverrideArguments,
-    /// Divides the validators and their clients among the sites of this JSON file, and delays their traffic by its round
+    /// Adds this many gateway processes, which the clients use instead of the validators.
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["rpc", "write_trace"])]
+    gateways: usize,
+    /// Divides the validators, the gateways and their clients among the sites of this JSON file, and delays their traffic by its round
     /// trips. Example: {"sites": ["paris", "milan"], "round_trip_ms": [[2, 21], [21, 2]]}
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rpc", "write_trace", "sender_threads"])]
     sites: Option<PathBuf>,
@@ -271,6 +274,12 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
         });
     };
     let sites = arguments.sites.as_ref().map(|path| SiteMap::read_file(path, validator_count)).transpose()?;
+    let (gateway_count, site_count) =
+        (arguments.gateways, sites.as_ref().map_or(0, |sites| sites.list_names().len()));
+    ensure!(
+        gateway_count == 0 || gateway_count >= site_count,
+        "--gateways is {gateway_count}, expected at least one for each of the {site_count} sites"
+    );
     #[cfg(feature = "fault-injection")]
     let faults = mesa_bench::faults::FaultPlan {
         faults: arguments.fault.clone(),
@@ -280,6 +289,11 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
     };
     #[cfg(feature = "fault-injection")]
     faults.validate_faults(validator_count, sites.as_ref())?;
+    #[cfg(feature = "fault-injection")]
+    ensure!(
+        gateway_count == 0 || faults.count_replacements() == 0,
+        "--fault replace-validator cannot be used with --gateways, because it does not update their validator_addresses"
+    );
     mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
         program: arguments
@@ -291,6 +305,7 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
             .is_some()
             .then(|| list_genesis_arguments(arguments, state)),
         sites,
+        gateway_count,
         network: Box::new(arguments.overrides.build_network(validator_count)?),
         log_directory: arguments.log_directory.clone(),
         #[cfg(feature = "fault-injection")]
