@@ -34,7 +34,7 @@ impl Client {
     /// relay the nonce to any validator whose RPC it reaches, so this does not show who sent the other answers.
     async fn identify_validator(&self, connection: &Connection) -> Result<Option<ValidatorId>, ClientError> {
         let node = connection.call(&GetStatus {}).await?.value.node;
-        if node.is_archive {
+        if node.is_archive || node.is_gateway {
             return Ok(None);
         }
         let (nonce, committee) = (Hash(rand::random()), self.get_set_history().get_latest());

@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
@@ -31,7 +32,8 @@ pub(crate) struct Execution {
     pub events: Receiver<GuardEvent>,
     /// The last finished block and the started ones above it, on every fork.
     started: HashMap<BlockId, (BlockHeader, Option<Outcome>)>,
-    confirmed: VecDeque<ConfirmedBlock>,
+    /// Each with the time of its arrival.
+    confirmed: VecDeque<(ConfirmedBlock, Instant)>,
     halt_reason: Option<String>,
 }
 
@@ -95,7 +97,7 @@ impl Execution {
                 if confirmed.block.get_header().rules_version <= MAX_SUPPORTED_RULES_VERSION {
                     self.start_block(confirmed.block.clone(), handle_start)?;
                 }
-                self.confirmed.push_back(confirmed);
+                self.confirmed.push_back((confirmed, Instant::now()));
             }
         }
         Ok(())
@@ -129,9 +131,9 @@ impl Execution {
         self.started.entry(block_id).and_modify(|(_, outcome)| *outcome = Some(result));
     }
 
-    /// Returns the oldest confirmed block once it has an outcome. No block can be finished after an error.
-    pub fn take_finished_block(&mut self) -> Option<(ConfirmedBlock, Outcome)> {
-        let ConfirmedBlock { block, result, .. } = self.confirmed.front()?;
+    /// Returns the oldest confirmed block and its arrival time once it has an outcome. No block can be finished after an error.
+    pub fn take_finished_block(&mut self) -> Option<(ConfirmedBlock, Instant, Outcome)> {
+        let (ConfirmedBlock { block, result, .. }, _) = self.confirmed.front()?;
         let BlockHeader { rules_version: version, height, .. } = *block.get_header();
         let outcome = match self.started.get(&block.get_id()).and_then(|(_, outcome)| outcome.clone()) {
             _ if version > MAX_SUPPORTED_RULES_VERSION => Err(format!(
@@ -146,7 +148,7 @@ impl Execution {
             None => Err(self.halt_reason.clone()?),
         };
         self.started.retain(|id, (header, _)| header.height > height || *id == block.get_id());
-        Some((self.confirmed.pop_front()?, outcome))
+        self.confirmed.pop_front().map(|(confirmed, arrival_time)| (confirmed, arrival_time, outcome))
     }
 }
 

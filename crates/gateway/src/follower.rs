@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -17,6 +16,7 @@ use crate::Role;
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
 use crate::freshness::Freshness;
 use crate::link::LinkEvent;
+use crate::monitor::BlockMetrics;
 use crate::publisher::ReceivedBlock;
 use crate::sources::Sources;
 use crate::upstream::{Delivery, Upstream};
@@ -26,13 +26,6 @@ const CONFLICT_FILE_NAME: &str = "abandoned-chain";
 /// A gateway also polls once no block was pushed for this long.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The confirmed blocks that have arrived in each way.
-#[derive(Default)]
-pub(crate) struct BlockCounters {
-    pub pushed: AtomicU64,
-    pub polled: AtomicU64,
-}
 
 pub(crate) struct Follower {
     pub data_directory: PathBuf,
@@ -45,7 +38,7 @@ pub(crate) struct Follower {
     pub blocks: Sender<ReceivedBlock>,
     /// `None` on an archive, which only polls.
     pub upstream: Option<(Upstream, Receiver<LinkEvent>)>,
-    pub counters: Arc<BlockCounters>,
+    pub metrics: BlockMetrics,
 }
 
 impl Follower {
@@ -104,7 +97,7 @@ impl Follower {
         poll_time: &mut Instant,
     ) -> Option<Result<Vec<StoredBlock>, ChainConflict>> {
         let accepts_pushes = is_tip_recent && self.sources.find_unproven_set().is_none();
-        let Self { sources, upstream, tip, blocks, counters, runtime, .. } = self;
+        let Self { sources, upstream, tip, blocks, metrics, runtime, .. } = self;
         let receive_pushed = async {
             let (upstream, events) = upstream.as_mut().filter(|_| accepts_pushes)?;
             loop {
@@ -132,8 +125,8 @@ impl Follower {
         if is_pushed {
             *poll_time = Instant::now() + PUSH_TIMEOUT;
         }
-        let counter = if is_pushed { &counters.pushed } else { &counters.polled };
-        counter.fetch_add(result.iter().flatten().flatten().count() as u64, Ordering::Relaxed);
+        let counter = if is_pushed { &metrics.pushed } else { &metrics.polled };
+        counter.inc_by(result.iter().flatten().flatten().count() as u64);
         result
     }
 

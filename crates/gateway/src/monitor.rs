@@ -1,15 +1,31 @@
 //! A gateway or an archive as monitoring sees it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use mesa_api::{Condition, DiskStatus, NodeState};
 use mesa_node::monitoring::{MetricSources, MonitoredNode, Scrape, build_condition};
 use mesa_rpc::RpcServer;
 use mesa_storage::DataDirectory;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 use crate::node::GatewayNode;
+
+/// Clones share their values.
+#[derive(Clone)]
+pub(crate) struct BlockMetrics {
+    pub pushed: Counter,
+    pub polled: Counter,
+    pub publication_delays: Histogram,
+}
+
+impl Default for BlockMetrics {
+    fn default() -> Self {
+        let publication_delays = Histogram::new(exponential_buckets(0.000_25, 2.0, 13));
+        Self { pushed: Counter::default(), polled: Counter::default(), publication_delays }
+    }
+}
 
 pub(crate) struct GatewayMonitor {
     node: Arc<GatewayNode>,
@@ -54,25 +70,26 @@ impl MonitoredNode for GatewayMonitor {
     }
 
     fn collect_metrics(&self, scrape: &mut Scrape) {
-        let (Some(forwarding), counters) = (&self.node.forwarding, &self.node.block_counters) else { return };
-        for (name, help, counter) in [
-            ("gateway_pushed_blocks", "Confirmed blocks that a source pushed", &counters.pushed),
-            ("gateway_polled_blocks", "Confirmed blocks that the gateway requested", &counters.polled),
+        let Some(forwarding) = &self.node.forwarding else { return };
+        let (blocks, router) = (&self.node.block_metrics, forwarding.forwarder.get_statistics());
+        for (name, help, value) in [
+            ("gateway_pushed_blocks", "Confirmed blocks that a source pushed", blocks.pushed.get()),
+            ("gateway_polled_blocks", "Confirmed blocks that the gateway requested", blocks.polled.get()),
+            ("gateway_forwarded_transactions", "Transactions passed to validators", router.submitted_count),
+            ("gateway_hedged_transactions", "Copies sent after a delay", router.hedged_count),
+            ("gateway_failed_over_transactions", "Copies sent after a failure", router.failed_over_count),
         ] {
-            scrape.add_counter(name, help, counter.load(Ordering::Relaxed));
+            scrape.add_counter(name, help, value);
         }
-        let pending_count = forwarding.pending.lock().count_transactions() as u64;
-        scrape.add_gauge(
-            "gateway_pending_transactions",
-            "Forwarded transactions that await confirmation",
-            pending_count,
-        );
-        let preferred_count = forwarding.forwarder.get_statistics().preferred_count as u64;
-        scrape.add_gauge(
-            "gateway_preferred_validators",
-            "The validators that get new transactions",
-            preferred_count,
-        );
+        let pending_count = forwarding.pending.lock().count_transactions();
+        for (name, help, value) in [
+            ("gateway_pending_transactions", "Forwarded transactions that await confirmation", pending_count),
+            ("gateway_preferred_validators", "Validators that get new transactions", router.preferred_count),
+        ] {
+            scrape.add_gauge(name, help, value as u64);
+        }
+        let help = "The time from a block's verified confirmation until clients can see it";
+        scrape.0.register("gateway_publication_seconds", help, blocks.publication_delays.clone());
     }
 
     fn publish_observations(&self, disk: Option<DiskStatus>) {

@@ -15,9 +15,9 @@ use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::follower::BlockCounters;
 use crate::forwarding::Forwarding;
 use crate::freshness::Freshness;
+use crate::monitor::BlockMetrics;
 
 pub(crate) struct GatewayNode {
     pub disk: Mutex<Option<DiskStatus>>,
@@ -28,7 +28,7 @@ pub(crate) struct GatewayNode {
     pub feed: Arc<BlockFeed>,
     /// `None` on an archive.
     pub forwarding: Option<Arc<Forwarding>>,
-    pub block_counters: Arc<BlockCounters>,
+    pub block_metrics: BlockMetrics,
     pub proof_permits: Arc<Semaphore>,
 }
 

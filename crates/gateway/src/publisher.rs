@@ -42,7 +42,7 @@ impl Publisher {
                 },
                 recv(self.execution.events) -> event => self.execution.handle_event(event?),
             }
-            while let Some((confirmed, result)) = self.execution.take_finished_block() {
+            while let Some((confirmed, arrival_time, result)) = self.execution.take_finished_block() {
                 match result {
                     Ok(executed) => self.publish_block(executed, confirmed.confirmation)?,
                     Err(reason) => {
@@ -51,6 +51,7 @@ impl Publisher {
                         return Ok(());
                     }
                 }
+                self.node.block_metrics.publication_delays.observe(arrival_time.elapsed().as_secs_f64());
             }
         }
         Ok(())

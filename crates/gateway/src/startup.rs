@@ -104,7 +104,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     let node = Arc::new(GatewayNode {
         feed: mesa_node::feed::BlockFeed::start(&store, &directory, &supervisor)?,
         forwarding: forwarding.clone(),
-        block_counters: Arc::default(),
+        block_metrics: Default::default(),
         disk: Default::default(),
         genesis_snapshot: open_genesis_snapshot(&settings)?,
         guard: execution.guard.clone(),
@@ -148,7 +148,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         .map(|receipt_check| Sources::new(sets.clone(), store.clone(), config, receipt_check));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let tip = store.get_position(ReadLevel::Confirmed);
-    let (repair_freshness, counters) = (freshness.clone(), node.block_counters.clone());
+    let (repair_freshness, metrics) = (freshness.clone(), node.block_metrics.clone());
     let publisher = Publisher { node, server, served_check, blocks, execution };
     let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), tip.height + 1);
     if let Some(seal) = seal {
@@ -176,7 +176,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         });
         let follower = Follower {
             upstream,
-            counters,
+            metrics,
             data_directory: config.data_directory.clone(),
             log,
             sources,
