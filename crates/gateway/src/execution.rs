@@ -8,6 +8,7 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
 use mesa_node::NodeSettings;
+use mesa_node::prefault::run_with_prefault;
 use mesa_node::store::load_newest_snapshot;
 use mesa_storage::{DataDirectory, PackedSnapshot, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
@@ -61,9 +62,15 @@ impl Execution {
                     snapshot_path,
                 };
                 let (sender, events) = bounded(EVENT_CAPACITY);
-                let guard = Guard::start(config, directory.get_chain_id(), base, move |event| {
-                    drop(sender.send(event))
-                })?;
+                let send_event = move |event| drop(sender.send(event));
+                let start_guard = || Guard::start(config, directory.get_chain_id(), base, send_event);
+                let guard = match role {
+                    Role::Gateway => {
+                        run_with_prefault(&snapshot, settings.tuning.get_core_count(), start_guard)
+                    }
+                    // No payment waits for an archive.
+                    Role::Archive => start_guard(),
+                }?;
                 let (started, confirmed, halt_reason) = Default::default();
                 Ok((Self { guard: Arc::new(guard), events, started, confirmed, halt_reason }, snapshot))
             })?;

@@ -8,6 +8,7 @@ pub mod api;
 pub mod feed;
 pub mod incident_log;
 pub mod monitoring;
+pub mod prefault;
 mod restart;
 pub mod served_check;
 mod settings;
