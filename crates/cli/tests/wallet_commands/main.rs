@@ -30,7 +30,16 @@ fn list_code_blocks<'a>(page: &'a str, language: &'a str) -> impl Iterator<Item 
 
 #[test]
 fn manual_runs_from_top_to_bottom() {
-    let (shell, page) = (Shell::start(1), include_str!("../../../../docs/cli.md"));
+    run_manual(&Shell::start(1));
+}
+
+#[test]
+fn manual_runs_through_a_gateway() {
+    run_manual(&Shell::start(1).with_gateway());
+}
+
+fn run_manual(shell: &Shell) {
+    let page = include_str!("../../../../docs/cli.md");
     shell.write_file("payroll.csv", list_code_blocks(page, "csv").next().unwrap());
     for line in list_code_blocks(page, "sh").flat_map(str::lines) {
         assert!(!shell.run_text(line.strip_prefix("mesa ").unwrap()).is_empty());

@@ -35,11 +35,18 @@ impl Shell {
         Self { cluster, directory }
     }
 
+    /// Starts a gateway, which later commands use instead of the validators.
+    pub fn with_gateway(mut self) -> Self {
+        self.cluster.add_gateway(None).unwrap().start_process().unwrap();
+        self.cluster.wait_until_ready().unwrap();
+        self
+    }
+
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command
             .env_clear()
-            .env("MESA_RPC", self.cluster.list_rpc_addresses().join(","))
+            .env("MESA_RPC", self.cluster.list_client_addresses().join(","))
             .env("MESA_STATE_DIR", "state");
         command.current_dir(&self.directory).args(arguments.split_whitespace());
         command
