@@ -19,6 +19,9 @@ use serde_json::Value;
 /// The format version.
 pub const HISTORY_VERSION: u32 = 3;
 
+/// A genesis with more validators uses the overlay.
+pub(crate) const MAX_MESH_VALIDATORS: usize = 64;
+
 /// Whether the audit reads every transaction from `validator`. It does so on at most 16, to bound the file's size.
 pub(crate) fn is_history_audited(validator: usize, validator_count: usize) -> bool {
     validator.is_multiple_of(validator_count.div_ceil(16))

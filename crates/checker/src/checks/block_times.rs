@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use mesa_types::BlockHeader;
 
+use crate::history::MAX_MESH_VALIDATORS;
 use crate::observations::{Answer, Observations, Source};
 use crate::replay::Replay;
 use crate::report::CheckReport;
@@ -12,7 +13,6 @@ const FIRST_VERSION_WITHOUT_MEDIANS: u8 = 5;
 /// The bound of `docs/api.md`, and the window timeouts that an overlay adds to it.
 const TOLERANCE_MS: u64 = 2_000;
 const OVERLAY_TOLERANCE_TIMEOUTS: u64 = 4;
-const MAX_MESH_VALIDATORS: usize = 64;
 /// How far the recorder's clock may be from a correct validator's.
 const MAX_RECORDER_OFFSET_MS: u64 = 250;
 

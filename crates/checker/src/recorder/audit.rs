@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use futures_util::StreamExt;
 use futures_util::stream::iter;
 use mesa_api::methods::{
-    GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetNonces, GetStatus, GetTransactionByNonce,
-    GetTransactionStatuses, LookUpTransaction, Subscribe,
+    GetAccountProof, GetBalances, GetBlock, GetBook, GetHistory, GetNonces, GetSlot, GetStatus,
+    GetTransactionByNonce, GetTransactionStatuses, LookUpTransaction, Subscribe,
 };
 use mesa_api::{Commitment, ReadOptions, Readiness, Topic};
 use rand::rngs::StdRng;
@@ -38,6 +38,8 @@ pub async fn run_audit(session: &Session, rng: &mut StdRng, max_unreachable_coun
     };
     follow_topic(session, rng, build_subscription(Topic::Blocks), |slot| slot.0 < last_due_slot).await;
     read_versions_until(session, rng, session.followed_height.load(Ordering::Relaxed)).await;
+    // Its context raises `minContextSlot` above every transaction, for the reads that have no quorum round.
+    transport.read_with_retries(rng, &GetSlot {}).await;
     transport.record_entry(Entry::AuditStarted { time_us: transport.get_time_us() }).await;
     let idle_subscription = build_subscription(Topic::Trades { market: session.setup.market.id });
     let heartbeat = follow_topic(session, rng, idle_subscription, |slot| slot.0 == 0);
@@ -61,7 +63,9 @@ async fn audit_validators(session: &Session, max_unreachable_count: usize) {
 }
 
 async fn audit_validator(session: &Session, validator: usize) -> anyhow::Result<()> {
-    let (transport, options) = (&session.transport, ReadOptions::FINALIZED);
+    let transport = &session.transport;
+    let audits_history = is_history_audited(validator, transport.addresses.len());
+    let options = session.build_finalized_options(audits_history);
     let status = transport.call_method(validator, &GetStatus {}, std::time::Duration::from_secs(5)).await?;
     let readiness = status.value.node.readiness;
     anyhow::ensure!(readiness == Readiness::Ready, "readiness is {readiness:?}, expected Ready");
@@ -71,7 +75,7 @@ async fn audit_validator(session: &Session, validator: usize) -> anyhow::Result<
         .await?;
     transport.call_read(validator, &GetNonces { wallets: session.list_wallets() }, options).await?;
     transport.call_read(validator, &GetBalances { accounts: session.list_accounts() }, options).await?;
-    if is_history_audited(validator, transport.addresses.len()) {
+    if audits_history {
         // A read makes a validator notice damage, so none may precede the end of the repair.
         anyhow::ensure!(!status.value.is_repairing, "isRepairing is true, expected false");
         audit_history(session, validator).await?;

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use mesa_api::TransactionKey;
+use mesa_api::{ReadOptions, TransactionKey};
 use mesa_crypto::SigningKey;
 use mesa_types::{AccountId, TransactionBody, WalletId};
 use rand::rngs::StdRng;
@@ -31,7 +31,7 @@ use self::sender::SignedTransaction;
 use self::setup::Setup;
 use self::transport::Transport;
 pub(crate) use self::writer::guardians::GUARDED_WALLET_INDEX;
-use crate::history::{Defect, Entry, HISTORY_VERSION, Header, HistoryWriter};
+use crate::history::{Defect, Entry, HISTORY_VERSION, Header, HistoryWriter, MAX_MESH_VALIDATORS};
 
 const ENTRY_QUEUE_CAPACITY: usize = 4_096;
 const MAX_WALLET_COUNT: usize = 128;
@@ -77,6 +77,16 @@ struct Session {
 impl Session {
     fn is_running(&self) -> bool {
         self.is_running.load(Ordering::Relaxed)
+    }
+
+    /// Returns the options of a finalized read. In an overlay, a quorum round takes a signed reply from every validator,
+    /// so a read has one only if it `is_sampled`.
+    fn build_finalized_options(&self, is_sampled: bool) -> ReadOptions {
+        if is_sampled || self.setup.genesis.genesis.validators.len() <= MAX_MESH_VALIDATORS {
+            ReadOptions::FINALIZED
+        } else {
+            self.transport.build_local_options()
+        }
     }
 
     fn lock_transactions(&self) -> MutexGuard<'_, Vec<SignedTransaction>> {

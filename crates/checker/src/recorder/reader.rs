@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mesa_api::methods::{
     FindHeight, FindTransactions, GetAccountProof, GetAssets, GetBalance, GetBalances, GetBalancesAtHeight,
@@ -21,14 +21,21 @@ use super::Session;
 
 const MAX_CONCURRENT_READS: usize = 400;
 const MAX_HISTORY_PAGE_COUNT: usize = 3;
+/// In an overlay, one random read per interval is sampled for quorum rounds.
+const QUORUM_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Starts one random read per `interval` until the workload ends.
 pub async fn run_reads(session: Arc<Session>, mut rng: StdRng, interval: Duration) {
     let mut reads = JoinSet::new();
+    let mut next_quorum_time = Instant::now();
     while session.is_running() {
         while reads.try_join_next().is_some() {}
         if reads.len() < MAX_CONCURRENT_READS {
-            let mut reader = Reader { session: session.clone(), rng: StdRng::from_rng(&mut rng) };
+            let is_sampled = next_quorum_time <= Instant::now();
+            if is_sampled {
+                next_quorum_time = Instant::now() + QUORUM_READ_INTERVAL;
+            }
+            let mut reader = Reader { session: session.clone(), is_sampled, rng: StdRng::from_rng(&mut rng) };
             reads.spawn(async move { reader.run_random_read().await });
         }
         tokio::time::sleep(interval).await;
@@ -38,6 +45,7 @@ pub async fn run_reads(session: Arc<Session>, mut rng: StdRng, interval: Duratio
 
 struct Reader {
     session: Arc<Session>,
+    is_sampled: bool,
     rng: StdRng,
 }
 
@@ -112,7 +120,7 @@ impl Reader {
                 let asset = self.rng.random_bool(0.5).then_some(setup.market.base_asset);
                 let method = GetBalancesAtHeight { wallets: session.list_wallets(), asset, height };
                 let validator = session.transport.select_validator(&mut self.rng);
-                session.transport.call_read(validator, &method, ReadOptions::FINALIZED).await.ok()?;
+                session.transport.call_read(validator, &method, self.build_finalized_options()).await.ok()?;
             }
             109..111 if setup.freezing_issuer.is_some() => {
                 let mut method = GetFills { wallet: wallet.id, cursor: None, limit: Some(2) };
@@ -138,12 +146,16 @@ impl Reader {
         Some(())
     }
 
+    fn build_finalized_options(&self) -> ReadOptions {
+        self.session.build_finalized_options(self.is_sampled)
+    }
+
     /// Reads from several validators without a pause, which gives a stale one the least time to catch up.
     async fn read_finalized_sequence(&mut self) -> Option<()> {
         for _ in 0..3 {
             let transport = &self.session.transport;
             let validator = transport.select_validator(&mut self.rng);
-            transport.call_read(validator, &GetSlot {}, ReadOptions::FINALIZED).await.ok()?;
+            transport.call_read(validator, &GetSlot {}, self.build_finalized_options()).await.ok()?;
         }
         Some(())
     }
@@ -162,6 +174,10 @@ impl Reader {
             if self.rng.random_ratio(3, 5) { Commitment::Finalized } else { Commitment::Confirmed };
         let min_context_slot = self.rng.random_ratio(1, 5).then(|| transport.get_highest_slot());
         let validator = transport.select_validator(&mut self.rng);
-        transport.call_read(validator, method, ReadOptions { commitment, min_context_slot }).await.ok()
+        let options = match (commitment, min_context_slot) {
+            (Commitment::Finalized, None) => self.build_finalized_options(),
+            _ => ReadOptions { commitment, min_context_slot },
+        };
+        transport.call_read(validator, method, options).await.ok()
     }
 }

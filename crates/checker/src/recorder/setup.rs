@@ -104,11 +104,14 @@ impl Funder<'_> {
 /// Finds the last wallet of a benchmark genesis, which the built-in workloads never send from.
 async fn find_last_benchmark_wallet(transport: &Transport, rng: &mut StdRng) -> anyhow::Result<WalletId> {
     let (mut lower_count, mut upper_count) = (0u32, 1 << 31);
+    // Every state has the genesis wallets, so these reads need no quorum round.
+    let options = transport.build_local_options();
     while lower_count < upper_count {
         let wallet = WalletId(lower_count.midpoint(upper_count));
-        let exists = transport.read_with_retries(rng, &GetNonces { wallets: vec![wallet] }).await != [None];
+        let exists =
+            transport.repeat_read(rng, &GetNonces { wallets: vec![wallet] }, options).await != [None];
         let expected_key = derive_wallet_key(wallet).get_public_key();
-        if exists && transport.read_with_retries(rng, &GetWallet { wallet }).await.key == expected_key {
+        if exists && transport.repeat_read(rng, &GetWallet { wallet }, options).await.key == expected_key {
             lower_count = wallet.0 + 1;
         } else {
             upper_count = wallet.0;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
-use mesa_api::{Method, ReadMethod, ReadOptions, Response};
+use mesa_api::{Commitment, Method, ReadMethod, ReadOptions, Response};
 use mesa_types::{Genesis, Slot};
 use rand::Rng;
 use serde_json::{Value, json};
@@ -37,6 +37,7 @@ pub struct Transport {
     /// The longest time that a validator may delay a read. Unset until the genesis is known.
     server_wait: OnceLock<Duration>,
     highest_slot: AtomicU64,
+    highest_finalized_slot: AtomicU64,
     highest_height: AtomicU64,
     connection_count: AtomicU64,
 }
@@ -50,6 +51,7 @@ impl Transport {
             entries: OnceLock::new(),
             server_wait: OnceLock::new(),
             highest_slot: AtomicU64::new(0),
+            highest_finalized_slot: AtomicU64::new(0),
             highest_height: AtomicU64::new(0),
             connection_count: AtomicU64::new(0),
         }
@@ -90,6 +92,11 @@ impl Transport {
         Slot(self.highest_slot.load(Ordering::Relaxed))
     }
 
+    /// Returns the options of a finalized read that has no quorum round, and reflects every finalized response so far.
+    pub fn build_local_options(&self) -> ReadOptions {
+        ReadOptions::FINALIZED.with_min_slot(Slot(self.highest_finalized_slot.load(Ordering::Relaxed)))
+    }
+
     /// Returns the highest height in the context of any response so far.
     pub fn get_highest_height(&self) -> u64 {
         self.highest_height.load(Ordering::Relaxed)
@@ -117,8 +124,18 @@ impl Transport {
 
     /// Repeats a finalized read on random validators until one answers. Every attempt is a recorded call.
     pub async fn read_with_retries<M: ReadMethod>(&self, rng: &mut impl Rng, method: &M) -> M::Output {
+        self.repeat_read(rng, method, ReadOptions::FINALIZED).await
+    }
+
+    /// Like [`Self::read_with_retries`], with `options`.
+    pub async fn repeat_read<M: ReadMethod>(
+        &self,
+        rng: &mut impl Rng,
+        method: &M,
+        options: ReadOptions,
+    ) -> M::Output {
         loop {
-            match self.call_read(self.select_validator(rng), method, ReadOptions::FINALIZED).await {
+            match self.call_read(self.select_validator(rng), method, options).await {
                 Ok(response) => return response.value,
                 Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
             }
@@ -167,6 +184,9 @@ impl Transport {
         if let Ok(Response { context, .. }) = &response {
             self.highest_slot.fetch_max(context.slot.0, Ordering::Relaxed);
             self.highest_height.fetch_max(context.height, Ordering::Relaxed);
+            if context.commitment == Commitment::Finalized {
+                self.highest_finalized_slot.fetch_max(context.slot.0, Ordering::Relaxed);
+            }
         }
         response
     }

@@ -54,7 +54,8 @@ pub async fn read_versions_until(session: &Session, rng: &mut StdRng, height: u6
 async fn read_version(session: &Session, rng: &mut StdRng, first_height: u64) -> u8 {
     let method = GetRawBlocks { first_height, limit: Some(1), omit_receipts: true };
     loop {
-        match session.transport.read_with_retries(rng, &method).await.first() {
+        let options = session.build_finalized_options(false);
+        match session.transport.repeat_read(rng, &method, options).await.first() {
             Some(block) => return block.header.rules_version,
             None => tokio::time::sleep(RETRY_INTERVAL).await,
         }
