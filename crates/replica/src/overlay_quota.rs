@@ -37,6 +37,16 @@ impl OverlayQuota {
         self.get_byte_count(peer).fetch_sub(length + size_of::<Event>(), Ordering::Relaxed);
     }
 
+    /// Returns whether `event` may be queued, and counts it if so.
+    pub fn admit_event(&self, event: &Event) -> bool {
+        get_charge(event).is_none_or(|(peer, length)| self.admit_frame(peer, length))
+    }
+
+    /// Records that the overlay has taken an admitted `event`.
+    pub fn release_event(&self, event: &Event) {
+        get_charge(event).into_iter().for_each(|(peer, length)| self.release_frame(peer, length));
+    }
+
     fn get_byte_count(&self, peer: ValidatorId) -> &AtomicUsize {
         // A validator that is not a neighbor uses the shared entry.
         let account = if self.grid.are_neighbors(peer, self.own_id) { peer } else { self.own_id };
@@ -45,9 +55,28 @@ impl OverlayQuota {
     }
 }
 
+/// Returns the peer that caused `event`, and the length of its frame.
+fn get_charge(event: &Event) -> Option<(ValidatorId, usize)> {
+    match event {
+        Event::Frame { from, frame } => Some((*from, frame.len())),
+        Event::BlockReceived { from, .. } => Some((*from, 0)),
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeated_blocks_exhaust_the_quota_of_their_sender() {
+        let quota = OverlayQuota::new(Grid::new(100), ValidatorId(0));
+        let event = Event::BlockReceived { from: ValidatorId(1), block_id: mesa_types::BlockId([0; 32]) };
+        let max_count = MAX_QUEUED_BYTES_PER_PEER.div_ceil(size_of::<Event>());
+        assert_eq!((0..2 * max_count).filter(|_| quota.admit_event(&event)).count(), max_count);
+        quota.release_event(&event);
+        assert!(quota.admit_event(&event));
+    }
 
     #[test]
     fn each_neighbor_has_a_quota_and_all_other_validators_share_one() {

@@ -240,7 +240,7 @@ impl Router {
         let proposal = Proposal::decode(&self.chain_id, bytes)
             .inspect_err(|error| tracing::debug!(%from, %error, "proposal discarded"))
             .ok()?;
-        let arrival = Route::Overlay(OverlayEvent::BlockReceived(proposal.block.get_id()));
+        let arrival = Route::Overlay(OverlayEvent::BlockReceived { from, block_id: proposal.block.get_id() });
         let delivery = Route::PeerInputs { from, inputs: vec![Input::Proposal { from, proposal }] };
         Some(match self.topology {
             Topology::Mesh => delivery,

@@ -58,7 +58,7 @@ pub enum Event {
     /// The core's output of this name.
     ViewChanged(LeaderView),
     /// The block has arrived as shards or as a repair, so it need not be requested.
-    BlockReceived(BlockId),
+    BlockReceived { from: ValidatorId, block_id: BlockId },
     /// The core has verified and adopted the next validator set. It must not be dropped.
     SetAdopted(Arc<SetProof>),
     /// The mempool forwards `payload` to `leader`.
@@ -171,7 +171,7 @@ impl Overlay {
                 messages.into_iter().for_each(|message| self.broadcast_message(message))
             }
             Event::Disseminate(proposal) => self.broadcast_proposal(proposal),
-            Event::BlockReceived(block_id) => self.broadcasts.record_block(block_id),
+            Event::BlockReceived { block_id, .. } => self.broadcasts.record_block(block_id),
             Event::ViewChanged(view) => self.leaders.record_view(&view),
             Event::SetAdopted(proof) => self.adopt_set(&proof),
             Event::ForwardTransactions { leader, payload } => self.forward_transactions(leader, payload),

@@ -60,7 +60,7 @@ impl OverlayHandle {
     }
 
     pub fn post_event(&self, event: Event) {
-        if matches!(&event, Event::Frame { from, frame } if !self.quota.admit_frame(*from, frame.len())) {
+        if !self.quota.admit_event(&event) {
             return;
         }
         // The thread ends only with the last handle.
@@ -88,9 +88,7 @@ impl OverlayService {
                 Err(RecvTimeoutError::Disconnected) => return,
             };
             for event in std::iter::once(first_event).chain(self.events.try_iter().take(MAX_BATCH_LENGTH)) {
-                if let Event::Frame { from, frame } = &event {
-                    self.quota.release_frame(*from, frame.len());
-                }
+                self.quota.release_event(&event);
                 self.overlay.handle_event(self.start.elapsed(), event);
             }
             while let Some(action) = self.overlay.poll_action() {
