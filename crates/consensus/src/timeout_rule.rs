@@ -19,11 +19,13 @@ pub enum TimeoutRule {
     AbandonedWindow,
     /// W7: the leader omitted overdue entries.
     Omission,
+    /// W8: an overlay's leader sent no further block.
+    IdleLeader,
 }
 
 impl TimeoutRule {
     /// Every rule, in order.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Expired,
         Self::Equivocation,
         Self::LateLeader,
@@ -32,10 +34,11 @@ impl TimeoutRule {
         Self::LateBlock,
         Self::AbandonedWindow,
         Self::Omission,
+        Self::IdleLeader,
     ];
 
     /// Returns the name in metrics and reports.
     pub fn get_name(self) -> &'static str {
-        ["w2", "w4_equivocation", "w4_late", "w4_declined", "w4_own", "w5", "w6", "w7"][self as usize]
+        ["w2", "w4_equivocation", "w4_late", "w4_declined", "w4_own", "w5", "w6", "w7", "w8"][self as usize]
     }
 }

@@ -128,7 +128,8 @@ impl Core {
     }
 
     fn sign_timeout(&mut self, window: Window) -> Signed<Timeout> {
-        let rule = self.find_timeout_rule(window);
+        let is_idle = self.compute_idle_expiry(self.compute_timeout()) == Some(self.compute_expiry(window));
+        let rule = if is_idle { crate::TimeoutRule::IdleLeader } else { self.find_timeout_rule(window) };
         self.counters.timeout_counts_by_rule[rule as usize] += 1;
         self.record_abandoned_window(window, rule);
         self.state.last_timeout_window = window;

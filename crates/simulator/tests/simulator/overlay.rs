@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use mesa_consensus::{RecoveryPhase, Status};
+use mesa_consensus::{RecoveryPhase, Status, TimeoutRule};
 use mesa_overlay::{Grid, Overlay};
 use mesa_simulator::{
     BehaviorKind, Costs, Fault, PayloadCosts, Scenario, Simulation, from_millis, get_percentile,
@@ -404,6 +404,9 @@ fn a_silent_leader_costs_less_than_half_of_the_window_timeout() {
         network.run_slots(190);
         let missed_count = network.simulation.list_missed_windows().len();
         assert!(missed_count >= 2, "missed_count is {missed_count}, expected at least 2");
+        let count_timeouts =
+            |status: Status| status.counters.timeout_counts_by_rule[TimeoutRule::IdleLeader as usize];
+        assert_eq!(network.iter_statuses().map(count_timeouts).sum::<u64>() > 0, uses_early_timeouts);
         (200 - network.simulation.list_confirmed_headers().len()) / missed_count
     };
     let (block_count, control_count) =
