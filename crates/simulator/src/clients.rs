@@ -10,12 +10,8 @@ use mesa_types::{
     WalletId,
 };
 
-use crate::from_millis;
 use crate::ledger::LedgerState;
-
-const RETRY_INTERVAL: Duration = from_millis(500);
-/// A wallet stops submitting at this many unconfirmed transactions. Two such wallets overfill an outbox.
-const MAX_PENDING: usize = 1_024;
+use crate::scenario::Scenario;
 
 #[derive(Default)]
 struct Wallet {
@@ -26,8 +22,9 @@ struct Wallet {
     connection: Option<(usize, Duration)>,
 }
 
-#[derive(Default)]
 pub(crate) struct Clients {
+    failover_timeout: Duration,
+    max_pending_count: usize,
     wallets: Vec<Wallet>,
     /// The submission time and the latency of every confirmed transaction.
     pub latencies: Vec<(Duration, Duration)>,
@@ -43,6 +40,15 @@ pub(crate) fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction
 }
 
 impl Clients {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            failover_timeout: scenario.client_failover_timeout,
+            max_pending_count: scenario.client_max_pending_count,
+            wallets: Vec::new(),
+            latencies: Vec::new(),
+        }
+    }
+
     /// Returns a process and the transactions for it. A wallet whose process is gone or makes no progress moves to
     /// `fallback`, and submits everything again.
     pub fn submit_transaction(
@@ -57,14 +63,16 @@ impl Clients {
         let mut first_nonce = wallet.confirmed_nonce + wallet.submitted_at.len() as u64;
         let (process, since) = match wallet.connection {
             Some((process, _)) if is_running(process) && wallet.submitted_at.is_empty() => (process, now),
-            Some((process, since)) if is_running(process) && now < since + RETRY_INTERVAL => (process, since),
+            Some((process, since)) if is_running(process) && now < since + self.failover_timeout => {
+                (process, since)
+            }
             _ => {
                 first_nonce = wallet.confirmed_nonce;
                 (fallback, now)
             }
         };
         wallet.connection = Some((process, since));
-        if wallet.submitted_at.len() < MAX_PENDING {
+        if wallet.submitted_at.len() < self.max_pending_count {
             wallet.submitted_at.push_back(now);
         }
         let nonces = first_nonce..wallet.confirmed_nonce + wallet.submitted_at.len() as u64;

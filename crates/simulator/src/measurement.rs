@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Transactions per second, of 150 bytes each.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
+    /// The part of --rate that one wallet sends through one validator. The clients' latency is then that wallet's.
+    #[arg(long, default_value_t = 0)]
+    busy_wallet_rate: u32,
     /// Adds phases in which about this percentage of the hosts is silent, then known to be down, then
     /// partitioned in halves, then healed.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=50))]
@@ -90,11 +93,13 @@ fn measure_phase(
 fn build_scenario(arguments: &Arguments) -> Scenario {
     let defaults = Scenario::new_large(arguments.seed, arguments.validator_count.into());
     let slot_duration = arguments.slot_duration_ms.map_or(defaults.slot_duration, Duration::from_millis);
+    let padding_rate = arguments.rate.saturating_sub(arguments.busy_wallet_rate);
+    let busy_interval = Duration::from_secs(1).checked_div(arguments.busy_wallet_rate);
     Scenario {
         slot_duration,
         window_timeout: slot_duration * 10,
         costs: Costs::SHARED_CORE.scale_costs(arguments.cpu_slowdown),
-        padded_block_bytes: (slot_duration * arguments.rate * TRANSACTION_BYTES).as_secs() as usize,
+        padded_block_bytes: (slot_duration * padding_rate * TRANSACTION_BYTES).as_secs() as usize,
         has_padding_backlog: true,
         dissemination: DisseminationOptions {
             relay_count: arguments.relay_count,
@@ -102,7 +107,11 @@ fn build_scenario(arguments: &Arguments) -> Scenario {
             ..Default::default()
         },
         has_clients: true,
-        client_wallet_count: 20,
+        client_wallet_count: if busy_interval.is_some() { 1 } else { 20 },
+        transaction_interval: busy_interval.unwrap_or(defaults.transaction_interval),
+        client_failover_timeout: slot_duration * 25,
+        client_max_pending_count: usize::MAX,
+        outbox_capacity: 1 << 17,
         read_interval: Duration::from_secs(1)
             .checked_div(arguments.read_rate)
             .unwrap_or(Duration::from_secs(1 << 20)),

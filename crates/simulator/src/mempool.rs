@@ -14,7 +14,6 @@ use crate::ledger::{LedgerState, has_valid_signatures};
 use crate::scenario::{Fault, Scenario};
 use crate::simulation::{LocalEvent, Simulation};
 
-pub(crate) const OUTBOX_CAPACITY: usize = 2_000;
 const BLOCK_COST_TARGET: u64 = 1_000_000;
 /// An entry of the length of a transfer, which no wallet executes.
 const PADDING_ENTRY: [u8; 148] = [0xFF; 148];
@@ -46,7 +45,8 @@ impl Simulation {
             forward_interval,
             min_broadcast_bytes: Some(self.scenario.min_broadcast_bytes),
         };
-        let mut mempool = Mempool::new(config, Arc::new(Outbox::new(OUTBOX_CAPACITY).into()), wallets);
+        let mut mempool =
+            Mempool::new(config, Arc::new(Outbox::new(self.scenario.outbox_capacity).into()), wallets);
         let faults = self.scenario.iter_lane_faults().filter(|(origin, _)| *origin == validator.to_index());
         faults.for_each(|(_, fault)| mempool.inject_fault(fault, Slot::GENESIS));
         mempool

@@ -416,3 +416,24 @@ fn a_silent_leader_costs_less_than_half_of_the_window_timeout() {
         "a missed window costs {block_count} blocks, and {control_count} without W8"
     );
 }
+
+#[test]
+fn a_busy_wallet_reaches_its_rate_within_ten_slots() {
+    let mut network = Network::start(Scenario {
+        slot_duration: from_millis(320),
+        window_timeout: from_millis(3_200),
+        padded_block_bytes: 200_000,
+        has_clients: true,
+        client_wallet_count: 1,
+        client_failover_timeout: from_millis(8_000),
+        client_max_pending_count: usize::MAX,
+        outbox_capacity: 1 << 17,
+        transaction_interval: Duration::from_secs(1) / 800,
+        ..Scenario::new_large(1, 66)
+    });
+    network.run_slots(10);
+    network.simulation.take_latencies();
+    network.run_slots(10);
+    let latency = get_percentile(&network.simulation.take_latencies(), 99);
+    assert!(latency < from_millis(960), "the p99 is {latency:?}, expected under 3 slots");
+}
