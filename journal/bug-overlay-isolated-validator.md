@@ -8,10 +8,9 @@
 
 Choosing distant peers whenever the neighbors are silent was rejected: the overlay consumes their signatures, so to the core they are usually silent.
 
-**Still open.** A validator that starts, or restarts after a state sync, while all of its neighbors are down waits until one returns. Waiving the neighbor's reply after a timeout would let a second process with its key sign, because the core cannot tell a refusal from a dead neighbor. The transport can, but that does not suffice. To the starting process, these two cases are the same: its neighbors are down; or it is cut off from them while they run, connected to a first process.
-Distant validators have no connection to that process, so they neither refuse the second nor can sign a refusal. Its signature in new certificates would reveal it, but a slow or paused process is in none.
-So any rule that starts in the first case lets both sign in the second, unless every validator stays connected to over 1/3 of the stake, which the overlay exists to avoid. Waiting costs time, and signing twice is Byzantine.
+**A start without a running neighbor** at first still waited for one. Waiving the neighbor's reply after a timeout would let a second process with its key sign: to the starting process, dead neighbors look like running ones from which it is cut off.
+We concluded that no rule could tell these apart, which was wrong, because the other validators can. Each shares two neighbors with the starting one, and reports with the inverted nonce if it is connected to neither. A quorum of reports replaces the neighbor's reply, and counts toward no other quorum, so the fence of R3 is unchanged.
 
-**Cost.** None without faults.
+**Cost.** None without faults. If the neighbors and a first process are cut off together, the second process signs. It exits when over 2/3 of the neighbors' stake returns and refuses it. Until then the two count as one faulty validator.
 
-**Test.** The two tests that end in `completes_the_quorum`, and `known_issue_a_validator_without_a_running_neighbor_cannot_restart`, in `crates/simulator/tests/simulator/overlay.rs`.
+**Tests.** In `crates/simulator/tests/simulator/overlay.rs`, those that end in `completes_the_quorum` or `until_they_stop`. `reports_of_unreachable_neighbors_need_a_quorum_and_replace_no_reply` tests the core. The exit has only a unit test.

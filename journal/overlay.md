@@ -143,7 +143,7 @@ A block then has 240 kB at 3,000 validators, and each host in the leader's row s
 
 A dead leader costs 10 slots, so the block counts with faults vary widely. With silent relays the gain is lost, because a block now depends on two of them.
 For that reason the leader's row has no groups. Announcing each block to the whole column might restore it, but under overload the resulting requests would multiply the relay's copies; it was not built.
-The default block limit rose to 512 KiB, because 256 left no capacity above this rate.
+The default block limit rose to 512 KiB, because 256 left no capacity above this rate. Rules version 5 replaces the groups with [shards, which that entry measures on a refitted model](overlay-shards.md).
 
 ## Restarts
 

@@ -1,0 +1,57 @@
+# 5,000 tx/s on 3,000 validators
+
+## Problem
+
+On 1,000 one-core machines, each second's p99 was 2.2 to 5.8 s, and 14.4 s over a run with a power loss. The targets are 1.5 s, and confirmations within 5 s of the loss of 10% of the machines.
+
+All figures below are simulated unless they say otherwise. Latencies are the clients' p50 / p99 in ms, from `mesa-simulator measure N --rate 5000 --slot-duration-ms 320`.
+
+## Fitting the model
+
+The simulator predicted 397 / 646, because it used an 8-core machine's execution time and one speed for all hosts. With 55 ns of execution and 16 ns of transport per byte, 135 us per frame, and hosts that are up to 70% slower, it predicts 1,238 / 1,759, and 401 / 617 at 1,000 tx/s.
+Those medians match the real 0.7 to 1.4 s and 395 to 451 ms. The leader's core then saturates on its 53 copies of a block. The cost per byte is fitted, not measured, and **the model never reproduced the real p99**.
+
+## Shards
+
+A long block now uses the mesh's encoder and assembler, with one more relay level. The leader uploads 2 copies' worth instead of 53, and every other validator 2 instead of 1.
+
+| Validators, default slot | Whole blocks in groups | Shards | CPU ms per validator and slot |
+| --- | --- | --- | --- |
+| 120 | 454 / 828 | 446 / 744 | 27 against 34 |
+| 300 | 641 / 1,257 | 561 / 902 | 31 against 45 |
+| 3,000 | 1,238 / 1,759, without a backlog in the model | 594 / 908 | 65 with shards |
+
+300 real validators had 312 / 954 with whole blocks, so the model is pessimistic at that size.
+
+With 10% silent, a shard passes both of its relays with a probability of 0.81, so 6 of 12 arrive in 99.7% of the cases. Fewer redundant shards are faster without faults, but silent relays then cause repairs. With 600 validators, 60 slots per phase and seeds 1 to 3:
+
+| Expansion | p99 without faults | p99 with 10% silent | Longest gap |
+| --- | --- | --- | --- |
+| **200%** | 786; 768; 775 | 1,935; 2,914; 3,718 | 480; 1,720; 1,880 |
+| 150% | 613; 612; 608 | 5,150; 7,175; 6,090 | 1,120; 2,640; 2,680 |
+
+The margin is CPU time: with every cost 30% higher, seed 1 has a p99 of 1,608. Three quorum reads a second raise it only to 795.
+With a silent loss, the p99 exceeds 1.5 s even in runs without a gap: 1,704 among 3,000. Transactions that a silent relay loses probably wait for the next leader.
+
+## Dead leaders
+
+A dead leader cost the whole timeout of 3.2 s. The mesh's deadlines (W5) count the wait for certificates, which takes several slots when aggregators are down. Rule W8 counts only the wait for the leader.
+The longest gaps after a 10% loss were at most 2.4 s among 300 and 600 validators. The one run of 3,000 met no dead leader in its 25 slots. Each further dead leader in a row adds over a second, so three of them, once in 1,000 windows, come close to 5 s.
+
+An overlay has no W6. If between 1/3 and 2/3 of the stake signs TIMEOUT under W8, the window confirms nothing more, but goes on.
+
+## Rejected: a larger send limit for lanes
+
+66 real validators on an overloaded host showed the busiest wallet waiting 15 s for its lane. An overlay's lane starts at 32 KiB and grows with what blocks take from it, and the simulator's padding bypasses that.
+We gave it the mesh's share of the blocks' spare capacity. The table has one wallet's p99 among 90 validators, in the first 10 slots, the next 20, and 20 with 10% silent.
+
+| Wallet's tx/s, seed | Present limit | With spare capacity |
+| --- | --- | --- |
+| 800, 1 | 1,003; 1,055; 2,427 | 827; 1,410; 1,304 |
+| 800, 2 | 986; 583; 602 | 707; 582; 633 |
+| 800, 1, costs 30% higher | 1,124; 1,587; 1,959 | 1,603; 2,863; 5,286 |
+| 1,500, 1 | 1,706; 1,617; 2,061 | 1,097; 3,207; 5,384 |
+| 1,500, 2 | 1,708; 1,617; 655 | 893; 993; 686 |
+
+It shortens the ramp, but with seed 1 the latency diverges. An origin sends all pending entries to each new leader, so one that lags probably adds to its own load. The reference load's busiest lane has about 700 tx/s, where the present limit meets the target.
+The first runs also showed stalls of 8 s. They came from the simulator's outbox of 2,000 transactions, and not from the lane.
