@@ -139,10 +139,13 @@ impl Core {
         }
     }
 
-    /// Whether `validator` is replaced in the current window for a fault, rather than for its distance.
+    /// Whether `validator` is replaced in the current window for a fault. Distance is none, and health changes too often to report.
     pub(super) fn is_replaced_for_fault(&self, validator: ValidatorId) -> bool {
         let window = self.state.get_window();
-        self.is_replaced(validator, window) && self.find_reason(validator, window, Duration::MAX).is_some()
+        self.is_replaced(validator, window)
+            && (self.is_late(validator)
+                || self.substitution.is_censoring(validator, window)
+                || self.substitution.is_failing(validator, window))
     }
 
     /// Whether the announcements replace `validator` in `window`. Without confirmations they are ignored, like the
