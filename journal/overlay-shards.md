@@ -33,6 +33,13 @@ With 10% silent, a shard passes both of its relays with a probability of 0.81, s
 The margin is CPU time: with every cost 30% higher, seed 1 has a p99 of 1,608. Three quorum reads a second raise it only to 795.
 With a silent loss, the p99 exceeds 1.5 s even in runs without a gap: 1,704 among 3,000. Transactions that a silent relay loses probably wait for the next leader.
 
+## Real processes
+
+66 validators with 320 ms slots ran on 14 cores of a host with a load average near 100, in an optimized dev build. They confirmed all of 5,000 tx/s for 15 s with 1,312 / 2,413, and an earlier run at a load average above 200 had 8,131 / 18,153.
+At 1,000 tx/s, with six of them killed for 10 s, they had 464 / 1,020, and the promise checker passed.
+
+At 5,000 tx/s, three validators took 53% of a core by `perf`, on loopback and with AVX-512 IFMA. A third of that was the auditor's signature checks. The model's 61% spends half on the network, so **it understates execution**, and slower processors may have no margin.
+
 ## Dead leaders
 
 A dead leader cost the whole timeout of 3.2 s. The mesh's deadlines (W5) count the wait for certificates, which takes several slots when aggregators are down. Rule W8 counts only the wait for the leader.
