@@ -173,6 +173,8 @@ pub struct LeaderView {
     pub tip_id: BlockId,
     /// That block's slot.
     pub tip_slot: Slot,
+    /// The slot of the highest certificate. It exceeds `tip_slot` while blocks are missing.
+    pub certified_slot: Slot,
     /// The lowest slot that has no block yet and was not skipped.
     pub next_slot: Slot,
     /// The number of times that the tip has moved to another fork. Transactions in the abandoned blocks must be

@@ -345,8 +345,14 @@ impl Core {
             })
             .take(VIEW_LEADER_COUNT)
             .collect();
-        self.leader.view =
-            LeaderView { tip_id: head.id, tip_slot: head.slot, next_slot, fork_switch_count, leaders };
+        self.leader.view = LeaderView {
+            tip_id: head.id,
+            tip_slot: head.slot,
+            certified_slot: self.state.highest_certificate.get_slot(),
+            next_slot,
+            fork_switch_count,
+            leaders,
+        };
         self.leader.view_timeout_window = timeout_window;
         let ancestors = self
             .tree

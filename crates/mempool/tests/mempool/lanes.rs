@@ -103,6 +103,19 @@ fn lane_stays_suspect_after_its_second_window_with_a_withheld_batch() {
 }
 
 #[test]
+fn missing_batch_is_requested_after_many_timeouts_and_not_during_a_catch_up() {
+    for (certified_slot, expected_delivery_count) in [(Slot::GENESIS, 3), (Slot(64), 2)] {
+        let mut network = Network::new(4, LANE_VERSION);
+        network.certified_slot = certified_slot;
+        (0..16).for_each(|_| network.abandon_window());
+        network.is_lost = |_, to| to == 1;
+        network.submit_nonces(0, 1, 0..1);
+        network.run_slot();
+        assert_eq!(network.delivery_count, expected_delivery_count, "certified_slot {certified_slot}");
+    }
+}
+
+#[test]
 fn leader_serves_a_batch_once_per_peer() {
     let mut network = Network::new(4, LANE_VERSION);
     network.is_lost = |_, to| to == 1;

@@ -30,6 +30,7 @@ pub struct Network {
     /// The number of blocks that stay unconfirmed.
     pub unconfirmed_block_count: usize,
     pub next_slot: Slot,
+    pub certified_slot: Slot,
     pub timestamp_ms: u64,
     pub max_payload_bytes: usize,
     /// Whether a frame from the first validator to the second is lost, unless it is urgent.
@@ -117,6 +118,7 @@ impl Network {
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_block_count: 2,
             next_slot: Slot(4),
+            certified_slot: Slot::GENESIS,
             timestamp_ms: 0,
             max_payload_bytes: MAX_BLOCK_BYTES,
             is_lost: |_, _| false,
@@ -248,7 +250,8 @@ impl Network {
         let leaders = (window..window + 4).map(|window| (window, self.get_leader(window))).collect();
         let view = LeaderView {
             tip_id: self.get_tip_id(),
-            tip_slot: Slot(self.next_slot.0 - 1),
+            tip_slot: self.unconfirmed_blocks.back().map_or(Slot::GENESIS, |tip| tip.get_header().slot),
+            certified_slot: self.certified_slot,
             next_slot: self.next_slot,
             leaders,
             ..LeaderView::default()
