@@ -244,10 +244,12 @@ fn a_validator_that_is_cut_off_from_running_neighbors_does_not_start_until_they_
 fn corrupted_frames_neither_stop_the_network_nor_grow_its_state() {
     let mut network =
         Network::start_with_byzantine(100, choose_faulty(100, 20), BehaviorKind::CorruptedFrames);
-    network.run_until(1_500, |network| network.get_confirmed_height() >= 40);
-    for overlay in network.iter_overlays() {
-        assert!(overlay.get_counters().invalid_item_count > 0 && overlay.count_statements() < 200);
-    }
+    // A validator with one faulty neighbor may receive no invalid item within 40 blocks.
+    network.run_until(1_500, |network| {
+        assert!(network.iter_overlays().all(|overlay| overlay.count_statements() < 200));
+        network.get_confirmed_height() >= 40
+            && network.iter_overlays().all(|overlay| overlay.get_counters().invalid_item_count > 0)
+    });
 }
 
 #[test]
