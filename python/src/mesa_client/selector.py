@@ -18,6 +18,7 @@ _MAX_DELAY = 0.2
 """A longer delay counts as this much in the mean."""
 _FAILURE_FACTOR = 8
 """A validator that is silent for this many times the delay at which it is late has failed."""
+_MIN_FAILURE_DELAY, _OVERDUE_DELAY = 0.08, 0.003
 _RETAINED_HEIGHT_COUNT = 256
 _INITIAL_PROBE_COUNT, _INITIAL_PROBE_INTERVAL = 8, 0.01
 
@@ -135,7 +136,7 @@ class Selector:
         return self._hedge_delay + 3 * self._median_delay
 
     def _get_failure_delay(self) -> float:
-        return _FAILURE_FACTOR * self._get_late_delay()
+        return max(_MIN_FAILURE_DELAY, _FAILURE_FACTOR * self._get_late_delay())
 
     def _list_nearest(self, indexes: list[int]) -> list[int]:
         limit = (
@@ -161,6 +162,11 @@ class Selector:
         costs = {index: self._endpoints[index].estimate_cost(now) for index in available}
         healthy = {index for index in available if self.is_healthy(index, now)}
         max_cost = min((costs[index] for index in healthy), default=2 * min(costs.values()))
+        if healthy.isdisjoint(self._list_nearest(available)):
+            # One late reply from each validator nearby shows a pause of the client's link, which has ended.
+            for index in available:
+                if (endpoint := self._endpoints[index]).get_silence(now) < _OVERDUE_DELAY:
+                    costs[index] = endpoint.round_trip + 2 * endpoint.mean_delay
         # A slow validator nearby may still be better than a healthy one far away.
         return self._list_nearest(
             [index for index in available if index in healthy or costs[index] <= max_cost]

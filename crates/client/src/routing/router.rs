@@ -23,9 +23,9 @@ const MAX_BUDGET: usize = 8_192 * SUBMISSIONS_PER_HEDGE;
 /// With no budget left, a hedge needs this many times the late delay, so the budget goes to the longest delays.
 const MAX_SCARCITY_FACTOR: f64 = 4.0;
 /// The least interval between probes that travel with transactions.
-const BATCH_PROBE_INTERVAL: Duration = Duration::from_millis(5);
+const BATCH_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 /// The interval of separate probes while a validator has pending transactions.
-const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const BUSY_PROBE_INTERVAL: Duration = Duration::from_millis(5);
 /// Idle validators together get one probe in this interval, and each at most one in `MIN_IDLE_PROBE_INTERVAL`.
 const IDLE_PROBE_SPACING: Duration = Duration::from_millis(5);
 const MIN_IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -399,13 +399,18 @@ impl<P: Clone> Router<P> {
     /// few milliseconds.
     pub fn handle_tick(&mut self, now: Duration) -> Vec<P> {
         let Links { selector, endpoints, .. } = &mut self.links;
-        selector.update_preferences(now);
+        // Without any message, the client's own link may be what is late. A reply from another site excludes that.
+        let is_isolated = selector.is_every_preferred_overdue(now);
+        if selector.take_message_flag() {
+            selector.update_preferences(now);
+        }
         let idle_interval = MIN_IDLE_PROBE_INTERVAL.max(IDLE_PROBE_SPACING * endpoints.len() as u32);
         for (index, endpoint) in
             endpoints.iter_mut().enumerate().filter(|(_, endpoint)| endpoint.is_connected)
         {
             let interval = match endpoint.sender_count {
                 1.. => BUSY_PROBE_INTERVAL,
+                0 if is_isolated => BUSY_PROBE_INTERVAL,
                 0 if selector.is_healthy(index, now) => idle_interval,
                 // Rare probes would miss most of its pauses, and notice its recovery late.
                 0 => idle_interval / 5,

@@ -21,6 +21,9 @@ const AVERAGING_TIME: Duration = Duration::from_secs(1);
 const MAX_DELAY: Duration = Duration::from_millis(200);
 /// A validator that has sent nothing for this many times the delay at which it is late has failed.
 const FAILURE_FACTOR: u32 = 8;
+/// A failover needs no budget, so a short hedge delay must not turn each pause into one.
+const MIN_FAILURE_DELAY: Duration = Duration::from_millis(80);
+const OVERDUE_DELAY: Duration = Duration::from_millis(3);
 const RETAINED_HEIGHT_COUNT: usize = 256;
 /// A new connection's first probes follow each other quickly, because one reply says little about the round trip.
 const INITIAL_PROBE_COUNT: u32 = 8;
@@ -76,6 +79,7 @@ pub struct Selector {
     /// Rising heights, with the time from which each was known.
     heights: VecDeque<(u64, Duration)>,
     preferred_indexes: Vec<usize>,
+    has_new_message: bool,
 }
 
 /// Maps `key` uniformly to an index below `count` (SplitMix64).
@@ -107,6 +111,7 @@ impl Selector {
             highest_report: (0, 0),
             heights: VecDeque::new(),
             preferred_indexes: Vec::new(),
+            has_new_message: false,
         }
     }
 
@@ -160,7 +165,7 @@ impl Selector {
         if self.get_silence(index, now) > self.get_failure_delay() {
             self.endpoints[index].recovery_end = now + self.get_failure_delay();
         }
-        self.endpoints[index].last_message_time = now;
+        (self.endpoints[index].last_message_time, self.has_new_message) = (now, true);
         let (highest_height, reporter) = self.highest_report;
         if height > highest_height {
             self.highest_report = (height, index);
@@ -175,6 +180,16 @@ impl Selector {
             self.heights.drain(..(self.heights.len() + 1).saturating_sub(RETAINED_HEIGHT_COUNT));
             self.heights.push_back((height, now));
         }
+    }
+
+    /// Returns whether any validator has sent a message since the last call.
+    pub fn take_message_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_message)
+    }
+
+    /// Whether a reply is overdue from every preferred validator.
+    pub fn is_every_preferred_overdue(&self, now: Duration) -> bool {
+        self.preferred_indexes.iter().all(|index| self.get_silence(*index, now) >= OVERDUE_DELAY)
     }
 
     /// Records that the connection to `index` has ended.
@@ -235,6 +250,10 @@ impl Selector {
         if candidates.iter().any(|(index, _)| is_available(*index)) {
             candidates.retain(|(index, _)| is_available(*index));
             let healthy = candidates.iter().filter(|(index, _)| self.is_healthy(*index, now));
+            let nearest =
+                candidates.iter().map(|(_, endpoint)| endpoint.round_trip).min().unwrap_or_default();
+            let is_site_late =
+                healthy.clone().all(|(_, endpoint)| endpoint.round_trip > nearest + ROUND_TRIP_TOLERANCE);
             let best_healthy = healthy.map(|(_, endpoint)| endpoint.estimate_cost(now)).min();
             let max_cost = best_healthy.unwrap_or_else(|| {
                 2 * candidates
@@ -245,7 +264,12 @@ impl Selector {
             });
             // A slow validator nearby may still be better than a healthy one far away.
             candidates.retain(|(index, endpoint)| {
-                self.is_healthy(*index, now) || endpoint.estimate_cost(now) <= max_cost
+                // One late reply from each validator nearby shows a pause of the client's link, which has ended.
+                let cost = match is_site_late && self.get_silence(*index, now) < OVERDUE_DELAY {
+                    true => endpoint.round_trip + 2 * endpoint.mean_delay,
+                    false => endpoint.estimate_cost(now),
+                };
+                self.is_healthy(*index, now) || cost <= max_cost
             });
         } else if candidates.iter().any(|(index, _)| !self.has_failed(*index, now)) {
             candidates.retain(|(index, _)| !self.has_failed(*index, now));
@@ -307,7 +331,7 @@ impl Selector {
     }
 
     fn get_failure_delay(&self) -> Duration {
-        FAILURE_FACTOR * self.get_late_delay()
+        MIN_FAILURE_DELAY.max(FAILURE_FACTOR * self.get_late_delay())
     }
 
     /// Whether `index` is not late, and its mean delay is close to the median.

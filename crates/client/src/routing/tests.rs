@@ -208,6 +208,18 @@ fn short_pause_costs_only_the_hedge_delay() {
 }
 
 #[test]
+fn pause_of_the_own_link_moves_nobody_to_another_site() {
+    for pause_ms in [15, 25, 35, 50, 70] {
+        let run = simulate_load(|_, now_ms| match now_ms >= 1_000 && now_ms % 997 < pause_ms {
+            true => Behavior::Paused,
+            false => Behavior::Healthy,
+        });
+        assert_eq!(run.compute_share(OWN_SITE, LOAD_MS), 100.0, "pause_ms is {pause_ms}");
+        assert!(run.statistics.hedged_count < 200, "pause_ms is {pause_ms}: {:?}", run.statistics);
+    }
+}
+
+#[test]
 fn starved_or_lagging_validator_is_avoided_until_it_recovers() {
     let starve: fn(u64) -> _ = |now_ms| if now_ms % 150 < 40 { Behavior::Paused } else { Behavior::Healthy };
     for get_behavior in [starve, |_| Behavior::Lagging(40)] {

@@ -91,7 +91,7 @@ fn forwarder_ends_each_payment_once_and_in_order_when_the_near_site_is_silent() 
                         tag,
                         endpoint,
                         height,
-                        ending: StreamEnding::Executed { code: 0, entry_index },
+                        ending: StreamEnding::Executed { code: 0, entry_index, .. },
                         ..
                     } => assert_eq!(endings.insert(tag, (height, entry_index, endpoint)), None),
                     ForwarderEvent::Ended { .. }
