@@ -25,6 +25,9 @@ const OPEN_ACCOUNT_COST: u64 = 2000;
 const FREEZE_WALLET_COST: u64 = 2_000;
 const FREEZE_WALLET_FEE_UNITS: usize = 50;
 const FILL_OR_KILL_COST: u64 = 1000;
+const ATOMIC_BATCH_COST: u64 = 4000;
+const ATOMIC_BATCH_FEE_UNITS: usize = 1;
+const PAYMENTS_PER_FEE_UNIT: usize = 8;
 const APPROVE_CHANGE_COST: u64 = 20_000;
 const APPROVE_CHANGE_FEE_UNITS: usize = 50;
 
@@ -111,6 +114,10 @@ impl Entry {
                 Instruction::OpenAccount { .. } => (OPEN_ACCOUNT_COST, 0),
                 Instruction::ApproveChange(_) => (APPROVE_CHANGE_COST, APPROVE_CHANGE_FEE_UNITS),
                 Instruction::FreezeWallet { .. } => (FREEZE_WALLET_COST, FREEZE_WALLET_FEE_UNITS),
+                Instruction::TransferBatch { ref payments, .. } => {
+                    (0, payments.len() / PAYMENTS_PER_FEE_UNIT)
+                }
+                Instruction::AtomicBatch(_) => (ATOMIC_BATCH_COST, ATOMIC_BATCH_FEE_UNITS),
                 _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
                 _ => (0, 0),
             });
@@ -130,6 +137,7 @@ impl Entry {
         self.transaction.as_ref().map_or([0; 4], |transaction| {
             let (from, to) = match transaction.instruction {
                 Instruction::Transfer(leg) => (leg.from, leg.to),
+                Instruction::TransferBatch { from, .. } => (from, 0),
                 _ => (0, 0),
             };
             [transaction.sender.wallet, transaction.fee_account, from, to]

@@ -49,6 +49,10 @@ pub enum Event {
     WalletRecovered { wallet: u32 },
     OrderReduced { order: OrderEvent, remaining: u64 },
     OrderExpired(OrderEvent),
+    PaymentFailed { index: u8, code: u16 },
+    InstructionStarted { index: u8 },
+    HoldChanged(Hold),
+    MarketStatusSet { market: u32, is_cancel_only: bool },
 }
 
 #[inline(always)]
@@ -106,6 +110,10 @@ fn read_event(cursor: &mut Cursor) -> Option<Event> {
         15 => Event::WalletRecovered { wallet: cursor.read_u32()? },
         16 => Event::OrderReduced { order: read_order(cursor)?, remaining: cursor.read_u64()? },
         17 => Event::OrderExpired(read_order(cursor)?),
+        18 => Event::PaymentFailed { index: cursor.read_u8()?, code: cursor.read_u16()? },
+        19 => Event::InstructionStarted { index: cursor.read_u8()? },
+        20 => Event::HoldChanged(bytemuck::cast(cursor.read_array::<32>()?)),
+        21 => Event::MarketStatusSet { market: cursor.read_u32()?, is_cancel_only: cursor.read_bool()? },
         _ => return None,
     })
 }
@@ -124,6 +132,16 @@ impl Events<'_> {
     #[inline]
     pub(crate) fn peek_event(&self) -> Option<Event> {
         { *self }.next()
+    }
+
+    /// Consumes and returns the events that precede the next `instruction_started`.
+    pub(crate) fn take_instruction_events(&mut self) -> Self {
+        let bytes = self.0;
+        while self.peek_event().is_some_and(|event| !matches!(event, Event::InstructionStarted { .. })) {
+            self.next();
+            self.skip_order_events();
+        }
+        Self(&bytes[..bytes.len() - self.0.len()])
     }
 
     /// Skips the next events while they contain an [`OrderEvent`].

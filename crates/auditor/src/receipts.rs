@@ -66,6 +66,7 @@ define_codes! {
     NotFilled = 126 "not_filled",
     OrderExpired = 127 "order_expired",
     ChangePending = 128 "change_pending",
+    CancelOnly = 129 "cancel_only",
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +89,10 @@ pub enum EventTag {
     WalletRecovered = 15,
     OrderReduced = 16,
     OrderExpired = 17,
+    PaymentFailed = 18,
+    InstructionStarted = 19,
+    HoldChanged = 20,
+    MarketStatusSet = 21,
 }
 
 #[derive(Clone, Copy)]
@@ -176,8 +181,21 @@ impl Receipts {
         ]);
     }
 
-    pub fn emit_freeze(&mut self, tag: EventTag, ids: &[u32], is_frozen: bool) {
-        self.append_event(&[&[tag as u8], bytemuck::cast_slice(ids), &[is_frozen.into()]]);
+    /// Emits an event whose fields are `ids` and then `flag`.
+    pub fn emit_flag(&mut self, tag: EventTag, ids: &[u32], flag: bool) {
+        self.append_event(&[&[tag as u8], bytemuck::cast_slice(ids), &[flag.into()]]);
+    }
+
+    pub fn emit_payment_failed(&mut self, index: u8, code: Code) {
+        self.append_event(&[&[EventTag::PaymentFailed as u8, index], &(code as u16).to_le_bytes()]);
+    }
+
+    pub fn emit_instruction_started(&mut self, index: u8) {
+        self.append_event(&[&[EventTag::InstructionStarted as u8, index]]);
+    }
+
+    pub fn emit_hold(&mut self, tag: EventTag, hold: &Hold) {
+        self.append_event(&[&[tag as u8], bytemuck::bytes_of(hold)]);
     }
 
     pub fn emit_hold_closed(&mut self, hold: &Hold, reason: CloseReason) {

@@ -14,7 +14,7 @@ pub const TRADE_NONCES: std::ops::Range<u64> = 1 << 52..1 << 53;
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
 pub const MAX_ASSETS: usize = 1024;
 pub const MAX_MARKETS: usize = 1024;
-pub const MAX_LIVE_HOLDS: usize = 4_194_304;
+pub const MAX_LIVE_HOLDS: usize = 1 << 28;
 pub const MAX_MARKET_ORDERS: usize = 250_000;
 
 /// The item of a table.
@@ -139,7 +139,34 @@ pub struct Market {
     pub quote_asset: u32,
     pub tick_size: u64,
     pub lot_size: u64,
-    pub next_sequence: u64,
+    pub next_sequence_bytes: [u8; 7],
+    pub is_cancel_only: u8,
+}
+
+impl Market {
+    /// Returns the record that `create_market` appends.
+    pub(crate) fn new(base_asset: u32, quote_asset: u32, tick_size: u64, lot_size: u64) -> Self {
+        Self { base_asset, quote_asset, tick_size, lot_size, ..Self::zeroed() }
+    }
+
+    /// Returns this market's record as of its creation.
+    pub(crate) fn get_initial_record(&self) -> Self {
+        Self::new(self.base_asset, self.quote_asset, self.tick_size, self.lot_size)
+    }
+
+    #[inline]
+    pub fn get_next_sequence(&self) -> u64 {
+        bytemuck::cast_ref::<Self, [u64; 4]>(self)[3] & (u64::MAX >> 8)
+    }
+
+    /// Returns `next_sequence` and increments it.
+    #[inline]
+    pub(crate) fn take_sequence(&mut self) -> u64 {
+        let sequence = self.get_next_sequence();
+        let [bytes @ .., _] = (sequence + 1).to_le_bytes();
+        self.next_sequence_bytes = bytes;
+        sequence
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]

@@ -71,6 +71,8 @@ pub struct LoggedTable<T, I = ()> {
     log_indexes: Vec<u32>,
     /// A length of `log`.
     savepoint: usize,
+    /// The length of `records` at the savepoint.
+    savepoint_length: usize,
     old_length: u32,
 }
 
@@ -87,6 +89,7 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
             log: Vec::new(),
             log_indexes: Vec::new(),
             savepoint: 0,
+            savepoint_length: 0,
         }
     }
 
@@ -143,25 +146,6 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         self.log.len()
     }
 
-    pub fn set_savepoint(&mut self) {
-        self.savepoint = self.log.len();
-    }
-
-    /// Undoes the updates since `set_savepoint`. None of them may be an append.
-    pub fn revert_to_savepoint(&mut self) {
-        for (index, old) in self
-            .log_indexes
-            .split_off(self.savepoint)
-            .into_iter()
-            .zip(self.log.split_off(self.savepoint))
-            .rev()
-        {
-            self.update_record(index, |record| *record = old);
-        }
-        self.log.truncate(self.savepoint);
-        self.log_indexes.truncate(self.savepoint);
-    }
-
     pub fn list_writes(&self) -> Writes {
         let mut writes: Vec<(u32, u32)> =
             self.log_indexes.iter().copied().zip(0..self.log.len() as u32).collect();
@@ -214,6 +198,35 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
                 self.lookup.insert(index, before);
             }
         }
+    }
+}
+
+/// A table whose latest writes within a block can be undone.
+pub trait Revertible {
+    fn set_savepoint(&mut self);
+    /// Undoes the updates and appends since `set_savepoint`.
+    fn revert_to_savepoint(&mut self);
+}
+
+impl<T: Pod, I: Index<T>> Revertible for LoggedTable<T, I> {
+    fn set_savepoint(&mut self) {
+        (self.savepoint, self.savepoint_length) = (self.log.len(), self.records.len());
+    }
+
+    fn revert_to_savepoint(&mut self) {
+        for index in self.savepoint_length..self.records.len() {
+            self.lookup.remove(index as u32, &self.records[index]);
+        }
+        self.records.resize(self.savepoint_length);
+        let (indexes, old_records) =
+            (self.log_indexes.split_off(self.savepoint), self.log.split_off(self.savepoint));
+        for (index, old) in indexes.into_iter().zip(old_records).rev() {
+            if (index as usize) < self.savepoint_length {
+                self.update_record(index, |record| *record = old);
+            }
+        }
+        self.log.truncate(self.savepoint);
+        self.log_indexes.truncate(self.savepoint);
     }
 }
 

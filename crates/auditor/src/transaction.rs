@@ -7,6 +7,7 @@ use crate::validators::{ChangeApproval, read_approval};
 /// A public key and a signature.
 pub const SIGNER_BYTES: usize = 96;
 const MAX_TRANSACTION_BYTES: usize = 8192;
+const MAX_BATCH_INSTRUCTIONS: u8 = 32;
 
 const WALLET: u8 = 0;
 const ACCOUNT: u8 = 1;
@@ -61,7 +62,7 @@ pub struct HoldKey {
     pub hold_id: u64,
 }
 
-/// Tag 21 decodes as `CaptureHold`, and tag 22 as `CreateAsset`.
+/// Tags 21 and 35 decode as `CaptureHold`, and tag 22 as `CreateAsset`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Instruction {
     Noop,
@@ -80,7 +81,7 @@ pub enum Instruction {
     ReplaceQuotes { market: u32, quotes: Vec<Quote> },
     ScheduleCancel { market: u32, cancel_at_slot: u64 },
     PlaceHold { leg: Leg, expiry_slot: u64 },
-    CaptureHold { hold: HoldKey, amount: u64 },
+    CaptureHold { hold: HoldKey, amount: u64, keeps_remainder: bool },
     VoidHold { hold: HoldKey },
     RotateKey { key: [u8; 32] },
     SetTradeKey { key: [u8; 32] },
@@ -95,6 +96,30 @@ pub enum Instruction {
     GrantTradeKey { key: [u8; 32] },
     RevokeTradeKey { key: [u8; 32] },
     FreezeWallet { asset: u32, account: u32, is_frozen: bool },
+    TransferBatch { from: u32, payments: Vec<Leg> },
+    AtomicBatch(Vec<Instruction>),
+    ExtendHold { hold: HoldKey, added_amount: u64, expiry_slot: u64 },
+    SetMarketStatus { market: u32, is_cancel_only: bool },
+}
+
+impl Instruction {
+    /// Returns the instruction's `market` field.
+    pub fn find_market(&self) -> Option<u32> {
+        use Instruction::*;
+        match *self {
+            Deposit { market, .. }
+            | Withdraw { market, .. }
+            | PlaceOrder(NewOrder { market, .. })
+            | CancelOrder { market, .. }
+            | ReduceOrder { market, .. }
+            | FreezeSeat { market, .. }
+            | ReplaceQuotes { market, .. }
+            | ScheduleCancel { market, .. }
+            | SetMarketStatus { market, .. } => Some(market),
+            PlaceExpiringOrder { ref order, .. } => Some(order.market),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,6 +158,8 @@ pub struct TransactionView<'a> {
     /// 0 below transaction version 3, like `reserved_nonce_count`.
     pub salt: u32,
     pub reserved_nonce_count: u16,
+    /// The entry's bytes after `instruction_tag`.
+    instruction_fields: &'a [u8],
 }
 
 impl<'a> TransactionView<'a> {
@@ -151,6 +178,21 @@ impl<'a> TransactionView<'a> {
         self.version > 2 || self.instruction_tag > 28
     }
 
+    /// Returns each instruction with its reference: a `Transfer` for each payment of a `transfer_batch`, the
+    /// instructions of an `atomic_batch`, and otherwise the transaction's one instruction.
+    pub fn list_parts(&self) -> Vec<(Instruction, &'a [u8])> {
+        let cursor = &mut Cursor(self.instruction_fields);
+        let parts = match &self.transaction.instruction {
+            Instruction::TransferBatch { .. } => {
+                read_payments(cursor, |leg, reference| (Instruction::Transfer(leg), reference))
+                    .map(|(_, parts)| parts)
+            }
+            Instruction::AtomicBatch(_) => cursor.read_list(MAX_BATCH_INSTRUCTIONS, read_batched_instruction),
+            instruction => Some(vec![(instruction.clone(), self.reference)]),
+        };
+        parts.expect("instruction_fields were decoded before")
+    }
+
     /// Returns `None` if `entry` is malformed under the latest rules version.
     #[inline]
     pub fn decode(entry: &'a [u8]) -> Option<Self> {
@@ -163,11 +205,10 @@ impl<'a> TransactionView<'a> {
         let mut cosigners =
             cursor.read_list(31, |cursor| Some(Signer { wallet: cursor.read_u32()?, key: [0; 32] }))?;
         let (writes, reads) = (read_resources(cursor)?, read_resources(cursor)?);
-        let instruction_tag = *cursor.0.first()?;
+        let (&instruction_tag, instruction_fields) = cursor.0.split_first()?;
         let instruction = read_instruction(cursor)?;
-        let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21);
-        let reference_length = if has_reference { cursor.read_bounded(64)? } else { 0 };
-        let reference = cursor.read_bytes(reference_length.into())?;
+        let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21 | 35);
+        let reference = if has_reference { read_reference(cursor)? } else { &[] };
         let (salt, reserved_nonce_count) =
             if version > 2 { (cursor.read_u32()?, u16::from_le_bytes(cursor.read_array()?)) } else { (0, 0) };
         let body = &entry[..entry.len() - cursor.0.len()];
@@ -206,6 +247,7 @@ impl<'a> TransactionView<'a> {
             version,
             salt,
             reserved_nonce_count,
+            instruction_fields,
         })
     }
 }
@@ -251,6 +293,35 @@ fn read_resources<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [Resource]> {
 
 fn read_leg(cursor: &mut Cursor) -> Option<Leg> {
     Some(Leg { from: cursor.read_u32()?, to: cursor.read_u32()?, amount: cursor.read_u64()? })
+}
+
+#[inline]
+fn read_reference<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [u8]> {
+    let length = cursor.read_bounded(64)?;
+    cursor.read_bytes(length.into())
+}
+
+/// Reads the fields of a `transfer_batch`. Returns `from`, and `convert_payment` of each payment and its reference.
+fn read_payments<'a, T>(
+    cursor: &mut Cursor<'a>,
+    convert_payment: impl Fn(Leg, &'a [u8]) -> T,
+) -> Option<(u32, Vec<T>)> {
+    let from = cursor.read_u32()?;
+    let payments = cursor.read_list(u8::MAX, |cursor| {
+        let leg = Leg { from, to: cursor.read_u32()?, amount: cursor.read_u64()? };
+        Some(convert_payment(leg, read_reference(cursor)?))
+    })?;
+    Some((from, payments))
+}
+
+/// Reads one instruction of an `atomic_batch`, and its reference.
+#[inline(never)]
+fn read_batched_instruction<'a>(cursor: &mut Cursor<'a>) -> Option<(Instruction, &'a [u8])> {
+    match cursor.0.first()? {
+        1 => Some((read_instruction(cursor)?, read_reference(cursor)?)),
+        9..=14 | 27 | 28 => Some((read_instruction(cursor)?, &[])),
+        _ => None,
+    }
 }
 
 fn read_quote(cursor: &mut Cursor) -> Option<Quote> {
@@ -318,7 +389,11 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         13 => ReplaceQuotes { market: cursor.read_u32()?, quotes: cursor.read_list(32, read_quote)? },
         14 => ScheduleCancel { market: cursor.read_u32()?, cancel_at_slot: cursor.read_u64()? },
         15 => PlaceHold { leg: read_leg(cursor)?, expiry_slot: cursor.read_u64()? },
-        16 | 21 => CaptureHold { hold: read_hold_key(cursor)?, amount: cursor.read_u64()? },
+        tag @ (16 | 21 | 35) => CaptureHold {
+            hold: read_hold_key(cursor)?,
+            amount: cursor.read_u64()?,
+            keeps_remainder: tag == 35,
+        },
         17 => VoidHold { hold: read_hold_key(cursor)? },
         18 => RotateKey { key: cursor.read_array()? },
         19 => SetTradeKey { key: cursor.read_array()? },
@@ -356,6 +431,16 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
             account: cursor.read_u32()?,
             is_frozen: cursor.read_bool()?,
         },
+        32 => read_payments(cursor, |leg, _| leg).map(|(from, payments)| TransferBatch { from, payments })?,
+        33 => AtomicBatch(
+            cursor.read_list(MAX_BATCH_INSTRUCTIONS, |cursor| Some(read_batched_instruction(cursor)?.0))?,
+        ),
+        34 => ExtendHold {
+            hold: read_hold_key(cursor)?,
+            added_amount: cursor.read_u64()?,
+            expiry_slot: cursor.read_u64()?,
+        },
+        36 => SetMarketStatus { market: cursor.read_u32()?, is_cancel_only: cursor.read_bool()? },
         _ => return None,
     };
     Some(instruction)
@@ -394,6 +479,8 @@ impl Declarations<'_> {
         match *instruction {
             Noop | RotateKey { .. } | SetTradeKey { .. } => true,
             Transfer(leg) => self.can_write_accounts([leg.from, leg.to]),
+            TransferBatch { from, .. } => self.can_write(ACCOUNT, from),
+            AtomicBatch(ref instructions) => instructions.iter().all(|part| self.covers_instruction(part)),
             Settle(ref legs) => legs.iter().all(|leg| self.can_write_accounts([leg.from, leg.to])),
             Mint { asset, account, .. } | Burn { asset, account, .. } => {
                 self.can_write(ASSET, asset) && self.can_write(ACCOUNT, account)
@@ -427,8 +514,11 @@ impl Declarations<'_> {
             CancelOrder { market, .. }
             | ReduceOrder { market, .. }
             | ReplaceQuotes { market, .. }
+            | SetMarketStatus { market, .. }
             | ScheduleCancel { market, .. } => self.can_write(MARKET, market),
-            PlaceHold { leg: Leg { from, to, .. }, .. } | VoidHold { hold: HoldKey { from, to, .. } } => {
+            PlaceHold { leg: Leg { from, to, .. }, .. }
+            | ExtendHold { hold: HoldKey { from, to, .. }, .. }
+            | VoidHold { hold: HoldKey { from, to, .. } } => {
                 self.can_write(HOLDS, 0) && self.can_write(ACCOUNT, from) && self.can_read(ACCOUNT, to)
             }
             CaptureHold { hold, .. } => {

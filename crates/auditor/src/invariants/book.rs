@@ -82,11 +82,8 @@ impl<'a> ExpectedBook<'a> {
         };
         if let Ok(position) = execution.changes.markets.indexes.binary_search(&id) {
             let is_new = id >= execution.changes.markets.old_length;
-            market = if is_new {
-                Market { next_sequence: 0, ..market }
-            } else {
-                execution.changes.markets.before[position]
-            };
+            market =
+                if is_new { market.get_initial_record() } else { execution.changes.markets.before[position] };
         }
         let changes = execution.changes.find_book(id);
         let (mut seats, mut orders) = (HashMap::default(), HashMap::default());
@@ -196,16 +193,27 @@ impl<'a> ExpectedBook<'a> {
         self.assertions[usize::from(side)].assert_best(side, rank);
     }
 
+    /// Checks that the market permits `event`, which places or fills an order.
+    #[inline]
+    pub fn check_trading(&self, event: &OrderEvent) -> Verdict {
+        ensure_invariant!(
+            11,
+            self.market.is_cancel_only == 0,
+            "{event:?} was placed or filled with is_cancel_only 1"
+        );
+        Ok(())
+    }
+
     /// Follows `order_placed`.
     #[inline]
     pub fn add_order(&mut self, event: OrderEvent, expiry_slot: u64) -> Verdict {
         let OrderEvent { wallet, client_order_id, side, price, quantity, .. } = event;
+        self.check_trading(&event)?;
         let requirement = self.get_amounts(price, quantity)?[usize::from(side)];
         let seat = self.get_seat(wallet)?;
         seat.spend_funds(side, requirement)?;
         seat.order_count += 1;
-        let (seat, sequence) = (seat.index, self.market.next_sequence);
-        self.market.next_sequence = sequence.wrapping_add(1);
+        let (seat, sequence) = (seat.index, self.market.take_sequence());
         self.assert_best(side ^ 1, Rank::from_limit(price));
         let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
         let order =

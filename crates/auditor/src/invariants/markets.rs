@@ -8,7 +8,6 @@ use super::priority::Rank;
 use super::{
     Execution, Summaries, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
 };
-use crate::block::Entry;
 use crate::events::{Event, Events, OrderEvent, Receipt};
 use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::receipts::Code;
@@ -18,32 +17,31 @@ use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction}
 /// The fills and cancellations after which a taker may stop early.
 const MATCH_QUOTA: usize = 4096;
 
+/// An instruction that addresses a market.
+#[derive(Clone, Copy)]
+struct Step<'a> {
+    entry_index: usize,
+    sender: u32,
+    instruction: &'a Instruction,
+    /// The instruction's own events, if it is in an `atomic_batch`.
+    batch_events: Option<Events<'a>>,
+}
+
+impl<'a> Step<'a> {
+    fn new(entry_index: usize, transaction: &'a Transaction) -> Self {
+        let Transaction { sender, instruction, .. } = transaction;
+        Self { entry_index, sender: sender.wallet, instruction, batch_events: None }
+    }
+}
+
 /// What a block did in one market, in order.
 #[derive(Default)]
 struct Activity<'a> {
-    /// With their entry indexes.
-    transactions: Vec<(usize, &'a Transaction)>,
+    steps: Vec<Step<'a>>,
     /// For each `freeze_wallet` by entry index, the events that follow this market's `seat_frozen`.
     freeze_events: BTreeMap<usize, Events<'a>>,
     /// The block receipt's events, each with whether it is an `order_expired`.
     removals: Vec<(OrderEvent, bool)>,
-}
-
-fn find_market(entry: &Entry) -> Option<(u32, &Transaction)> {
-    use Instruction::*;
-    let transaction = entry.transaction.as_ref()?;
-    match transaction.instruction {
-        Deposit { market, .. }
-        | Withdraw { market, .. }
-        | PlaceOrder(NewOrder { market, .. })
-        | CancelOrder { market, .. }
-        | ReduceOrder { market, .. }
-        | FreezeSeat { market, .. }
-        | ReplaceQuotes { market, .. }
-        | ScheduleCancel { market, .. } => Some((market, transaction)),
-        PlaceExpiringOrder { ref order, .. } => Some((order.market, transaction)),
-        _ => None,
-    }
 }
 
 /// Takes one market at a time, so that its orders stay in the cache.
@@ -51,10 +49,16 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
     let mut activities: BTreeMap<u32, Activity> =
         execution.changes.books.iter().map(|changes| (changes.market, Activity::default())).collect();
     for &index in execution.block.non_transfer_indexes.iter() {
-        if let Some((market, transaction)) = find_market(&execution.block.entries[index]) {
+        let Some(transaction) = &execution.block.entries[index].transaction else { continue };
+        if let Some(market) = transaction.instruction.find_market() {
             prefetch_item(&execution.receipts.offsets, index);
-            activities.entry(market).or_default().transactions.push((index, transaction));
-        } else if let Some(transaction) = &execution.block.entries[index].transaction {
+            activities.entry(market).or_default().steps.push(Step::new(index, transaction));
+        } else if let Instruction::AtomicBatch(instructions) = &transaction.instruction {
+            let step = Step::new(index, transaction);
+            execution.check_entry(index, |receipt| {
+                add_atomic_batch(step, instructions, receipt, &mut activities)
+            })?;
+        } else {
             add_wallet_freeze(execution, index, transaction, &mut activities)?;
         }
     }
@@ -71,6 +75,48 @@ pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
         }
     }
     activities.iter().try_for_each(|(market, activity)| check_market(execution, summaries, *market, activity))
+}
+
+/// Adds to their markets the instructions of an applied `atomic_batch`, or the one that failed with `overflow`.
+fn add_atomic_batch<'a>(
+    batch: Step<'a>,
+    instructions: &'a [Instruction],
+    receipt: Receipt<'a>,
+    activities: &mut BTreeMap<u32, Activity<'a>>,
+) -> Verdict {
+    let mut add_step = |instruction: &'a Instruction, events| {
+        if let Some(market) = instruction.find_market() {
+            activities.entry(market).or_default().steps.push(Step {
+                instruction,
+                batch_events: Some(events),
+                ..batch
+            });
+        }
+    };
+    let mut events = receipt.iter_events();
+    if receipt.code == Code::Overflow as u16 {
+        let Some(instruction) =
+            instructions.get(usize::from(receipt.index)).filter(|part| part.find_market().is_some())
+        else {
+            violate_invariant!(7, "instruction {} failed with overflow, but has no quote", receipt.index);
+        };
+        add_step(instruction, events);
+    } else if receipt.code == Code::Applied as u16 {
+        let is_skip = |event| matches!(event, Event::OrderCancelled(OrderEvent { quantity: 0, .. }));
+        check_skip_code(receipt.index, receipt.iter_events().any(is_skip))?;
+        // `payments` checks the fee and each `instruction_started`.
+        events.take_instruction_events();
+        for instruction in instructions {
+            events.next();
+            add_step(instruction, events.take_instruction_events());
+        }
+    }
+    Ok(())
+}
+
+fn check_skip_code(index: u16, has_skipped: bool) -> Verdict {
+    ensure_invariant!(7, has_skipped == (index != 0), "index {index} disagrees with the skipped quotes");
+    Ok(())
 }
 
 /// Adds an applied `freeze_wallet` to each market in which its wallet has a seat with its asset.
@@ -90,14 +136,14 @@ fn add_wallet_freeze<'a>(
         if [market.base_asset, market.quote_asset].contains(&asset)
             && book.seats.get_lookup().by_wallet.contains_key(&wallet)
         {
-            activities.entry(id).or_default().transactions.push((index, transaction));
+            activities.entry(id).or_default().steps.push(Step::new(index, transaction));
         }
     }
     let mut events = receipt.iter_events();
     while let Some(event) = events.next() {
         if let Event::SeatFrozen { market, .. } = event {
             let is_expected = activities.get_mut(&market).is_some_and(|activity| {
-                activity.transactions.last().is_some_and(|last| last.0 == index)
+                activity.steps.last().is_some_and(|last| last.entry_index == index)
                     && activity.freeze_events.insert(index, events).is_none()
             });
             ensure_invariant!(
@@ -151,7 +197,7 @@ fn follow_wallet_freeze(
 fn check_market(execution: Execution, summaries: &Summaries, market: u32, activity: &Activity) -> Verdict {
     let is_checked = |receipt: Receipt| [Code::Applied as u16, Code::Overflow as u16].contains(&receipt.code);
     if execution.state.markets.find_record(market).is_none() && activity.removals.is_empty() {
-        for (index, _) in &activity.transactions {
+        for Step { entry_index: index, .. } in &activity.steps {
             ensure_invariant!(
                 7,
                 !is_checked(execution.get_receipt(*index)?),
@@ -161,23 +207,23 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
         return Ok(());
     }
     let mut book = ExpectedBook::new(execution, market)?;
-    for (position, &(index, transaction)) in activity.transactions.iter().enumerate() {
-        if let Some(&(next_index, next_transaction)) = activity.transactions.get(position + 1) {
-            prefetch_slice(execution.receipts.find_receipt(next_index).unwrap_or_default());
-            if let Instruction::ReplaceQuotes { quotes, .. } = &next_transaction.instruction {
+    for (position, step) in activity.steps.iter().enumerate() {
+        if let Some(next_step) = activity.steps.get(position + 1) {
+            prefetch_slice(execution.receipts.find_receipt(next_step.entry_index).unwrap_or_default());
+            if let Instruction::ReplaceQuotes { quotes, .. } = next_step.instruction {
                 prefetch_slice(quotes);
             }
         }
-        execution.check_entry(index, |receipt| match receipt.code {
+        execution.check_entry(step.entry_index, |receipt| match receipt.code {
             _ if !is_checked(receipt) => Ok(()),
-            0 => match transaction.instruction {
+            0 => match *step.instruction {
                 Instruction::FreezeWallet { asset, account, is_frozen } => {
-                    let events = activity.freeze_events.get(&index).copied();
+                    let events = activity.freeze_events.get(&step.entry_index).copied();
                     follow_wallet_freeze(&mut book, get_owner(execution, account)?, asset, is_frozen, events)
                 }
-                _ => follow_instruction(execution, &mut book, transaction, receipt),
+                _ => follow_instruction(execution, &mut book, step, receipt),
             },
-            _ => check_overflow(&book, &transaction.instruction, receipt.index),
+            _ => check_overflow(&book, step, receipt.index.into()),
         })?;
     }
     for &(order, is_expiry) in &activity.removals {
@@ -194,25 +240,28 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
 }
 
 /// The code `overflow` names a quote whose exact amounts do overflow.
-fn check_overflow(book: &ExpectedBook, instruction: &Instruction, index: u16) -> Verdict {
-    let quote = match instruction {
-        Instruction::PlaceOrder(order) => Some(&order.quote),
-        Instruction::PlaceExpiringOrder { order, .. } => Some(&order.quote),
-        Instruction::ReplaceQuotes { quotes, .. } => quotes.get(usize::from(index)),
-        _ => None,
+fn check_overflow(book: &ExpectedBook, step: &Step, receipt_index: usize) -> Verdict {
+    let quotes = match step.instruction {
+        Instruction::PlaceOrder(order) => std::slice::from_ref(&order.quote),
+        Instruction::PlaceExpiringOrder { order, .. } => std::slice::from_ref(&order.quote),
+        Instruction::ReplaceQuotes { quotes, .. } if step.batch_events.is_some() => quotes,
+        Instruction::ReplaceQuotes { quotes, .. } => {
+            quotes.get(receipt_index..=receipt_index).unwrap_or_default()
+        }
+        _ => &[],
     };
-    let overflows = quote.is_some_and(|quote| book.compute_amounts(quote.price, quote.quantity).is_none());
-    ensure_invariant!(7, overflows, "{quote:?} failed with overflow, but its amounts fit in 64 bits");
+    let overflows = quotes.iter().any(|quote| book.compute_amounts(quote.price, quote.quantity).is_none());
+    ensure_invariant!(7, overflows, "{quotes:?} failed with overflow, but the amounts fit in 64 bits");
     Ok(())
 }
 
 fn follow_instruction(
     execution: Execution,
     book: &mut ExpectedBook,
-    transaction: &Transaction,
+    step: &Step,
     receipt: Receipt,
 ) -> Verdict {
-    let (sender, mut events) = (transaction.sender.wallet, receipt.iter_events());
+    let (sender, mut events) = (step.sender, step.batch_events.unwrap_or(receipt.iter_events()));
     if let Some(Event::Fee(_)) = events.peek_event() {
         events.next();
     }
@@ -228,10 +277,15 @@ fn follow_instruction(
         seat.exists = true;
         seat.add_funds(side, amount)
     };
-    match transaction.instruction {
+    match *step.instruction {
         // `payments` checks the posting, and invariant 1 its asset.
         Instruction::Deposit { account, amount, .. } => return move_funds(account, amount.into()),
         Instruction::Withdraw { account, amount, .. } => return move_funds(account, -i128::from(amount)),
+        Instruction::SetMarketStatus { is_cancel_only, .. } => {
+            // `payments` checks `market_status_set` and the operator's signature.
+            events.next();
+            book.market.is_cancel_only = is_cancel_only.into();
+        }
         Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, 0, &mut events)?,
         Instruction::PlaceExpiringOrder { ref order, expiry_slot } => {
             let slot = book.get_slot();
@@ -257,12 +311,9 @@ fn follow_instruction(
         }
         Instruction::ReplaceQuotes { ref quotes, .. } => {
             let has_skipped = follow_replacement(book, sender, quotes, &mut events)?;
-            let index = receipt.index;
-            ensure_invariant!(
-                7,
-                has_skipped == (index != 0),
-                "index {index} disagrees with the skipped quotes"
-            );
+            if step.batch_events.is_none() {
+                check_skip_code(receipt.index, has_skipped)?;
+            }
         }
         Instruction::ScheduleCancel { cancel_at_slot, .. } => {
             let must_be_empty = book.get_version() > 3 && book.is_suspended(sender)?;
@@ -442,6 +493,7 @@ fn follow_taker(
         let is_timely = is_stale == matches!(event, Event::OrderExpired(_));
         ensure_invariant!(10, is_timely, "{event:?} names an order with is_stale = {is_stale}");
         let rank = if let Event::Fill { remaining, .. } = event {
+            book.check_trading(&order)?;
             let is_largest = order.quantity == unfilled || (order.quantity < unfilled && remaining == 0);
             ensure_invariant!(
                 9,

@@ -33,7 +33,7 @@ struct PaymentCheck<'a> {
     trade_sequences: ExpectedSequences<'a>,
     governance: Option<Arc<Governance>>,
     market_count: u32,
-    /// The live holds among those that the block places or closes.
+    /// The live holds among those that the block places, changes or closes.
     holds: HashMap<(u32, u32, u64), Hold>,
     fee_total: u128,
 }
@@ -128,7 +128,7 @@ impl PaymentCheck<'_> {
         }
         self.follow_fee(transaction, exact_fee, receipt.code, &mut events)?;
         if receipt.code == Code::Applied as u16 {
-            self.follow_instruction(transaction, &mut events)?;
+            self.follow_instruction(transaction, receipt.index, &mut events)?;
         }
         expect_no_event(events)
     }
@@ -179,21 +179,45 @@ impl PaymentCheck<'_> {
     }
 
     #[inline]
-    fn follow_instruction(&mut self, transaction: &Transaction, events: &mut Events) -> Verdict {
+    fn follow_instruction(
+        &mut self,
+        transaction: &Transaction,
+        receipt_index: u16,
+        events: &mut Events,
+    ) -> Verdict {
         match transaction.instruction {
             Instruction::Transfer(leg) => self.follow_leg(leg, |owner| transaction.has_signer(owner), events),
-            _ => self.follow_other_instruction(transaction, events),
+            _ => self.follow_other_instruction(transaction, &transaction.instruction, receipt_index, events),
         }
     }
 
-    fn follow_other_instruction(&mut self, transaction: &Transaction, events: &mut Events) -> Verdict {
+    fn follow_other_instruction(
+        &mut self,
+        transaction: &Transaction,
+        instruction: &Instruction,
+        receipt_index: u16,
+        events: &mut Events,
+    ) -> Verdict {
         use Instruction::*;
         let sender = transaction.sender.wallet;
         let (is_signer, is_sender) = (|owner| transaction.has_signer(owner), |owner| owner == sender);
-        match transaction.instruction {
+        match *instruction {
             Noop => {}
             Transfer(leg) => self.follow_leg(leg, is_signer, events)?,
             Settle(ref legs) => legs.iter().try_for_each(|leg| self.follow_leg(*leg, is_signer, events))?,
+            TransferBatch { ref payments, .. } => {
+                self.follow_payments(payments, is_signer, receipt_index, events)?
+            }
+            AtomicBatch(ref instructions) => {
+                for (index, instruction) in (0..).zip(instructions) {
+                    expect_event(events, Event::InstructionStarted { index })?;
+                    self.follow_other_instruction(transaction, instruction, receipt_index, events)?;
+                }
+            }
+            SetMarketStatus { market, is_cancel_only } => {
+                self.check_operator(transaction)?;
+                expect_event(events, Event::MarketStatusSet { market, is_cancel_only })?;
+            }
             Mint { asset, account, amount } => {
                 self.follow_supply(transaction, asset, amount.into())?;
                 self.follow_credit(account, amount, events)?;
@@ -223,12 +247,10 @@ impl PaymentCheck<'_> {
             }
             CreateMarket { base_asset, quote_asset, tick_size, lot_size } => {
                 self.check_operator(transaction)?;
-                let (market, terms) = (
-                    self.market_count,
-                    Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 },
-                );
+                let (market, terms) =
+                    (self.market_count, Market::new(base_asset, quote_asset, tick_size, lot_size));
                 let record = self.execution.state.markets.get(market as usize);
-                let has_terms = record.is_some_and(|record| Market { next_sequence: 0, ..*record } == terms);
+                let has_terms = record.is_some_and(|record| record.get_initial_record() == terms);
                 ensure_invariant!(8, has_terms, "market {market} is {record:?}, expected {terms:?}");
                 self.market_count += 1;
                 expect_event(events, Event::MarketCreated { market })?;
@@ -268,9 +290,20 @@ impl PaymentCheck<'_> {
                 self.holds.insert((from, to, hold.hold_id), hold);
                 expect_event(events, Event::HoldPlaced(hold))?;
             }
-            CaptureHold { hold: key, amount } => {
+            ExtendHold { hold: key, added_amount, expiry_slot } => {
+                self.check_owner(key.from, is_signer)?;
+                let hold = self.follow_changed_hold(key, added_amount.into(), expiry_slot, events)?;
+                let slot = self.execution.block.header.slot;
+                ensure_invariant!(10, slot <= hold.expiry_slot, "{hold:?} was extended in slot {slot}");
+            }
+            CaptureHold { hold: key, amount, keeps_remainder } => {
                 self.check_owner(key.to, is_signer)?;
-                let hold = self.follow_closed_hold(key, CloseReason::Captured, events)?;
+                let hold = match self.holds.get(&(key.from, key.to, key.hold_id)) {
+                    Some(hold) if keeps_remainder && amount < hold.amount => {
+                        self.follow_changed_hold(key, -i128::from(amount), 0, events)?
+                    }
+                    _ => self.follow_closed_hold(key, CloseReason::Captured, events)?,
+                };
                 ensure_invariant!(5, amount <= hold.amount, "{amount} was captured from {hold:?}");
                 let slot = self.execution.block.header.slot;
                 ensure_invariant!(10, slot <= hold.expiry_slot, "{hold:?} was captured in slot {slot}");
@@ -449,6 +482,33 @@ impl PaymentCheck<'_> {
         Ok(())
     }
 
+    /// Each payment is either made as signed or reported as failed, and `receipt_index` is the first failure's code.
+    fn follow_payments(
+        &mut self,
+        payments: &[Leg],
+        is_authorized: impl Fn(u32) -> bool,
+        receipt_index: u16,
+        events: &mut Events,
+    ) -> Verdict {
+        payments.iter().for_each(|payment| self.accounts.prefetch_bucket(payment.to));
+        payments.iter().for_each(|payment| self.accounts.prefetch_record(payment.to));
+        let mut first_code = None;
+        for (position, payment) in payments.iter().enumerate() {
+            match events.peek_event() {
+                Some(Event::PaymentFailed { index, code: code @ 100.. })
+                    if usize::from(index) == position =>
+                {
+                    events.next();
+                    first_code.get_or_insert(code);
+                }
+                _ => self.follow_leg(*payment, &is_authorized, events)?,
+            }
+        }
+        let expected = first_code.unwrap_or(0);
+        ensure_invariant!(7, receipt_index == expected, "index is {receipt_index}, expected {expected}");
+        Ok(())
+    }
+
     fn follow_supply(&mut self, transaction: &Transaction, id: u32, difference: i128) -> Verdict {
         let asset = self.assets.get_written_record(id)?;
         let supply = u64::try_from(i128::from(asset.supply) + difference).ok();
@@ -474,6 +534,30 @@ impl PaymentCheck<'_> {
         };
         owner.last_account = self.accounts.append_record(record)?;
         expect_event(events, Event::AccountOpened { account: owner.last_account, wallet, asset })
+    }
+
+    /// The hold's amount changes by `difference`, and it lasts at least until `min_expiry_slot`. Returns its prior value.
+    fn follow_changed_hold(
+        &mut self,
+        key: HoldKey,
+        difference: i128,
+        min_expiry_slot: u64,
+        events: &mut Events,
+    ) -> Verdict<Hold> {
+        let Some(hold) = self.holds.get_mut(&(key.from, key.to, key.hold_id)) else {
+            violate_invariant!(8, "{key:?} was changed, but the block wrote no such hold");
+        };
+        let account = self.accounts.get_written_record(key.from)?;
+        let add_difference = |value: u64| {
+            u64::try_from(i128::from(value) + difference).ok().filter(|sum| *sum <= account.balance)
+        };
+        let (Some(amount), Some(held)) = (add_difference(hold.amount), add_difference(account.held)) else {
+            violate_invariant!(2, "a change of {difference} to {hold:?} exceeds {account:?}");
+        };
+        account.held = held;
+        let changed_hold = Hold { amount, expiry_slot: hold.expiry_slot.max(min_expiry_slot), ..*hold };
+        expect_event(events, Event::HoldChanged(changed_hold))?;
+        Ok(std::mem::replace(hold, changed_hold))
     }
 
     fn follow_closed_hold(

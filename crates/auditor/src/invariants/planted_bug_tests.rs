@@ -453,3 +453,67 @@ fn second_trade_sequence_of_a_wallet_is_detected() {
     let case = Case { entries: vec![chain.sign_draft(&chain.draft_transaction(3, grant))], chain };
     case.assert_bug_violates(6, |state, _| state.trade_sequences.get_lookup_mut().by_wallet.clear());
 }
+
+/// A block of version 5 in `slot`, with `instruction` of `wallet`. The hold from account 4 to account 7 has id 4.
+fn create_version_5_case(slot: u64, wallet: u32, instruction: Vec<u8>) -> Case {
+    let mut case = Case::new(slot, &[(wallet, instruction)]);
+    case.chain.version = 5;
+    case
+}
+
+#[test]
+fn version_5_instructions_run_only_as_signed() {
+    let (order, transfer) = (encode_order((9, BUY, 10, 1), IOC), encode_transfer(7, 4, 1));
+    let encode_pair = |first: &[u8], second: &[u8]| encode_atomic_batch(&[first.to_vec(), second.to_vec()]);
+    for (wallet, signed, executed, invariant) in [
+        (1, encode_transfer_batch(4, &[(7, 1), (10, 2)]), encode_transfer_batch(4, &[(10, 1), (7, 2)]), 7),
+        (1, encode_transfer_batch(4, &[(7, 1); 2]), encode_transfer_batch(4, &[(7, 1)]), 7),
+        (1, encode_transfer_batch(4, &[(7, 1)]), encode_transfer_batch(4, &[(7, 1); 2]), 7),
+        (2, encode_pair(&order, &transfer), encode_atomic_batch(std::slice::from_ref(&order)), 7),
+        (2, encode_pair(&transfer, &order), encode_pair(&transfer, &encode_order((9, BUY, 10, 2), IOC)), 9),
+        (1, encode_extend_hold(4, 7, 4, 1, 0), encode_extend_hold(4, 7, 4, 2, 0), 7),
+        (1, encode_extend_hold(4, 7, 4, 1, 200), encode_extend_hold(4, 7, 4, 1, 201), 7),
+        (2, encode_capture_hold_part(4, 7, 4, 1), encode_capture_hold(4, 7, 4, 1), 7),
+        (2, encode_capture_hold(4, 7, 4, 1), encode_capture_hold_part(4, 7, 4, 1), 7),
+        (0, encode_set_market_status(true), encode_set_market_status(false), 7),
+    ] {
+        let Case { chain, entries } = create_version_5_case(50, wallet, executed);
+        let executed = chain.check_entries(&entries).entries[0].transaction.clone().unwrap();
+        create_version_5_case(50, wallet, signed)
+            .assert_transaction_bug_violates(invariant, |transaction| *transaction = executed);
+    }
+}
+
+#[test]
+fn version_5_instructions_need_their_signers() {
+    for (instruction, owner, invariant) in [
+        (encode_transfer_batch(4, &[(7, 1)]), 1, 5),
+        (encode_atomic_batch(&[encode_transfer(4, 7, 1)]), 1, 5),
+        (encode_extend_hold(4, 7, 4, 1, 0), 1, 5),
+        (encode_capture_hold_part(4, 7, 4, 1), 2, 5),
+        (encode_set_market_status(true), 0, 7),
+    ] {
+        create_version_5_case(50, 3, instruction).assert_transaction_bug_violates(invariant, |transaction| {
+            transaction.cosigners.push(Signer { wallet: owner, key: derive_key(owner) })
+        });
+    }
+}
+
+#[test]
+fn change_that_survives_a_failed_atomic_batch_is_detected() {
+    let instruction = encode_atomic_batch(&[encode_order((9, BUY, 5, 1), GTC), encode_cancel_order(8)]);
+    create_version_5_case(50, 3, instruction).assert_run_violates(8, |state, block| {
+        let receipts = run_block(state, block, None);
+        state.markets.update_record(0, |market| market.take_sequence());
+        receipts
+    });
+}
+
+#[test]
+fn trade_in_a_cancel_only_market_is_detected() {
+    for instruction in [encode_order((9, BUY, 10, 1), IOC), encode_replace_quotes(&[(9, BUY, 5, 1)])] {
+        let mut case = create_version_5_case(50, 3, instruction);
+        case.chain.apply_instruction(0, encode_set_market_status(true));
+        case.assert_run_violates(11, ignore_field!(state => state.markets, 0, is_cancel_only = 0));
+    }
+}

@@ -19,7 +19,6 @@ pub fn follow_signers(
     exact_fee: u64,
     version: u8,
 ) -> Verdict<bool> {
-    use Instruction::*;
     let (id, key) = (transaction.sender.wallet, &transaction.sender.key);
     // No wallet is its own guardian, so only a cosigner can need the sender's approval.
     let may_sender_approve = version < 4
@@ -38,24 +37,18 @@ pub fn follow_signers(
         ensure_invariant!(5, wallet.is_some(), "the key of cosigner {} did not sign", cosigner.wallet);
         is_approved &= wallet.is_some_and(has_approval);
     }
-    let moves_no_account_funds = || {
-        matches!(
-            transaction.instruction,
-            Noop | PlaceOrder(NewOrder { funding_accounts: None, .. })
-                | PlaceExpiringOrder { .. }
-                | ReduceOrder { .. }
-                | CancelOrder { .. }
-                | ReplaceQuotes { .. }
-                | ScheduleCancel { .. }
-        )
-    };
     let is_trade = |wallet: &Wallet| {
-        *key == wallet.trade_key && *key != ZERO && transaction.fee == exact_fee && moves_no_account_funds()
+        *key == wallet.trade_key
+            && *key != ZERO
+            && transaction.fee == exact_fee
+            && moves_no_account_funds(&transaction.instruction)
     };
     if version > 4 && TRADE_NONCES.contains(&transaction.nonce) {
         let wallet = wallets.find_record(id).filter(|wallet| match sequences.is_granted(id) {
             true => is_trade(wallet),
-            false => *key == wallet.key && matches!(transaction.instruction, RevokeTradeKey { .. }),
+            false => {
+                *key == wallet.key && matches!(transaction.instruction, Instruction::RevokeTradeKey { .. })
+            }
         });
         let Some(wallet) = wallet else {
             violate_invariant!(5, "the key of sender {id} may not sign with a trade nonce")
@@ -68,6 +61,21 @@ pub fn follow_signers(
     ensure_invariant!(5, has_key, "the key of sender {id} did not sign");
     advance_nonce(&mut wallet.nonce, transaction)?;
     Ok(is_approved && (has_approval(wallet) || *key != wallet.key))
+}
+
+fn moves_no_account_funds(instruction: &Instruction) -> bool {
+    use Instruction::*;
+    match instruction {
+        Noop
+        | PlaceOrder(NewOrder { funding_accounts: None, .. })
+        | PlaceExpiringOrder { .. }
+        | ReduceOrder { .. }
+        | CancelOrder { .. }
+        | ReplaceQuotes { .. }
+        | ScheduleCancel { .. } => true,
+        AtomicBatch(instructions) => instructions.iter().all(moves_no_account_funds),
+        _ => false,
+    }
 }
 
 #[inline]

@@ -41,9 +41,16 @@ pub struct MarketContext<'a> {
     pub markets: &'a mut LoggedTable<Market>,
     pub book: &'a mut Book,
     pub receipts: &'a mut Receipts,
+    pub max_event_count: u32,
 }
 
 impl MarketContext<'_> {
+    /// Whether the running `atomic_batch` fails if it emits `added_count` more events. The instruction may then stop
+    /// anywhere, because its changes are discarded.
+    pub fn exceeds_event_limit(&self, added_count: usize) -> bool {
+        self.receipts.event_count as usize + added_count > self.max_event_count as usize
+    }
+
     pub fn find_seat(&self, wallet: u32) -> Outcome<(u32, Seat)> {
         let index = *self.book.seats.get_lookup().by_wallet.get(&wallet).ok_or(Code::NoSeat)?;
         Ok((index, self.book.seats[index as usize]))
@@ -139,11 +146,7 @@ impl MarketContext<'_> {
             seat.order_count += 1;
             seat.wallet
         });
-        let sequence = self.markets.update_record(self.market_id, |market| {
-            let sequence = market.next_sequence;
-            market.next_sequence = sequence.wrapping_add(1);
-            sequence
-        });
+        let sequence = self.markets.update_record(self.market_id, Market::take_sequence);
         let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
         let order =
             Order { price, quantity, sequence, client_order_id, seat, wallet, side, expiry_slot_bytes };
@@ -251,7 +254,9 @@ impl MarketContext<'_> {
             if !crosses_price(&taker.quote, order.price) {
                 break;
             }
-            if step_count < MAX_MATCH_STEPS && self.is_stale(&order) {
+            if self.exceeds_event_limit(0) {
+                result.remainder = 0;
+            } else if step_count < MAX_MATCH_STEPS && self.is_stale(&order) {
                 self.expire_order(index);
             } else if step_count == MAX_MATCH_STEPS || (order.wallet == sender && taker.cancels_taking) {
                 result.remainder = 0;

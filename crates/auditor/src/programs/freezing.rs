@@ -18,7 +18,7 @@ fn set_seat_flag(context: &mut MarketContext, wallet: u32, asset: u32, is_frozen
         true => seat.is_base_frozen = is_frozen.into(),
         false => seat.is_quote_frozen = is_frozen.into(),
     });
-    context.receipts.emit_freeze(EventTag::SeatFrozen, &[context.market_id, wallet, asset], is_frozen);
+    context.receipts.emit_flag(EventTag::SeatFrozen, &[context.market_id, wallet, asset], is_frozen);
     Ok(seat_index)
 }
 
@@ -43,7 +43,7 @@ impl Interpreter<'_> {
         self.state
             .accounts
             .update_record(id, |account| account.status = if is_frozen { FROZEN } else { ACTIVE });
-        self.receipts.emit_freeze(EventTag::AccountFrozen, &[id], is_frozen);
+        self.receipts.emit_flag(EventTag::AccountFrozen, &[id], is_frozen);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! `place_hold`, `capture_hold`, `void_hold` and the expiry of holds.
+//! `place_hold`, `extend_hold`, `capture_hold`, `void_hold` and the expiry of holds.
 
 use bytemuck::Zeroable;
 
@@ -9,7 +9,8 @@ use crate::transaction::{HoldKey, Leg, Transaction};
 
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
 const MAX_HOLD_SLOTS: u64 = 1 << 28;
-/// The live holds per `from` account while the table is less than half full, and afterwards.
+const MAX_VERSION_4_LIVE_HOLDS: usize = 4_194_304;
+/// In versions 2 to 4, the live holds per `from` account while the table is less than half full, and afterwards.
 const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
 /// From version 3, the fee of a hold depends on its lifetime while at least this many holds are live.
 const MIN_PRICED_LIVE_HOLDS: usize = 262_144;
@@ -22,59 +23,111 @@ impl Interpreter<'_> {
         let lookup = self.state.holds.get_lookup();
         if self.version > 1 {
             require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
-            let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= MAX_LIVE_HOLDS / 2)];
+        }
+        if (2..5).contains(&self.version) {
+            let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= MAX_VERSION_4_LIVE_HOLDS / 2)];
             let hold_count = lookup.count_by_payer.get_count(leg.from);
             require_condition(hold_count < limit, Code::LimitExceeded)?;
         }
-        require_condition(lookup.by_id.len() < MAX_LIVE_HOLDS, Code::LimitExceeded)?;
-        if self.version > 2 && lookup.by_id.len() >= MIN_PRICED_LIVE_HOLDS {
-            let hold_count = self.state.wallet_hold_counts.get_count(account.wallet);
-            let fee_units = (u128::from(hold_count) * u128::from(expiry_slot - self.slot)) >> 32;
-            let required_fee = u128::from(self.state.global.min_fee) * fee_units;
-            require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)?;
-        }
+        let max_live_holds = if self.version < 5 { MAX_VERSION_4_LIVE_HOLDS } else { MAX_LIVE_HOLDS };
+        require_condition(lookup.by_id.len() < max_live_holds, Code::LimitExceeded)?;
+        self.check_hold_fee(transaction, account.wallet, expiry_slot - self.slot)?;
         let vacant_index = lookup.vacant.find_lowest();
-        let (Leg { from, to, amount }, hold_id) = (leg, transaction.nonce);
+        let Leg { from, to, amount } = leg;
+        let hold = Hold { from, to, hold_id: transaction.nonce, amount, expiry_slot };
         self.state.accounts.update_record(from, |account| account.held += amount);
-        self.state.holds.store_record(vacant_index, Hold { from, to, hold_id, amount, expiry_slot });
+        self.state.holds.store_record(vacant_index, hold);
         self.state.wallet_hold_counts.increment_count(account.wallet);
-        self.receipts.emit_event(EventTag::HoldPlaced, &[from, to], &[hold_id, amount, expiry_slot]);
+        self.receipts.emit_hold(EventTag::HoldPlaced, &hold);
         Ok(())
     }
 
-    /// Returns the table index of a live hold whose payee is a signer.
-    fn find_authorized_hold(&self, transaction: &Transaction, key: HoldKey) -> Outcome<u32> {
-        let index = self
-            .state
-            .holds
-            .get_lookup()
-            .by_id
-            .get(&(key.from, key.to, key.hold_id))
-            .ok_or(Code::UnknownHold)?;
+    /// Checks that the fee pays for `lifetime_slots` of a hold on an account of `wallet`.
+    fn check_hold_fee(&self, transaction: &Transaction, wallet: u32, lifetime_slots: u64) -> Outcome {
+        if self.version < 3 || self.state.holds.get_lookup().by_id.len() < MIN_PRICED_LIVE_HOLDS {
+            return Ok(());
+        }
+        let hold_count = self.state.wallet_hold_counts.get_count(wallet);
+        let divisor_bits = if self.version < 5 { 32 } else { 38 };
+        let fee_units = (u128::from(hold_count) * u128::from(lifetime_slots)) >> divisor_bits;
+        let required_fee = u128::from(self.state.global.min_fee) * fee_units;
+        require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)
+    }
+
+    /// Returns the table index of a live hold, if `signing_account`, which is one of its two, belongs to a signer.
+    fn find_authorized_hold(
+        &self,
+        transaction: &Transaction,
+        key: HoldKey,
+        signing_account: u32,
+    ) -> Outcome<u32> {
+        let by_id = &self.state.holds.get_lookup().by_id;
+        let index = by_id.get(&(key.from, key.to, key.hold_id)).ok_or(Code::UnknownHold)?;
         require_condition(
-            transaction.has_signer(self.state.accounts[key.to as usize].wallet),
+            transaction.has_signer(self.get_account(signing_account)?.wallet),
             Code::NotAuthorized,
         )?;
         Ok(*index)
     }
 
-    pub(super) fn capture_hold(&mut self, transaction: &Transaction, key: HoldKey, amount: u64) -> Outcome {
-        let index = self.find_authorized_hold(transaction, key)?;
-        let hold = &self.state.holds[index as usize];
+    pub(super) fn capture_hold(
+        &mut self,
+        transaction: &Transaction,
+        key: HoldKey,
+        amount: u64,
+        keeps_remainder: bool,
+    ) -> Outcome {
+        let index = self.find_authorized_hold(transaction, key, key.to)?;
+        let hold = self.state.holds[index as usize];
         require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         require_condition(
             !self.get_account(key.from)?.is_frozen() && !self.get_account(key.to)?.is_frozen(),
             Code::Frozen,
         )?;
-        self.close_hold(index, CloseReason::Captured);
+        if keeps_remainder && amount < hold.amount {
+            self.change_hold(index, Hold { amount: hold.amount - amount, ..hold });
+        } else {
+            self.close_hold(index, CloseReason::Captured);
+        }
         self.debit_account(key.from, amount);
         self.credit_account(key.to, amount);
         Ok(())
     }
 
+    pub(super) fn extend_hold(
+        &mut self,
+        transaction: &Transaction,
+        key: HoldKey,
+        added_amount: u64,
+        expiry_slot: u64,
+    ) -> Outcome {
+        let index = self.find_authorized_hold(transaction, key, key.from)?;
+        let (mut hold, payer) = (self.state.holds[index as usize], self.get_account(key.from)?);
+        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        require_condition(!payer.is_frozen() && !self.get_account(key.to)?.is_frozen(), Code::Frozen)?;
+        require_condition(payer.get_available() >= added_amount, Code::InsufficientFunds)?;
+        if expiry_slot > hold.expiry_slot {
+            require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
+            self.check_hold_fee(transaction, payer.wallet, expiry_slot - hold.expiry_slot)?;
+            hold.expiry_slot = expiry_slot;
+        }
+        self.change_hold(index, Hold { amount: hold.amount + added_amount, ..hold });
+        Ok(())
+    }
+
+    /// Replaces the live hold at `index` with `hold`, which has the same accounts and id.
+    fn change_hold(&mut self, index: u32, hold: Hold) {
+        let old_amount =
+            self.state.holds.update_record(index, |record| std::mem::replace(record, hold)).amount;
+        self.state
+            .accounts
+            .update_record(hold.from, |account| account.held = account.held - old_amount + hold.amount);
+        self.receipts.emit_hold(EventTag::HoldChanged, &hold);
+    }
+
     pub(super) fn void_hold(&mut self, transaction: &Transaction, key: HoldKey) -> Outcome {
-        let index = self.find_authorized_hold(transaction, key)?;
+        let index = self.find_authorized_hold(transaction, key, key.to)?;
         self.close_hold(index, CloseReason::Voided);
         Ok(())
     }

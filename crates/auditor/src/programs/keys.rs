@@ -97,7 +97,13 @@ fn permits_trade_key(instruction: &Instruction) -> bool {
     use Instruction::*;
     match instruction {
         PlaceOrder(order) => order.funding_accounts.is_none(),
-        PlaceExpiringOrder { .. } | ReduceOrder { .. } => true,
-        other => matches!(other, Noop | CancelOrder { .. } | ReplaceQuotes { .. } | ScheduleCancel { .. }),
+        AtomicBatch(instructions) => instructions.iter().all(permits_trade_key),
+        Noop
+        | PlaceExpiringOrder { .. }
+        | ReduceOrder { .. }
+        | CancelOrder { .. }
+        | ReplaceQuotes { .. }
+        | ScheduleCancel { .. } => true,
+        _ => false,
     }
 }

@@ -4,9 +4,9 @@ use bytemuck::Zeroable;
 
 use super::book::{MarketContext, get_opposite};
 use super::{Interpreter, Outcome, require_condition};
-use crate::receipts::Code;
+use crate::receipts::{Code, EventTag};
 use crate::records::{Account, BUY, SELL, Seat};
-use crate::transaction::{NewOrder, Quote, TimeInForce};
+use crate::transaction::{NewOrder, Quote, TimeInForce, Transaction};
 
 const MAX_SEAT_ORDERS: u16 = 20_000;
 /// No further scheduled cancellation or expiry starts once the block receipt has this many events.
@@ -22,7 +22,28 @@ impl Interpreter<'_> {
             markets: &mut self.state.markets,
             book: &mut self.state.books[market_id as usize],
             receipts: &mut self.receipts,
+            max_event_count: self.max_event_count,
         })
+    }
+
+    /// Like `get_market_context`, for a market that accepts new orders.
+    fn get_trading_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
+        let context = self.get_market_context(market_id)?;
+        require_condition(context.market.is_cancel_only == 0, Code::CancelOnly)?;
+        Ok(context)
+    }
+
+    pub(super) fn set_market_status(
+        &mut self,
+        transaction: &Transaction,
+        market_id: u32,
+        is_cancel_only: bool,
+    ) -> Outcome {
+        self.get_market_context(market_id)?;
+        require_condition(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
+        self.state.markets.update_record(market_id, |market| market.is_cancel_only = is_cancel_only.into());
+        self.receipts.emit_flag(EventTag::MarketStatusSet, &[market_id], is_cancel_only);
+        Ok(())
     }
 
     /// Runs the checks common to `deposit` and `withdraw`. Returns the account and the side that pays in its asset.
@@ -91,7 +112,7 @@ impl Interpreter<'_> {
         order: &NewOrder,
         expiry_slot: u64,
     ) -> Outcome {
-        self.get_market_context(order.market)?;
+        self.get_trading_context(order.market)?;
         require_condition(
             order.time_in_force.can_rest() && (1..1 << 56).contains(&expiry_slot),
             Code::InvalidParameter,
@@ -101,7 +122,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder, expiry_slot: u64) -> Outcome {
-        let requirement = self.get_market_context(order.market)?.check_quote(&order.quote)?;
+        let requirement = self.get_trading_context(order.market)?.check_quote(&order.quote)?;
         match order.funding_accounts {
             None => self.place_seat_order(sender, order, requirement, expiry_slot),
             Some(accounts) => self.place_account_order(sender, order, requirement, accounts),

@@ -1,7 +1,9 @@
 //! Serial execution of a block's entries (specification section 4).
 //!
-//! Every instruction but `settle` completes its checks before its first write, so a failure has nothing to undo.
+//! Every instruction but `settle` and `atomic_batch` completes its checks before its first write, so a failure has
+//! nothing to undo.
 
+mod atomic_batch;
 mod book;
 mod freezing;
 mod governance;
@@ -51,6 +53,8 @@ struct Interpreter<'a> {
     is_ended: bool,
     /// The `index` of the open receipt.
     receipt_index: u16,
+    /// The event count of the open receipt above which the running `atomic_batch` fails, or `u32::MAX` outside one.
+    max_event_count: u32,
 }
 
 /// Applies `block` to `state`, whose tables log the writes.
@@ -67,6 +71,7 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         collected_fees: 0,
         is_ended: false,
         receipt_index: 0,
+        max_event_count: u32::MAX,
     };
     let mut non_transfer_indexes = block.non_transfer_indexes.iter().peekable();
     for (index, entry) in block.entries.iter().enumerate() {
@@ -139,7 +144,7 @@ impl Interpreter<'_> {
         }
         self.take_fee(transaction, entry.fee_units)?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
-        self.run_instruction(transaction)
+        self.run_instruction(transaction, &transaction.instruction)
     }
 
     fn compute_required_fee(&self, fee_units: u8) -> u64 {
@@ -200,13 +205,18 @@ impl Interpreter<'_> {
         self.version > 1 && leaves_market && self.has_exact_fee(transaction, fee_units)
     }
 
-    fn run_instruction(&mut self, transaction: &Transaction) -> Outcome {
+    fn run_instruction(&mut self, transaction: &Transaction, instruction: &Instruction) -> Outcome {
         use Instruction::*;
         let sender = transaction.sender.wallet;
-        match transaction.instruction {
+        match *instruction {
             Noop => Ok(()),
             Transfer(leg) => self.run_transfer(transaction, leg),
             Settle(ref legs) => self.settle_legs(transaction, legs),
+            TransferBatch { from, ref payments } => self.run_transfer_batch(transaction, from, payments),
+            AtomicBatch(ref instructions) => self.run_atomic_batch(transaction, instructions),
+            SetMarketStatus { market, is_cancel_only } => {
+                self.set_market_status(transaction, market, is_cancel_only)
+            }
             Mint { asset, account, amount } => self.mint_asset(transaction, asset, account, amount),
             Burn { asset, account, amount } => self.burn_asset(transaction, asset, account, amount),
             OpenWallet { key } => self.open_wallet(key),
@@ -224,7 +234,12 @@ impl Interpreter<'_> {
             ReplaceQuotes { market, ref quotes } => self.replace_quotes(sender, market, quotes),
             ScheduleCancel { market, cancel_at_slot } => self.schedule_cancel(sender, market, cancel_at_slot),
             PlaceHold { leg, expiry_slot } => self.place_hold(transaction, leg, expiry_slot),
-            CaptureHold { hold, amount } => self.capture_hold(transaction, hold, amount),
+            CaptureHold { hold, amount, keeps_remainder } => {
+                self.capture_hold(transaction, hold, amount, keeps_remainder)
+            }
+            ExtendHold { hold, added_amount, expiry_slot } => {
+                self.extend_hold(transaction, hold, added_amount, expiry_slot)
+            }
             VoidHold { hold } => self.void_hold(transaction, hold),
             RotateKey { key } => self.rotate_key(sender, key),
             SetTradeKey { key } => self.set_trade_key(sender, key),

@@ -1,9 +1,11 @@
-//! `transfer`, `settle`, `mint` and `burn`.
+//! `transfer`, `transfer_batch`, `settle`, `mint` and `burn`.
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::fault::Fault;
+use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 use crate::receipts::Code;
 use crate::records::{Account, Asset};
+use crate::table::Revertible;
 use crate::transaction::{Leg, Transaction};
 
 impl Interpreter<'_> {
@@ -27,6 +29,32 @@ impl Interpreter<'_> {
             leg.to,
             leg.amount.wrapping_add(Fault::TransferCreatesValue.is_enabled(self.fault).into()),
         );
+        Ok(())
+    }
+
+    pub(super) fn run_transfer_batch(
+        &mut self,
+        transaction: &Transaction,
+        from: u32,
+        payments: &[Leg],
+    ) -> Outcome {
+        require_condition(!payments.is_empty(), Code::InvalidAmount)?;
+        let payer = self.get_account(from)?;
+        require_condition(transaction.has_signer(payer.wallet), Code::NotAuthorized)?;
+        require_condition(!payer.is_frozen(), Code::Frozen)?;
+        for (index, payment) in payments.iter().enumerate() {
+            if index.is_multiple_of(PREFETCH_LENGTH) {
+                for payment in payments[index..].iter().take(PREFETCH_LENGTH) {
+                    prefetch_item(&self.state.accounts, payment.to as usize);
+                }
+            }
+            if let Err(code) = self.run_transfer(transaction, *payment) {
+                self.receipts.emit_payment_failed(index as u8, code);
+                if self.receipt_index == 0 {
+                    self.receipt_index = code as u16;
+                }
+            }
+        }
         Ok(())
     }
 

@@ -58,7 +58,11 @@ fn replace_individually(
     for position in 0..quotes.len() {
         check_listed_quote(context, quotes, position).map_err(|code| (position, code))?;
     }
-    let is_suspended = context.is_suspended(&context.book.seats[seat_index as usize]);
+    let seat = &context.book.seats[seat_index as usize];
+    if context.exceeds_event_limit(usize::from(seat.order_count).saturating_sub(quotes.len())) {
+        return Err((0, Code::LimitExceeded));
+    }
+    let (is_suspended, is_cancel_only) = (context.is_suspended(seat), context.market.is_cancel_only != 0);
     // Bit `i` is set if quote `i` is kept. There are at most 32.
     let mut kept_mask = 0u32;
     context.cancel_seat_orders(
@@ -76,6 +80,8 @@ fn replace_individually(
     let (mut first_skip_code, mut stale_count) = (None, 0);
     for (_, &quote) in quotes.iter().enumerate().filter(|(position, _)| kept_mask >> position & 1 == 0) {
         while !is_suspended
+            && !is_cancel_only
+            && !context.exceeds_event_limit(0)
             && stale_count < MAX_STALE_CANCELLATIONS
             && let Some(index) = context.find_crossed_order(&quote)
             && context.is_removable_by_maker(index)
@@ -85,7 +91,9 @@ fn replace_individually(
         }
         let mut seat = context.book.seats[seat_index as usize];
         let Quote { client_order_id, side, price, quantity } = quote;
-        let skip_code = if is_suspended {
+        let skip_code = if is_cancel_only {
+            Code::CancelOnly
+        } else if is_suspended {
             Code::SeatSuspended
         } else if let Some(index) = context.find_crossed_order(&quote) {
             if context.is_removable_by_maker(index) { Code::LimitExceeded } else { Code::WouldCross }

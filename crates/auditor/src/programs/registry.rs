@@ -106,7 +106,7 @@ impl Interpreter<'_> {
             Code::InvalidParameter,
         )?;
         require_condition(self.state.markets.len() < MAX_MARKETS, Code::LimitExceeded)?;
-        let record = Market { base_asset, quote_asset, tick_size, lot_size, next_sequence: 0 };
+        let record = Market::new(base_asset, quote_asset, tick_size, lot_size);
         let market = self.state.markets.append_record(record);
         self.state.books.push(Book::create_empty());
         self.receipts.emit_event(EventTag::MarketCreated, &[market], &[]);

@@ -154,15 +154,17 @@ impl Scan {
         seats: &[Seat],
         orders: &[Order],
     ) -> Result<(), SnapshotError> {
-        let is_valid =
-            market.base_asset != market.quote_asset && market.tick_size != 0 && market.lot_size != 0;
+        let is_valid = market.base_asset != market.quote_asset
+            && market.tick_size != 0
+            && market.lot_size != 0
+            && market.is_cancel_only <= 1;
         ensure_consistent!(is_valid, "market {id} is invalid: {market:?}");
         // For each seat, the count, base amount and quote amount of its orders.
         let mut order_totals = vec![[0u128; 3]; seats.len()];
         let iter_live_orders = || orders.iter().filter(|order| !is_vacant(*order));
         for order in iter_live_orders() {
             let is_valid = order.side <= SELL
-                && order.sequence < market.next_sequence
+                && order.sequence < market.get_next_sequence()
                 && order.price.min(order.quantity) > 0
                 && order.quantity.checked_mul(order.price.max(market.lot_size)).is_some()
                 && seats.get(order.seat as usize).is_some_and(|seat| seat.wallet == order.wallet);

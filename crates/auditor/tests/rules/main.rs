@@ -5,6 +5,7 @@ mod support;
 
 mod admission;
 mod authority;
+mod batches;
 mod confirmations;
 mod history;
 mod markets;

@@ -107,3 +107,72 @@ fn freeze_cancels_orders_up_to_its_quota_and_suspends_the_other_seats() {
         }
     }
 }
+
+#[test]
+fn hold_is_extended_and_captured_in_parts() {
+    let mut chain = create_chain();
+    let encode_hold_changed =
+        |amount: u64, expiry_slot: u64| encode![20u8, 4u32, 7u32, 0u64, amount, expiry_slot];
+    chain.apply_instruction(1, encode_place_hold(4, 7, 10, 100));
+    assert_eq!(chain.apply_instruction(1, encode_extend_hold(4, 7, 0, 5, 0)), encode_hold_changed(15, 100));
+    assert_eq!(chain.apply_instruction(1, encode_extend_hold(4, 7, 0, 0, 200)), encode_hold_changed(15, 200));
+    chain.assert_failures(
+        1,
+        [
+            (encode_extend_hold(4, 7, 1, 0, 0), 121),
+            (encode_extend_hold(4, 7, 0, INITIAL_BALANCE - 14, 0), 110),
+            (encode_extend_hold(4, 7, 0, 0, 1 << 29), 114),
+            (encode_capture_hold_part(4, 7, 0, 1), 109),
+        ],
+    );
+    chain.slot = 150;
+    chain.assert_failures(
+        2,
+        [(encode_extend_hold(4, 7, 0, 1, 0), 109), (encode_capture_hold_part(4, 7, 0, 16), 103)],
+    );
+    assert!(
+        chain
+            .apply_instruction(2, encode_capture_hold_part(4, 7, 0, 6))
+            .starts_with(&encode_hold_changed(9, 200))
+    );
+    let hold_closed = encode![11u8, 4u32, 7u32, 0u64, 9u64, 0u8];
+    assert!(chain.apply_instruction(2, encode_capture_hold_part(4, 7, 0, 9)).starts_with(&hold_closed));
+    assert_eq!(chain.auditor.get_balance(7), Some(INITIAL_BALANCE + 15));
+    chain.apply_instruction(3, encode_place_hold(10, 7, 10, 300));
+    chain.apply_instruction(0, encode_freeze_account(1, 7, true));
+    chain.assert_failures(3, [(encode_extend_hold(10, 7, 0, 0, 400), 124)]);
+    chain.slot = 301;
+    chain.assert_failures(3, [(encode_extend_hold(10, 7, 0, 0, 400), 122)]);
+}
+
+#[test]
+fn account_hold_limit_ends_with_version_4() {
+    for (version, expected) in [(4, 112), (5, 0)] {
+        let mut chain = Chain { version, ..create_chain() };
+        let receipts = chain.run_instructions(1, (0..=16_384).map(|_| encode_place_hold(4, 1, 1, 100)));
+        assert_eq!((receipts[16_383].code, receipts[16_384].code), (0, expected));
+    }
+}
+
+#[test]
+fn cancel_only_market_keeps_its_orders_and_accepts_no_new_one() {
+    let mut chain = create_chain();
+    chain.apply_instruction(1, encode_deposit(4, 1000));
+    chain.apply_instruction(1, encode_order((1, SELL, 10, 4), GTC));
+    assert_eq!(chain.apply_instruction(0, encode_set_market_status(true)), encode![21u8, 0u32, 1u8]);
+    chain.assert_failures(
+        1,
+        [
+            (encode_set_market_status(false), 109),
+            (encode_order((2, SELL, 10, 0), IOC), 129),
+            (encode_expiring_order((2, SELL, 10, 1), GTC, 0), 129),
+        ],
+    );
+    let receipt = chain.run_instruction(1, encode_replace_quotes(&[(1, SELL, 10, 4), (2, SELL, 15, 1)]));
+    assert_eq!((receipt.code, receipt.index, receipt.event_count), (0, 129, 2));
+    for instruction in [encode_reduce_order(1, 2), encode_cancel_order(1), encode_withdraw(4, 1)] {
+        chain.apply_instruction(1, instruction);
+    }
+    chain.apply_instruction(0, encode_set_market_status(false));
+    chain.apply_instruction(1, encode_order((1, SELL, 10, 4), GTC));
+}

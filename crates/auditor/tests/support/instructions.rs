@@ -165,3 +165,26 @@ pub fn encode_revoke_trade_key(key: [u8; 32]) -> Vec<u8> {
 pub fn encode_freeze_wallet(asset: u32, account: u32, is_frozen: bool) -> Vec<u8> {
     encode![31u8, asset, account, u8::from(is_frozen)]
 }
+
+/// Each payment is `to` and `amount`, and has its index as a reference of one byte.
+pub fn encode_transfer_batch(from: u32, payments: &[(u32, u64)]) -> Vec<u8> {
+    let fields =
+        payments.iter().enumerate().flat_map(|(index, &(to, amount))| encode![to, amount, 1u8, index as u8]);
+    encode![32u8, from, payments.len() as u8].into_iter().chain(fields).collect()
+}
+
+pub fn encode_atomic_batch(instructions: &[Vec<u8>]) -> Vec<u8> {
+    [vec![33, instructions.len() as u8], instructions.concat()].concat()
+}
+
+pub fn encode_extend_hold(from: u32, to: u32, hold_id: u64, added_amount: u64, expiry_slot: u64) -> Vec<u8> {
+    encode![34u8, from, to, hold_id, added_amount, expiry_slot]
+}
+
+pub fn encode_capture_hold_part(from: u32, to: u32, hold_id: u64, amount: u64) -> Vec<u8> {
+    encode![35u8, from, to, hold_id, amount, 0u8]
+}
+
+pub fn encode_set_market_status(is_cancel_only: bool) -> Vec<u8> {
+    encode![36u8, 0u32, is_cancel_only]
+}
