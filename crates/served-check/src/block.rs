@@ -54,9 +54,11 @@ fn get_event_length(event: Event) -> usize {
         Event::AccountOpened { .. } | Event::SetScheduled { .. } => 12,
         Event::OrderPlaced(_) | Event::OrderCancelled(_) | Event::OrderExpired(_) => 33,
         Event::Fill { .. } | Event::OrderReduced { .. } => 41,
-        Event::HoldPlaced(_) => 32,
+        Event::HoldPlaced(_) | Event::HoldChanged(_) => 32,
+        Event::PaymentFailed { .. } => 3,
+        Event::InstructionStarted { .. } => 1,
         Event::HoldClosed { .. } => 25,
-        Event::AccountFrozen { .. } => 5,
+        Event::AccountFrozen { .. } | Event::MarketStatusSet { .. } => 5,
         Event::SeatFrozen { .. } => 13,
     }
 }

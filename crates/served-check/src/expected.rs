@@ -103,6 +103,14 @@ pub(crate) fn encode_event(event: Event) -> Value {
             json!({"market": market, "wallet": wallet, "asset": asset, "isFrozen": is_frozen}),
         ),
         Event::WalletRecovered { wallet } => ("wallet_recovered", json!({"wallet": wallet})),
+        Event::PaymentFailed { index, code } => {
+            ("payment_failed", json!({"index": index, "code": mesa_auditor::get_code_name(code)}))
+        }
+        Event::InstructionStarted { index } => ("instruction_started", json!({"index": index})),
+        Event::MarketStatusSet { market, is_cancel_only } => {
+            ("market_status_set", json!({"market": market, "isCancelOnly": is_cancel_only}))
+        }
+        Event::HoldChanged(hold) => ("hold_changed", encode_hold(&hold)),
         Event::HoldPlaced(hold) => ("hold_placed", encode_hold(&hold)),
         Event::HoldClosed { from, to, hold_id, amount, reason } => {
             let reason = ["captured", "voided", "expired"][usize::from(reason)];

@@ -18,7 +18,7 @@ const MAX_DECODED_PER_SHAPE: u8 = 32;
 /// Larger blocks are classified at random, with a probability that falls with the square of their size.
 const CLASSIFIED_RECEIPT_BYTES: u64 = 256 << 10;
 const SHAPE_COUNT: usize = 1021;
-const CLASSES_PER_PROPERTY: usize = 288;
+const CLASSES_PER_PROPERTY: usize = 352;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.
 #[derive(Clone, Copy)]
@@ -68,6 +68,10 @@ pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
         Event::WalletRecovered { .. } => (15, 0, 0),
         Event::OrderReduced { order, remaining } => classify_order(16, order, *remaining),
         Event::OrderExpired(order) => classify_order(17, order, order.quantity),
+        Event::PaymentFailed { .. } => (18, 0, 0),
+        Event::InstructionStarted { .. } => (19, 0, 0),
+        Event::HoldChanged(hold) => (20, 0, hold.amount),
+        Event::MarketStatusSet { is_cancel_only, .. } => (21, usize::from(*is_cancel_only), 0),
     }
 }
 

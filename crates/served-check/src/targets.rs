@@ -78,7 +78,9 @@ impl Targets {
                 Event::WalletOpened { wallet }
                 | Event::AccountOpened { wallet, .. }
                 | Event::WalletRecovered { wallet } => targets.wallets.push(wallet),
-                Event::AssetCreated { .. } | Event::MarketCreated { .. } => targets.has_registry = true,
+                Event::AssetCreated { .. } | Event::MarketCreated { .. } | Event::MarketStatusSet { .. } => {
+                    targets.has_registry = true
+                }
                 Event::OrderPlaced(order)
                 | Event::OrderCancelled(order)
                 | Event::OrderExpired(order)
@@ -86,12 +88,17 @@ impl Targets {
                 | Event::Fill { order, .. } => {
                     targets.seats.push((order.market, order.wallet));
                 }
-                Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
-                    targets.hold_accounts.extend([from, to])
-                }
+                Event::HoldPlaced(Hold { from, to, .. })
+                | Event::HoldChanged(Hold { from, to, .. })
+                | Event::HoldClosed { from, to, .. } => targets.hold_accounts.extend([from, to]),
                 Event::AccountFrozen { account, .. } => targets.accounts.push(account),
                 Event::SeatFrozen { market, wallet, .. } => targets.seats.push((market, wallet)),
-                Event::Fee(_) | Event::Debit(_) | Event::Credit(_) | Event::SetScheduled { .. } => {}
+                Event::Fee(_)
+                | Event::Debit(_)
+                | Event::Credit(_)
+                | Event::SetScheduled { .. }
+                | Event::PaymentFailed { .. }
+                | Event::InstructionStarted { .. } => {}
             }
         }
         [&mut targets.accounts, &mut targets.wallets, &mut targets.hold_accounts]
