@@ -2,6 +2,7 @@
 //!
 //! - [`Wallet`] signs instructions, manages nonces and gives every transaction a final [`Outcome`].
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
+//! - [`TransactionTracker`] follows signed transactions to a proven end. Both of the above submit through it.
 //! - [`Draft`] collects the signatures of a sponsor, guardians or other payers from several machines.
 //! - [`Connection`] makes typed calls to one validator, without retries.
 //! - [`start_forwarder`] submits pre-signed transactions at high rates, through the best of several validators.
@@ -25,9 +26,9 @@ mod failover;
 mod forwarder;
 mod headers;
 mod item_limit;
-mod lookup;
 mod nonces;
 mod orders;
+mod outcome;
 mod past_balances;
 mod predecessor;
 mod prober;
@@ -40,8 +41,8 @@ mod searches;
 mod slot_bound;
 mod socket;
 mod stream;
-mod submission;
 mod subscription;
+mod tracker;
 mod validator_change;
 mod validator_sets;
 mod wallet;
@@ -59,13 +60,14 @@ pub use forwarder::{
 };
 pub use mesa_api as api;
 pub use orders::LocalOrders;
+pub use outcome::{Outcome, Resolution, SignedTransaction};
 pub use proof::{verify_account_proof, verify_receipt_proof};
 pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
 pub use result_proof::ProofRoot;
 pub use socket::connect_websocket;
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
-pub use submission::{Outcome, SignedTransaction};
 pub use subscription::Subscription;
 pub use subscription::postings::{PostingBatch, PostingFeed};
+pub use tracker::{TransactionState, TransactionTracker};
 pub use validator_change::{build_approval, check_change};
-pub use wallet::{Resolution, Revocation, Wallet, add_salt};
+pub use wallet::{Revocation, Wallet, add_salt};

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::chain_selection::SelectedChain;
-use crate::lookup::CONCURRENT_PROOFS;
 use crate::proof::require_condition;
+use crate::tracker::CONCURRENT_PROOFS;
 use crate::{Client, ClientError, ClientOptions, Resolution, SignedTransaction};
 
 /// The archives of the earlier chains.

@@ -21,13 +21,12 @@ use tokio::time::Instant;
 
 pub use self::client_fields::add_salt;
 use self::reservation::BATCH_LIFETIME;
-pub use self::resolution::Resolution;
 pub use self::revocation::Revocation;
 use self::signing::Cosigner;
 use crate::nonces::NonceTracker;
 use crate::refusal::RefusalKind;
-use crate::submission::{Gap, Submission};
-use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
+use crate::tracker::Gap;
+use crate::{Client, ClientError, Connection, Outcome, SignedTransaction, TransactionState};
 
 /// The longest time from signing to the first submission in which no `noop` takes a transaction's nonce.
 const MAX_STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,18 +62,18 @@ pub struct Wallet {
 }
 
 /// The submissions that the tracker counts as in progress. Dropping it ends the rest without an outcome.
-struct OpenSubmissions<'a> {
+pub(crate) struct OpenSubmissions<'a> {
     tracker: &'a Mutex<NonceTracker>,
     /// `None` for one that has ended, or that has another sender.
     transactions: Vec<Option<&'a SignedTransaction>>,
 }
 
 impl OpenSubmissions<'_> {
-    fn record_outcomes(&mut self, outcomes: &[Option<Outcome>]) {
+    pub(crate) fn record_outcomes<'o>(&mut self, outcomes: impl Iterator<Item = (usize, &'o Outcome)>) {
         let mut tracker = self.tracker.lock();
-        for (transaction, outcome) in self.transactions.iter_mut().zip(outcomes) {
-            if let Some(transaction) = transaction.take_if(|_| outcome.is_some()) {
-                tracker.finish_submission(transaction, outcome.as_ref());
+        for (index, outcome) in outcomes {
+            if let Some(transaction) = self.transactions[index].take() {
+                tracker.finish_submission(transaction, Some(outcome));
             }
         }
     }
@@ -264,8 +263,7 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        let outcomes = self.run_submission(transactions, commitment, true).await?;
-        self.check_superseded(transactions, &outcomes).await.map(|()| outcomes)
+        self.track_transactions(transactions, false).into_outcomes(commitment).await
     }
 
     /// Like [`Self::submit_transactions`] for transactions that a validator may already hold.
@@ -274,40 +272,30 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Outcome>, ClientError> {
-        let outcomes = self.run_submission(transactions, commitment, false).await?;
-        self.check_superseded(transactions, &outcomes).await.map(|()| outcomes)
+        self.track_transactions(transactions, true).into_outcomes(commitment).await
     }
 
-    /// Fails if a transaction was superseded by one whose outcome was `Refused` or `Expired`. It may be the
+    /// Fails if `transaction` was superseded by one whose outcome was `Refused` or `Expired`. It may be the
     /// repetition of that payment, and `Superseded` would permit signing it once more.
-    async fn check_superseded(
-        &self,
-        transactions: &[SignedTransaction],
-        outcomes: &[Outcome],
-    ) -> Result<(), ClientError> {
-        for (transaction, _) in
-            transactions.iter().zip(outcomes).filter(|pair| *pair.1 == Outcome::Superseded)
-        {
-            let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
-            let unproven_ids = self.nonces.lock().list_unproven(nonce);
-            if wallet != self.id || unproven_ids.is_empty() {
-                continue;
-            }
-            let last_status = match self
-                .client
-                .get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED)
-                .await
-            {
-                Ok(proven) if !unproven_ids.contains(&proven.value.id) => continue,
-                Ok(proven) => format!(
-                    "superseded by transaction {}, which executed although it was reported as refused or expired",
-                    proven.value.id
-                ),
-                Err(error) => error.to_string(),
-            };
-            return Err(ClientError::OutcomeUnknown { id, last_status });
+    pub(crate) async fn check_superseded(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
+        let unproven_ids = self.nonces.lock().list_unproven(nonce);
+        if wallet != self.id || unproven_ids.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let last_status = match self
+            .client
+            .get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED)
+            .await
+        {
+            Ok(proven) if !unproven_ids.contains(&proven.value.id) => return Ok(()),
+            Ok(proven) => format!(
+                "superseded by transaction {}, which executed although it was reported as refused or expired",
+                proven.value.id
+            ),
+            Err(error) => error.to_string(),
+        };
+        Err(ClientError::OutcomeUnknown { id, last_status })
     }
 
     /// Records that the chain has consumed every nonce below `chain_nonce`, so that none of them is assigned.
@@ -315,54 +303,21 @@ impl Wallet {
         self.nonces.lock().observe_chain_nonce(chain_nonce);
     }
 
-    /// Also returns, for each transaction, whether this wallet may have sent it before.
-    fn start_submissions<'a>(
+    /// Protects the nonces of the open `transactions`. Those that this wallet may have sent before become pending.
+    pub(crate) fn start_submissions<'a>(
         &'a self,
         transactions: &'a [SignedTransaction],
-    ) -> (OpenSubmissions<'a>, Vec<bool>) {
+        states: &mut [TransactionState],
+    ) -> OpenSubmissions<'a> {
         let mut tracker = self.nonces.lock();
-        let (transactions, was_sent) = transactions
-            .iter()
-            .map(|transaction| {
-                Some(transaction).filter(|_| transaction.envelope.get_sequence() == self.sequence)
-            })
-            .map(|own| (own, own.is_some_and(|transaction| tracker.start_submission(transaction))))
-            .unzip();
-        (OpenSubmissions { tracker: &self.nonces, transactions }, was_sent)
-    }
-
-    async fn run_submission(
-        &self,
-        transactions: &[SignedTransaction],
-        commitment: Commitment,
-        is_first: bool,
-    ) -> Result<Vec<Outcome>, ClientError> {
-        let (mut open, was_sent) = self.start_submissions(transactions);
-        let may_be_held = was_sent.into_iter().map(|was_sent| was_sent || !is_first).collect();
-        let mut submission = Submission::new(&self.client, transactions, commitment, may_be_held);
-        loop {
-            if let Some(outcomes) = submission.poll_outcomes()? {
-                let is_fee_too_low = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.get_name() == ErrorCode::FeeTooLow);
-                if outcomes.iter().any(is_fee_too_low) {
-                    self.client.refresh_sets().await.ok();
-                }
-                if outcomes.contains(&Outcome::Superseded) {
-                    // Another process uses this wallet. If the read fails, the next outcome repeats it.
-                    self.refresh_nonce(ReadOptions::CONFIRMED).await.ok();
-                }
-                return Ok(outcomes);
+        let transactions = transactions.iter().zip(states).map(|(transaction, state)| {
+            let is_own = state.is_open() && transaction.envelope.get_sequence() == self.sequence;
+            if is_own && tracker.start_submission(transaction) {
+                *state = TransactionState::Pending;
             }
-            let gaps = submission.run_attempt().await;
-            open.record_outcomes(submission.get_outcomes());
-            if let Some(gap) = gaps
-                .into_iter()
-                .filter(|gap| SequenceId::from_nonce(gap.wallet, gap.nonce) == self.sequence)
-                .min_by_key(|gap| gap.nonce)
-            {
-                // The next attempt reports the gap again if this fails.
-                self.fill_gaps(gap).await.ok();
-            }
-        }
+            is_own.then_some(transaction)
+        });
+        OpenSubmissions { tracker: &self.nonces, transactions: transactions.collect() }
     }
 
     /// Reads, adopts and returns the chain's next nonce in this wallet's sequence.
@@ -386,7 +341,10 @@ impl Wallet {
         Ok(())
     }
 
-    async fn fill_gaps(&self, gap: Gap) -> Result<(), ClientError> {
+    /// Sends `noop`s from the lowest of `gaps` in this wallet's sequence.
+    pub(crate) async fn fill_gaps(&self, mut gaps: Vec<Gap>) -> Result<(), ClientError> {
+        gaps.retain(|gap| SequenceId::from_nonce(gap.wallet, gap.nonce) == self.sequence);
+        let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.nonce) else { return Ok(()) };
         let expiry_slot = self.estimate_expiry_slot().await?;
         if self.nonces.lock().find_cancelled_nonce().is_some() {
             self.refresh_nonce(ReadOptions::CONFIRMED).await?;
@@ -398,20 +356,19 @@ impl Wallet {
         if noops.is_empty() {
             return Ok(());
         }
-        let (mut open, was_sent) = self.start_submissions(&noops);
+        let mut states = vec![TransactionState::Signed; noops.len()];
+        let mut open = self.start_submissions(&noops, &mut states);
         let request = &Submit { transactions: noops.iter().map(|noop| Base64(noop.bytes.clone())).collect() };
         // Only that validator holds the transactions that wait.
         let submit = |connection: Connection| async move { connection.call(request).await };
         let results = self.client.call_endpoint(gap.endpoint_index, &submit).await?.value;
-        let refusals = results.into_iter().zip(was_sent).map(|(result, was_sent)| match result.status {
-            TransactionStatus::Refused { error }
-                if !was_sent && RefusalKind::from_error(&error) == RefusalKind::Invalid =>
+        for (index, (result, state)) in results.into_iter().zip(states).enumerate() {
+            if let (TransactionStatus::Refused { error }, TransactionState::Signed) = (result.status, state)
+                && RefusalKind::from_error(&error) == RefusalKind::Invalid
             {
-                Some(Outcome::Refused(error.into()))
+                open.record_outcomes([(index, &Outcome::Refused(error.into()))].into_iter());
             }
-            _ => None,
-        });
-        open.record_outcomes(&Vec::from_iter(refusals));
+        }
         Ok(())
     }
 

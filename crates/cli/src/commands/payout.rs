@@ -497,17 +497,16 @@ impl<'a> Payout<'a> {
             transactions.iter().zip(batch).map(|(signed, transfer)| Entry::new(signed, Some(transfer.row)));
         journal.append_record(Record::Signed(entries.collect()))?;
         let (head, tail) = transactions.split_at(1);
-        let mut outcomes = wallet.submit_transactions(head, Commitment::Confirmed).await?;
-        if let Some(record) = outcomes[0].get_applied() {
-            let (id, options) = (head[0].id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
-            let proven = wallet.get_client().get_verified_receipt(id, options).await?;
-            ensure!(
-                record.receipt.matches_proven(&proven.value) && record.height == proven.context.height,
-                "the validator's record of transaction {id} differs from the proven one"
-            );
-            outcomes.extend(wallet.submit_transactions(tail, Commitment::Confirmed).await?);
-            let records: Vec<_> = outcomes[1..].iter().filter_map(Outcome::get_applied).collect();
-            wallet.get_client().verify_records(&records).await?;
+        let mut outcomes = Vec::<Outcome>::new();
+        for part in [head, tail] {
+            if outcomes.iter().all(|outcome| outcome.get_applied().is_some()) {
+                let mut tracker = wallet.track_transactions(part, false);
+                tracker.wait_for_outcomes(Commitment::Confirmed).await?;
+                outcomes.extend(tracker.iter_outcomes().cloned());
+                if tracker.iter_outcomes().any(|outcome| outcome.get_applied().is_some()) {
+                    tracker.prove_outcomes().await?;
+                }
+            }
         }
         let records: Vec<_> = outcomes.iter().filter_map(Outcome::get_applied).collect();
         let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));

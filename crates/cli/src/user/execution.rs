@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{AssetInfo, Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
@@ -167,16 +167,11 @@ fn get_failure_hint(code: Code) -> &'static str {
 
 /// Fails unless a validator proves the receipt and the position of `record`.
 pub async fn check_against_proof(client: &Client, record: &TransactionRecord) -> anyhow::Result<()> {
-    let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
-    let proven = client.get_verified_receipt(id, options).await;
-    let proven =
-        proven.with_context(|| format!("no validator supplied a valid proof of transaction {id}"))?;
-    ensure!(
-        record.receipt.matches_proven(&proven.value)
-            && (proven.context.slot, proven.context.height) == (record.slot, record.height),
-        "the validator's record of transaction {id} differs from the proven one"
-    );
-    Ok(())
+    client.verify_record(record).await.map(drop).with_context(|| describe_missing_proof(record.receipt.id))
+}
+
+fn describe_missing_proof(id: TransactionId) -> String {
+    format!("no validator supplied a valid proof of transaction {id}")
 }
 
 impl ExecutionReport {
@@ -192,7 +187,7 @@ impl ExecutionReport {
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
         eprintln!("Submitting transaction {id}");
         let report =
-            Self::wait_for_outcome(client, state, transaction, commitment, is_retry, is_draft, journal).await;
+            Self::wait_for_outcome(client, transaction, commitment, is_retry, is_draft, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
@@ -205,52 +200,48 @@ impl ExecutionReport {
 
     async fn wait_for_outcome(
         client: &Client,
-        state: &StateDirectory,
         transaction: SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
         is_draft: bool,
         journal: Journal,
     ) -> anyhow::Result<Self> {
-        let (id, transactions) = (transaction.id, [transaction]);
+        let (id, transactions) = (transaction.id, std::slice::from_ref(&transaction));
         let start = Instant::now();
         let get_elapsed_ms = || Some((start.elapsed().as_secs_f64() * 1e4).round() / 10.0);
-        let outcomes = if is_retry {
-            client.resubmit_transactions(&transactions, Commitment::Confirmed).await
-        } else {
-            client.submit_transactions(&transactions, Commitment::Confirmed).await
-        };
-        let mut outcome = outcomes?.remove(0);
-        if is_draft && matches!(outcome, Outcome::Refused(_)) {
+        let mut tracker = client.track_transactions(transactions, is_retry);
+        tracker.wait_for_outcomes(Commitment::Confirmed).await?;
+        if is_draft && matches!(tracker.iter_outcomes().next(), Some(Outcome::Refused(_))) {
             // A lagging validator may refuse a transaction that has applied. The quorum round shows how far it lags.
             let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
             client
                 .read(&GetSlot {}, ReadOptions::CONFIRMED.with_min_slot(Slot(slot.0 + MAX_UNFINALIZED_SLOTS)))
                 .await?;
-            outcome = client.submit_transactions(&transactions, Commitment::Confirmed).await?.remove(0);
+            tracker = client.track_transactions(transactions, false);
+            tracker.wait_for_outcomes(Commitment::Confirmed).await?;
         }
         let (mut confirm_ms, mut finalize_ms) = (None, None);
-        if matches!(outcome, Outcome::Executed(_)) {
+        if matches!(tracker.iter_outcomes().next(), Some(Outcome::Executed(_))) {
             confirm_ms = get_elapsed_ms();
             if commitment == Commitment::Finalized {
-                let outcomes = client.resubmit_transactions(&transactions, commitment).await;
-                outcome = outcomes
-                    .with_context(|| format!("transaction {id} is confirmed, but not yet finalized"))?
-                    .remove(0);
+                let result = tracker.wait_for_outcomes(commitment).await;
+                result.with_context(|| format!("transaction {id} is confirmed, but not yet finalized"))?;
                 finalize_ms = get_elapsed_ms();
             }
         }
+        let outcome = tracker.iter_outcomes().next().expect("the transaction is reported").clone();
         let (record, error) = match &outcome {
-            Outcome::Executed(record) => {
-                check_against_proof(client, record).await?;
-                (Some((**record).clone()), None)
-            }
+            Outcome::Executed(record) => (Some((**record).clone()), None),
             Outcome::Refused(error) => (None, Some((**error).clone())),
             Outcome::Superseded | Outcome::Expired => (None, None),
         };
-        let is_proven = record.is_some()
-            || outcome == Outcome::Superseded
-                && state.prove_unapplied(client, &transactions[0]).await.is_ok();
+        let result = tracker.prove_outcomes().await;
+        let is_proven = match record {
+            Some(_) => result.map(|()| true).with_context(|| describe_missing_proof(id))?,
+            None => {
+                tracker.get_states()[0].get_resolution().is_some_and(|resolution| !resolution.is_applied())
+            }
+        };
         let address =
             record.iter().flat_map(|record| &record.receipt.events).find_map(|event| match *event {
                 EventInfo::WalletOpened { wallet } => Some(client.get_wallet_address(wallet)),

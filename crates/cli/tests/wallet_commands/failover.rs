@@ -7,6 +7,7 @@ mod outcomes;
 mod recovery;
 mod selection;
 mod sponsors;
+mod tracker;
 
 use std::sync::Arc;
 use std::time::Duration;

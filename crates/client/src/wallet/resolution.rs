@@ -1,37 +1,17 @@
-//! Drives transactions to an end that a quorum's signatures prove.
+//! Consumes nonces with `noop`s, so that a quorum's signatures prove how their transactions ended.
 
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::GetWallet;
-use mesa_api::{Commitment, Context, ReadOptions, Receipt, Response};
+use mesa_api::{Commitment, ReadOptions, Receipt, Response};
 use mesa_types::{Slot, is_trade_nonce};
 use tokio::time::Instant;
 
 use super::Wallet;
 use crate::failover::RETRY_DELAY;
-use crate::lookup::CONCURRENT_PROOFS;
-use crate::{ClientError, Outcome, SignedTransaction};
-
-/// How a transaction ended, proven by the signatures of over 2/3 of the stake.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Resolution {
-    /// It consumed its nonce. The receipt's code tells whether it applied or failed.
-    Executed(Response<Receipt>),
-    /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
-    Superseded(Response<Receipt>),
-    /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
-    /// This is the result only if a `noop` is refused, as for a wallet without fee funds or for a revoked key.
-    /// For a transaction of an earlier chain, the block is the last one of that chain.
-    Expired(Context),
-}
-
-impl Resolution {
-    /// `proven` is the receipt of the transaction that consumed the nonce of `transaction`.
-    pub(crate) fn from_nonce_receipt(transaction: &SignedTransaction, proven: Response<Receipt>) -> Self {
-        if proven.value.id == transaction.id { Self::Executed(proven) } else { Self::Superseded(proven) }
-    }
-}
+use crate::tracker::CONCURRENT_PROOFS;
+use crate::{ClientError, Outcome, Resolution, SignedTransaction};
 
 impl Wallet {
     /// Drives an interrupted `transaction` to a proven end: sends it again and, if it has expired, consumes its nonce
@@ -63,28 +43,11 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
-        self.end_transactions(transactions, false, commitment).await
-    }
-
-    async fn end_transactions(
-        &self,
-        transactions: &[SignedTransaction],
-        is_cancellation: bool,
-        commitment: Commitment,
-    ) -> Result<Vec<Resolution>, ClientError> {
-        transactions.iter().try_for_each(|transaction| self.check_sender(transaction))?;
-        let earlier = self.client.resolve_earlier_transactions(transactions).await?;
-        let current = transactions.iter().zip(&earlier).filter(|(_, resolution)| resolution.is_none());
-        let current = Vec::from_iter(current.map(|(transaction, _)| transaction.clone()));
-        let mut resolutions = match current.is_empty() {
-            true => Vec::new().into_iter(),
-            false => self.end_current_transactions(&current, is_cancellation, commitment).await?.into_iter(),
-        };
-        Ok(earlier.into_iter().filter_map(|resolution| resolution.or_else(|| resolutions.next())).collect())
+        self.track_transactions(transactions, true).resolve_transactions(commitment).await
     }
 
     /// Drives `transactions` of this chain to their proven ends.
-    async fn end_current_transactions(
+    pub(crate) async fn end_current_transactions(
         &self,
         transactions: &[SignedTransaction],
         is_cancellation: bool,
@@ -105,7 +68,7 @@ impl Wallet {
         let mut unconsumed = transactions.to_vec();
         unconsumed.retain(|transaction| transaction.envelope.nonce >= chain_nonce);
         unconsumed.sort_by_key(|transaction| transaction.envelope.nonce);
-        self.run_submission(&unconsumed, commitment, false).await?;
+        self.track_transactions(unconsumed, true).run_submission(commitment, false).await?;
         self.prove_transactions(transactions, false, commitment).await
     }
 
@@ -115,7 +78,7 @@ impl Wallet {
         transactions: &[SignedTransaction],
         commitment: Commitment,
     ) -> Result<Vec<Resolution>, ClientError> {
-        self.end_transactions(transactions, true, commitment).await
+        self.track_transactions(transactions, true).cancel_transactions(commitment).await
     }
 
     /// Returns a wallet for the sequence of `nonces`, unless that is this wallet's.
@@ -212,7 +175,7 @@ impl Wallet {
         Ok(resolutions.collect())
     }
 
-    fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+    pub(crate) fn check_sender(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
         let (id, sender) = (transaction.id, transaction.envelope.wallet);
         (sender == self.id).then_some(()).ok_or_else(|| {
             ClientError::InvalidInput(format!(
@@ -242,13 +205,14 @@ impl Wallet {
             let consumable = self.nonces.lock().select_consumable(unconsumed.into_iter(), Instant::now());
             let noops: Vec<_> = consumable.into_iter().map(sign_noop).collect();
             let min_fees = self.client.list_min_fees(expiry_slot);
-            let outcomes = self.run_submission(&noops, commitment, true).await?;
+            let mut tracker = self.track_transactions(noops, false);
+            tracker.run_submission(commitment, false).await?;
             let previous_slot = options.min_context_slot;
-            for outcome in outcomes {
+            for outcome in tracker.iter_outcomes() {
                 match outcome {
                     // The next round signs the new fee.
                     Outcome::Refused(_) if min_fees != self.client.list_min_fees(expiry_slot) => {}
-                    Outcome::Refused(error) => return Err(ClientError::Rpc(error)),
+                    Outcome::Refused(error) => return Err(ClientError::Rpc(error.clone())),
                     Outcome::Executed(record) => {
                         options.min_context_slot = options.min_context_slot.max(Some(record.slot));
                     }

@@ -2,40 +2,56 @@
 
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetTransactionByNonce, GetTransactionStatuses};
-use mesa_api::{Context, ReadOptions, Response, TransactionKey, TransactionStatus};
+use mesa_api::{
+    Context, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord, TransactionStatus,
+};
 use mesa_types::{Code, Envelope};
 
 use crate::checks::{check_response, require};
 use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
 
 pub(crate) const CONCURRENT_PROOFS: usize = 64;
+/// The events of this many payment batches fit in one response.
+pub(super) const MAX_LOOKUP_COUNT: usize = 64;
 
 impl Client {
-    /// Returns the finalized outcome of `transaction`, or `None` if it can still apply. Without a quorum it fails,
-    /// because a halted or lagging validator cannot tell.
-    pub async fn find_outcome(
+    /// Returns the finalized outcome of each of `transactions`, or `None` if it can still apply.
+    pub(super) async fn look_up_outcomes(
         &self,
-        transaction: &SignedTransaction,
-    ) -> Result<Response<Option<Outcome>>, ClientError> {
-        let Envelope { wallet, nonce, expiry_slot, .. } = transaction.envelope;
-        let method = &GetTransactionStatuses {
-            transactions: vec![TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }],
+        transactions: &[&SignedTransaction],
+    ) -> Result<Response<Vec<Option<Outcome>>>, ClientError> {
+        let build_key = |transaction: &&SignedTransaction| {
+            let Envelope { wallet, nonce, expiry_slot, .. } = transaction.envelope;
+            TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }
         };
+        let method = &GetTransactionStatuses { transactions: transactions.iter().map(build_key).collect() };
         self.retry_call(|connection| async move {
-            let mut response = connection.read(method, ReadOptions::FINALIZED).await?;
+            let response = connection.read(method, ReadOptions::FINALIZED).await?;
             check_response(&self.get_genesis().chain_id, method, Some(ReadOptions::FINALIZED), &response)?;
-            let (context, status) = (response.context, response.value.remove(0));
-            self.verify_statuses(&connection, &[(transaction, &status)], context).await?;
-            let value = match status {
-                TransactionStatus::Executed(record) => Some(Outcome::Executed(record)),
-                TransactionStatus::Superseded => Some(Outcome::Superseded),
-                TransactionStatus::Expired => Some(Outcome::Expired),
-                TransactionStatus::Refused { error } => return Err(error.into()),
-                TransactionStatus::Pending { .. } | TransactionStatus::Unknown => None,
-            };
-            Ok(Response { context, value })
+            let statuses = Vec::from_iter(transactions.iter().copied().zip(&response.value));
+            self.verify_statuses(&connection, &statuses, response.context).await?;
+            let outcomes = response.value.into_iter().map(|status| match status {
+                TransactionStatus::Executed(record) => Ok(Some(Outcome::Executed(record))),
+                TransactionStatus::Superseded => Ok(Some(Outcome::Superseded)),
+                TransactionStatus::Expired => Ok(Some(Outcome::Expired)),
+                TransactionStatus::Refused { error } => Err(ClientError::from(error)),
+                TransactionStatus::Pending { .. } | TransactionStatus::Unknown => Ok(None),
+            });
+            Ok(Response { context: response.context, value: outcomes.collect::<Result<_, _>>()? })
         })
         .await
+    }
+
+    /// Returns the proven receipt of `record`, and fails unless the record's receipt, slot and height equal it.
+    pub async fn verify_record(&self, record: &TransactionRecord) -> Result<Response<Receipt>, ClientError> {
+        let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
+        let proven = self.get_verified_receipt(id, options).await?;
+        require!(
+            record.receipt.matches_proven(&proven.value)
+                && (proven.context.slot, proven.context.height) == (record.slot, record.height),
+            "the validator's record of transaction {id} differs from the proven one"
+        );
+        Ok(proven)
     }
 
     /// Proves what can be proven of each final status that denies a transaction's effect.

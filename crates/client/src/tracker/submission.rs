@@ -1,22 +1,21 @@
-//! Resubmits signed transactions until the chain gives each a final outcome.
+//! Sends batches of transactions, and derives their states from the answers.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_REQUEST_BYTES, READ_TIMEOUT_SLOTS};
 use mesa_api::methods::SubmitAndWait;
-use mesa_api::{Commitment, ErrorCode, RpcError, TransactionRecord, TransactionStatus};
-use mesa_crypto::{SignatureCheck, verify_signatures};
-use mesa_types::{ChainId, Code, Envelope, SigningDomain, Transaction, TransactionId, WalletId};
+use mesa_api::{Commitment, ErrorCode, TransactionStatus};
+use mesa_types::WalletId;
 use tokio::time::Instant;
 
+use super::TransactionState::{self, Pending, Reported, Signed};
 use crate::checks::{check_record, require, require_equal};
 use crate::failover::{ERROR_SUSPENSION, RETRY_DELAY, compute_deadline};
 use crate::refusal::RefusalKind;
-use crate::{Client, ClientError, Connection};
+use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
 
 /// How long a validator holds one request before it reports the pending transactions and their nonce gaps.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,79 +26,6 @@ const ARCHIVE_SUSPENSION: Duration = Duration::from_secs(3_600);
 /// Leaves room for base64 and JSON framing in a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES * 2 / 3;
 
-/// A well-formed transaction. Submitting it any number of times applies it at most once.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SignedTransaction {
-    /// The transaction id.
-    pub id: TransactionId,
-    /// The sender, nonce, expiry and fee.
-    pub envelope: Envelope,
-    /// The encoding.
-    pub bytes: Bytes,
-}
-
-impl SignedTransaction {
-    /// Decodes `bytes` without checking the signatures.
-    pub fn decode(chain_id: &ChainId, bytes: Bytes) -> Result<Self, ClientError> {
-        let transaction =
-            Transaction::decode(&bytes).map_err(|error| ClientError::InvalidInput(error.to_string()))?;
-        let (id, envelope) = (transaction.compute_id(chain_id), transaction.body.envelope);
-        Ok(Self { id, envelope, bytes })
-    }
-
-    pub(crate) fn has_invalid_signature(&self) -> bool {
-        Transaction::decode(&self.bytes).is_ok_and(|transaction| {
-            let checks = transaction.authorizations.iter().map(|authorization| SignatureCheck {
-                public_key: authorization.public_key,
-                signature: authorization.signature,
-                domain: SigningDomain::Transaction,
-                digest: self.id.0,
-            });
-            verify_signatures(&Vec::from_iter(checks)).contains(&false)
-        })
-    }
-}
-
-/// How a transaction ended. Sign its payment again only after `Superseded` or a failure code, which are proven, or
-/// after [`crate::Wallet::resolve_transaction`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    /// It consumed its nonce. The receipt's code tells whether it applied or failed. A failure is proven.
-    Executed(Box<TransactionRecord>),
-    /// A proof shows that another transaction consumed its nonce. It had no effect.
-    Superseded,
-    /// A proof shows that its expiry slot passed. That it did not execute before is one validator's word.
-    Expired,
-    /// Every validator that received it refused it: two, if a second one answers. It has no effect unless one of them
-    /// forwards it dishonestly.
-    Refused(Box<RpcError>),
-}
-
-impl Outcome {
-    /// Returns the record if the transaction applied.
-    pub fn get_applied(&self) -> Option<&TransactionRecord> {
-        match self {
-            Self::Executed(record) if record.receipt.code == Code::Applied => Some(record),
-            _ => None,
-        }
-    }
-}
-
-impl std::fmt::Display for Outcome {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Executed(record) if record.receipt.code == Code::Applied => formatter.write_str("applied"),
-            Self::Executed(record) => {
-                formatter.write_str("failed with ")?;
-                serde::Serialize::serialize(&record.receipt.code, formatter)
-            }
-            Self::Superseded => formatter.write_str("superseded by another transaction with the same nonce"),
-            Self::Expired => formatter.write_str("expired"),
-            Self::Refused(error) => write!(formatter, "refused: {error}"),
-        }
-    }
-}
-
 /// A nonce of `wallet` that the validator at `endpoint_index` lacks.
 pub(crate) struct Gap {
     pub endpoint_index: usize,
@@ -107,15 +33,19 @@ pub(crate) struct Gap {
     pub nonce: u64,
 }
 
-/// The state of a set of transactions across attempts.
-pub(crate) struct Submission<'a> {
+/// A transaction during an attempt.
+pub(super) struct Entry<'a> {
+    /// Its index in the tracker.
+    pub index: usize,
+    transaction: &'a SignedTransaction,
+    pub state: TransactionState,
+}
+
+/// What the attempts of one call have learned about the validators.
+pub(super) struct Submission<'a> {
     client: &'a Client,
-    transactions: &'a [SignedTransaction],
     commitment: Commitment,
     deadline: Instant,
-    outcomes: Vec<Option<Outcome>>,
-    /// Whether some validator may hold the transaction. A refusal is then no outcome.
-    may_be_held: Vec<bool>,
     last_status: String,
     /// The endpoints that have answered as an archive.
     archive_indexes: BTreeSet<usize>,
@@ -124,55 +54,53 @@ pub(crate) struct Submission<'a> {
 }
 
 impl<'a> Submission<'a> {
-    pub(crate) fn new(
-        client: &'a Client,
-        transactions: &'a [SignedTransaction],
-        commitment: Commitment,
-        may_be_held: Vec<bool>,
-    ) -> Self {
+    pub(super) fn new(client: &'a Client, commitment: Commitment) -> Self {
         Self {
             client,
-            transactions,
             commitment,
             deadline: compute_deadline(client.get_options().outcome_timeout),
-            outcomes: vec![None; transactions.len()],
-            may_be_held,
             last_status: String::new(),
             archive_indexes: BTreeSet::new(),
             progress_time: Instant::now(),
         }
     }
 
-    pub(crate) fn get_outcomes(&self) -> &[Option<Outcome>] {
-        &self.outcomes
-    }
-
-    /// Returns the outcomes if all are known, or fails if the deadline has passed.
-    pub(crate) fn poll_outcomes(&mut self) -> Result<Option<Vec<Outcome>>, ClientError> {
-        match self.outcomes.iter().position(Option::is_none) {
-            None => Ok(self.outcomes.drain(..).collect()),
-            Some(_) if Instant::now() < self.deadline => Ok(None),
-            Some(index) => Err(ClientError::OutcomeUnknown {
-                id: self.transactions[index].id,
+    /// Returns the next batch of open transactions, or fails if the deadline has passed. Their `states` become
+    /// pending, which stays true if the attempt is cancelled.
+    pub(super) fn take_batch<'t>(
+        &mut self,
+        transactions: &'t [SignedTransaction],
+        states: &mut [TransactionState],
+    ) -> Result<Option<Vec<Entry<'t>>>, ClientError> {
+        let Some(first_index) = states.iter().position(TransactionState::is_open) else { return Ok(None) };
+        if Instant::now() >= self.deadline {
+            return Err(ClientError::OutcomeUnknown {
+                id: transactions[first_index].id,
                 last_status: match self.client.get_endpoints().get_reported_end().map(|end| end.to_string()) {
                     Some(end) if end != self.last_status => format!("{}; {end}", self.last_status),
                     _ => std::mem::take(&mut self.last_status),
                 },
-            }),
+            });
         }
-    }
-
-    /// Sends one batch of unresolved transactions to the active validator. Returns the nonces that it lacks.
-    pub(crate) async fn run_attempt(&mut self) -> Vec<Gap> {
         let mut byte_count = 0;
-        let batch: Vec<usize> = (0..self.outcomes.len())
-            .filter(|index| self.outcomes[*index].is_none())
+        let batch = (transactions.iter().zip(states).enumerate())
+            .filter(|(_, (_, state))| state.is_open())
             .take(self.client.get_batch_limit())
-            .take_while(|index| {
-                byte_count += self.transactions[*index].bytes.len();
+            .take_while(|(_, (transaction, _))| {
+                byte_count += transaction.bytes.len();
                 byte_count <= MAX_BATCH_BYTES
             })
-            .collect();
+            .map(|(index, (transaction, state))| Entry {
+                index,
+                transaction,
+                state: std::mem::replace(state, Pending),
+            });
+        Ok(Some(batch.collect()))
+    }
+
+    /// Sends `batch` to a validator, and updates its states. Returns the nonces that the validator lacks.
+    pub(super) async fn run_attempt(&mut self, batch: &mut [Entry<'_>]) -> Vec<Gap> {
+        let transactions = Vec::from_iter(batch.iter().map(|entry| entry.transaction));
         let endpoints = self.client.get_endpoints();
         if let Some(hedge_delay) = self.client.get_options().hedge_delay {
             endpoints.record_submission(self.client.get_chain(), hedge_delay);
@@ -184,13 +112,14 @@ impl<'a> Submission<'a> {
         let send_count = AtomicUsize::new(0);
         let send_batch = |connection| {
             send_count.fetch_add(1, Ordering::Relaxed);
-            self.send_batch(connection, &batch)
+            self.send_batch(connection, &transactions)
         };
         let attempt = |index| self.client.call_endpoint(index, &send_batch);
         let result = endpoints.race_range(first_index, first_index, true, attempt).await;
         // A validator whose answer was not used may hold the transactions.
-        let may_be_held = send_count.into_inner() > usize::from(result.is_ok());
-        batch.iter().for_each(|index| self.may_be_held[*index] |= may_be_held);
+        if send_count.into_inner() > usize::from(result.is_ok()) {
+            batch.iter_mut().for_each(|entry| entry.state = Pending);
+        }
         let (endpoint_index, (height, statuses)) = match result {
             Ok(answer) => answer,
             Err(error) => {
@@ -212,15 +141,15 @@ impl<'a> Submission<'a> {
             self.progress_time = Instant::now();
         }
         let mut gaps = Vec::new();
-        for (index, status) in batch.iter().zip(statuses) {
-            let wallet = self.transactions[*index].envelope.wallet;
+        for (entry, status) in batch.iter_mut().zip(statuses) {
+            let wallet = entry.transaction.envelope.wallet;
             if let TransactionStatus::Pending { missing_nonce: Some(nonce) } = status {
                 gaps.push(Gap { endpoint_index, wallet, nonce });
             }
-            self.record_status(endpoint_index, *index, status);
+            self.record_status(endpoint_index, entry, status);
         }
-        self.confirm_refusals(endpoint_index, &batch).await;
-        if batch.iter().any(|index| self.outcomes[*index].is_none()) {
+        self.confirm_refusals(endpoint_index, batch).await;
+        if batch.iter().any(|entry| entry.state.is_open()) {
             // With long slots, finality takes several attempts on a healthy validator.
             let slot_duration_ms = self.client.get_genesis().genesis.slot_duration_ms;
             let progress_timeout = Duration::from_millis(slot_duration_ms.saturating_mul(READ_TIMEOUT_SLOTS));
@@ -242,12 +171,12 @@ impl<'a> Submission<'a> {
 
     /// Sends the refused transactions of `batch` to a second validator, because the one at `endpoint_index` may lag,
     /// or may have forwarded them. Without a second one, it asks the first again once that has caught up.
-    async fn confirm_refusals(&mut self, endpoint_index: usize, batch: &[usize]) {
+    async fn confirm_refusals(&mut self, endpoint_index: usize, batch: &mut [Entry<'_>]) {
         let is_unconfirmed = |index: &usize| {
-            matches!(&self.outcomes[*index], Some(Outcome::Refused(error))
+            matches!(&batch[*index].state, Reported(Outcome::Refused(error))
                 if !matches!(error.get_name(), ErrorCode::InvalidSignature | ErrorCode::MethodNotFound))
         };
-        let refused: Vec<_> = batch.iter().copied().filter(is_unconfirmed).collect();
+        let refused: Vec<_> = (0..batch.len()).filter(is_unconfirmed).collect();
         if refused.is_empty() {
             return;
         }
@@ -255,16 +184,17 @@ impl<'a> Submission<'a> {
             Some(second) => second,
             None => match self.client.synchronize_validator(endpoint_index).await {
                 Ok(connection) => (endpoint_index, connection),
-                Err(_) => return refused.into_iter().for_each(|index| self.outcomes[index] = None),
+                Err(_) => return refused.into_iter().for_each(|index| batch[index].state = Signed),
             },
         };
-        let mut statuses = self.send_batch(connection, &refused).await.unwrap_or_default().1.into_iter();
+        let transactions = Vec::from_iter(refused.iter().map(|index| batch[*index].transaction));
+        let mut statuses = self.send_batch(connection, &transactions).await.unwrap_or_default().1.into_iter();
         for index in refused {
             let status = statuses.next().unwrap_or(TransactionStatus::Unknown);
             if !matches!(&status, TransactionStatus::Refused { error }
                 if RefusalKind::from_error(error) != RefusalKind::Inconclusive)
             {
-                self.record_status(second_index, index, status);
+                self.record_status(second_index, &mut batch[index], status);
             }
         }
     }
@@ -273,7 +203,7 @@ impl<'a> Submission<'a> {
     async fn send_batch(
         &self,
         connection: Connection,
-        batch: &[usize],
+        batch: &[&SignedTransaction],
     ) -> Result<(u64, Vec<TransactionStatus>), ClientError> {
         let options = self.client.get_options();
         // A gap must be reported while the transactions behind it can still apply.
@@ -281,7 +211,7 @@ impl<'a> Submission<'a> {
             .clamp(MIN_ATTEMPT_TIMEOUT, ATTEMPT_TIMEOUT)
             .min(options.request_timeout / 2);
         let request = SubmitAndWait {
-            transactions: batch.iter().map(|index| Base64(self.transactions[*index].bytes.clone())).collect(),
+            transactions: batch.iter().map(|transaction| Base64(transaction.bytes.clone())).collect(),
             commitment: self.commitment,
             timeout_ms: Some(timeout.as_millis() as u64),
         };
@@ -290,8 +220,7 @@ impl<'a> Submission<'a> {
         require_equal("the result count", response.value.len(), batch.len())?;
         require_equal("commitment", response.context.commitment.min(self.commitment), self.commitment)?;
         let mut statuses = Vec::new();
-        for (index, result) in batch.iter().zip(&response.value) {
-            let transaction = &self.transactions[*index];
+        for (&transaction, result) in batch.iter().zip(&response.value) {
             // An older validator refuses a transaction that it cannot decode, and computes no id.
             if result.id.is_some() || !matches!(result.status, TransactionStatus::Refused { .. }) {
                 require_equal("the result's id", result.id, Some(transaction.id))?;
@@ -322,17 +251,29 @@ impl<'a> Submission<'a> {
     }
 
     /// Records the answer of the node at `endpoint_index`.
-    fn record_status(&mut self, endpoint_index: usize, index: usize, status: TransactionStatus) {
-        self.outcomes[index] = match status {
-            TransactionStatus::Executed(record) => Some(Outcome::Executed(record)),
-            TransactionStatus::Superseded => Some(Outcome::Superseded),
-            TransactionStatus::Expired => Some(Outcome::Expired),
+    fn record_status(&mut self, endpoint_index: usize, entry: &mut Entry<'_>, status: TransactionStatus) {
+        entry.state = match status {
+            TransactionStatus::Executed(record) => Reported(Outcome::Executed(record)),
+            TransactionStatus::Superseded => Reported(Outcome::Superseded),
+            TransactionStatus::Expired => Reported(Outcome::Expired),
+            // No other cause is permanent. Even `malformed` depends on the validator's build and rules version.
+            TransactionStatus::Refused { error } if error.get_name() == ErrorCode::InvalidSignature => {
+                Reported(Outcome::Refused(error.into()))
+            }
             TransactionStatus::Refused { error } => {
                 self.last_status = error.to_string();
-                self.record_refusal(endpoint_index, index, &error).then(|| Outcome::Refused(error.into()))
+                let kind = RefusalKind::from_error(&error);
+                self.archive_indexes.extend((kind == RefusalKind::ReadOnly).then_some(endpoint_index));
+                let has_validator = self.archive_indexes.len() < self.client.get_endpoints().get_count();
+                match kind {
+                    RefusalKind::Inconclusive => Pending,
+                    _ if entry.state == Pending => Pending,
+                    RefusalKind::Temporary => Signed,
+                    RefusalKind::ReadOnly if has_validator => Signed,
+                    RefusalKind::ReadOnly | RefusalKind::Invalid => Reported(Outcome::Refused(error.into())),
+                }
             }
             status => {
-                self.may_be_held[index] = true;
                 self.last_status = match status {
                     TransactionStatus::Pending { missing_nonce: Some(nonce) } => {
                         format!("waiting for nonce {nonce}")
@@ -340,58 +281,8 @@ impl<'a> Submission<'a> {
                     TransactionStatus::Pending { .. } => "pending".into(),
                     _ => "unknown".into(),
                 };
-                None
+                Pending
             }
         };
-    }
-
-    /// Returns whether `error` is the transaction's outcome.
-    fn record_refusal(&mut self, endpoint_index: usize, index: usize, error: &RpcError) -> bool {
-        // No other cause is permanent. Even `malformed` depends on the validator's build and rules version.
-        if error.get_name() == ErrorCode::InvalidSignature {
-            return true;
-        }
-        match RefusalKind::from_error(error) {
-            RefusalKind::Inconclusive => self.may_be_held[index] = true,
-            RefusalKind::Temporary => {}
-            RefusalKind::ReadOnly => {
-                self.archive_indexes.insert(endpoint_index);
-                let has_validator = self.archive_indexes.len() < self.client.get_endpoints().get_count();
-                return !has_validator && !self.may_be_held[index];
-            }
-            RefusalKind::Invalid => return !self.may_be_held[index],
-        }
-        false
-    }
-
-    async fn run_to_end(mut self) -> Result<Vec<Outcome>, ClientError> {
-        loop {
-            if let Some(outcomes) = self.poll_outcomes()? {
-                return Ok(outcomes);
-            }
-            self.run_attempt().await;
-        }
-    }
-}
-
-impl Client {
-    /// Submits `transactions` for the first time and waits for their outcomes at `commitment`. Fails only with
-    /// [`ClientError::OutcomeUnknown`]; continue with [`Self::resubmit_transactions`].
-    pub async fn submit_transactions(
-        &self,
-        transactions: &[SignedTransaction],
-        commitment: Commitment,
-    ) -> Result<Vec<Outcome>, ClientError> {
-        Submission::new(self, transactions, commitment, vec![false; transactions.len()]).run_to_end().await
-    }
-
-    /// Like [`Self::submit_transactions`] for transactions that some validator may already hold. A refusal is
-    /// therefore not an outcome: it waits until the nonce is consumed or the transaction expires.
-    pub async fn resubmit_transactions(
-        &self,
-        transactions: &[SignedTransaction],
-        commitment: Commitment,
-    ) -> Result<Vec<Outcome>, ClientError> {
-        Submission::new(self, transactions, commitment, vec![true; transactions.len()]).run_to_end().await
     }
 }
