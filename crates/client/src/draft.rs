@@ -10,7 +10,7 @@ use mesa_types::transaction::Authorization;
 use mesa_types::{ChainId, PublicKey, Signature, TransactionBody, TransactionId, WalletId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, ClientError, Connection, SignedTransaction};
+use crate::{Client, ClientError, Connection, SignedTransaction, Signer, authorize_transactions};
 
 const FILE_VERSION: u32 = 1;
 
@@ -85,15 +85,28 @@ impl Draft {
         self.body.iter_signers().filter(|signer| !self.file.signatures.contains_key(signer)).collect()
     }
 
-    /// Signs for `wallet`. This authorizes the instruction to spend that wallet's funds, so check the body first.
-    pub fn add_signature(&mut self, wallet: WalletId, key: &SigningKey) -> Result<(), ClientError> {
+    fn check_signer(&self, wallet: WalletId) -> Result<(), ClientError> {
         check_input(self.body.iter_signers().any(|signer| signer == wallet), || {
             format!(
                 "the key belongs to wallet {wallet}, expected {}",
                 format_wallets(self.body.iter_signers())
             )
-        })?;
+        })
+    }
+
+    /// Signs for `wallet`. This authorizes the instruction to spend that wallet's funds, so check the body first.
+    pub fn add_signature(&mut self, wallet: WalletId, key: &SigningKey) -> Result<(), ClientError> {
+        self.check_signer(wallet)?;
         let Authorization { public_key, signature } = key.authorize_transaction(&self.compute_id());
+        self.file.signatures.insert(wallet, (public_key, signature));
+        Ok(())
+    }
+
+    /// Like [`Self::add_signature`] for any [`Signer`].
+    pub async fn request_signature(&mut self, wallet: WalletId, key: &dyn Signer) -> Result<(), ClientError> {
+        self.check_signer(wallet)?;
+        let Authorization { public_key, signature } =
+            authorize_transactions(key, &[self.compute_id()]).await?[0];
         self.file.signatures.insert(wallet, (public_key, signature));
         Ok(())
     }
@@ -104,7 +117,7 @@ impl Draft {
         &mut self,
         client: &Client,
         wallet: WalletId,
-        key: &SigningKey,
+        key: &dyn Signer,
         max_fee: u64,
     ) -> Result<(), ClientError> {
         let fee = self.body.envelope.fee;
@@ -122,7 +135,7 @@ impl Draft {
         {
             return Err(error);
         }
-        self.add_signature(wallet, key)
+        self.request_signature(wallet, key).await
     }
 
     /// Fails with [`ClientError::InvalidInput`] if the node reports that a signer other than `sponsor` has `key`.

@@ -39,6 +39,8 @@ pub enum ClientError {
     OutcomeUnknown { id: TransactionId, last_status: String },
     #[error("the new key is not set, but the trade key is or may be revoked: {0}")]
     KeyChangeIncomplete(String),
+    #[error("the signer failed: {0}")]
+    Signer(String),
 }
 
 impl ClientError {
@@ -65,6 +67,7 @@ impl ClientError {
             | Self::AbandonedCursor { .. }
             | Self::InvalidInput(_)
             | Self::OutcomeUnknown { .. }
+            | Self::Signer(_)
             | Self::KeyChangeIncomplete(_) => false,
         }
     }

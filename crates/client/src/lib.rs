@@ -3,6 +3,7 @@
 //! - [`Wallet`] signs instructions, manages nonces and gives every transaction a final [`Outcome`].
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
 //! - [`TransactionTracker`] follows signed transactions to a proven end. Both of the above submit through it.
+//! - [`Signer`] lets an HSM or a key service sign.
 //! - [`Draft`] collects the signatures of a sponsor, guardians or other payers from several machines.
 //! - [`Connection`] makes typed calls to one validator, without retries.
 //! - [`start_forwarder`] submits pre-signed transactions at high rates, through the best of several validators.
@@ -38,6 +39,7 @@ mod refusal;
 mod result_proof;
 pub mod routing;
 mod searches;
+mod signer;
 mod slot_bound;
 mod socket;
 mod stream;
@@ -64,6 +66,7 @@ pub use outcome::{Outcome, Resolution, SignedTransaction};
 pub use proof::{verify_account_proof, verify_receipt_proof};
 pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
 pub use result_proof::ProofRoot;
+pub use signer::{CommandSigner, Signer, SigningMessage, authorize_transactions};
 pub use socket::connect_websocket;
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use subscription::Subscription;

@@ -7,6 +7,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use mesa_types::{Slot, TransactionId};
 use tokio::time::Instant;
 
@@ -15,13 +16,15 @@ use crate::{Outcome, SignedTransaction};
 const MAX_UNPROVEN_COUNT: usize = 1 << 16;
 
 /// A transaction that is not known to be refused, expired or superseded.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct LiveTransaction {
     /// `None` while it is being signed.
     id: Option<TransactionId>,
     expiry_slot: Slot,
     /// Set until its first submission. Up to this time, the caller may still be storing it.
     storage_deadline: Option<Instant>,
+    /// Its encoding, and the time that replaces `storage_deadline` while a caller shares that encoding.
+    retention: Option<(Bytes, Instant)>,
     /// The submissions in progress.
     submission_count: usize,
     is_cancelled: bool,
@@ -30,8 +33,11 @@ struct LiveTransaction {
 impl LiveTransaction {
     /// Whether a caller is submitting it, or is expected to. No `noop` may then take its nonce.
     fn is_active(&self, now: Instant) -> bool {
-        !self.is_cancelled
-            && (self.submission_count > 0 || self.storage_deadline.is_some_and(|deadline| now < deadline))
+        let is_retained =
+            self.retention.as_ref().is_some_and(|(bytes, deadline)| now < *deadline && !bytes.is_unique());
+        let is_expected =
+            self.id.is_none() || self.storage_deadline.is_some_and(|deadline| now < deadline || is_retained);
+        !self.is_cancelled && (self.submission_count > 0 || is_expected)
     }
 }
 
@@ -73,36 +79,40 @@ impl NonceTracker {
         self.live.last_key_value().map_or(self.first_unconsumed, |(nonce, _)| nonce.saturating_add(1))
     }
 
-    /// Assigns the `count` nonces above every live transaction. Pass each transaction to [`Self::record_id`].
-    pub(crate) fn assign_nonces(
-        &mut self,
-        count: usize,
-        expiry_slot: Slot,
-        storage_deadline: Instant,
-    ) -> Range<u64> {
+    /// Assigns the `count` nonces above every live transaction. Call [`Self::record_signed`] or
+    /// [`Self::release_unsigned`] for each.
+    pub(crate) fn assign_nonces(&mut self, count: usize) -> Range<u64> {
         let first_nonce = self.get_next_nonce();
         let nonces = first_nonce..first_nonce.saturating_add(count as u64);
-        nonces.clone().for_each(|nonce| self.insert_unsigned(nonce, expiry_slot, storage_deadline));
+        for nonce in nonces.clone() {
+            self.live
+                .insert(nonce, vec![LiveTransaction { expiry_slot: Slot(u64::MAX), ..Default::default() }]);
+        }
         nonces
     }
 
-    fn insert_unsigned(&mut self, nonce: u64, expiry_slot: Slot, storage_deadline: Instant) {
-        let storage_deadline = Some(storage_deadline);
-        let live = LiveTransaction {
-            id: None,
-            expiry_slot,
-            storage_deadline,
-            submission_count: 0,
-            is_cancelled: false,
-        };
-        self.live.insert(nonce, vec![live]);
-    }
-
-    pub(crate) fn record_id(&mut self, transaction: &SignedTransaction) {
+    /// No `noop` takes the nonce before `storage_deadline` or, unless `transaction` and all its clones are dropped,
+    /// before `retention_deadline`.
+    pub(crate) fn record_signed(
+        &mut self,
+        transaction: &SignedTransaction,
+        storage_deadline: Instant,
+        retention_deadline: Instant,
+    ) {
         let mut candidates = self.live.get_mut(&transaction.envelope.nonce).into_iter().flatten();
         if let Some(live) = candidates.find(|live| live.id.is_none()) {
-            live.id = Some(transaction.id);
+            (live.id, live.expiry_slot) = (Some(transaction.id), transaction.envelope.expiry_slot);
+            live.storage_deadline = Some(storage_deadline);
+            live.retention = Some((transaction.bytes.clone(), retention_deadline));
         }
+    }
+
+    pub(crate) fn release_unsigned(&mut self, nonces: Range<u64>) {
+        let is_released = |_: &u64, list: &mut Vec<LiveTransaction>| {
+            list.retain(|live| live.id.is_some());
+            list.is_empty()
+        };
+        self.live.extract_if(nonces, is_released).for_each(drop);
     }
 
     /// Returns the state of `transaction` and whether it is new, unless its nonce is consumed.
@@ -119,13 +129,7 @@ impl NonceTracker {
         let is_new = index == list.len();
         if is_new {
             let expiry_slot = transaction.envelope.expiry_slot;
-            list.push(LiveTransaction {
-                id,
-                expiry_slot,
-                storage_deadline: None,
-                submission_count: 0,
-                is_cancelled: false,
-            });
+            list.push(LiveTransaction { id, expiry_slot, ..Default::default() });
         }
         Some((&mut list[index], is_new))
     }

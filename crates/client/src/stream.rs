@@ -68,7 +68,6 @@ pub struct StreamReceiver {
 
 /// A report on streamed transactions.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is the largest variant")]
 pub enum StreamEvent {
     /// A confirmed block ended these transactions. A retry may name an earlier block.
     Outcomes(BlockOutcomes),
@@ -78,6 +77,7 @@ pub enum StreamEvent {
     Finalized(Watermark),
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every event is the largest variant")]
 pub(crate) enum StreamMessage {
     Event(StreamEvent),
     Reply(ProbeReply),

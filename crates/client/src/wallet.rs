@@ -5,8 +5,10 @@ mod reservation;
 mod resolution;
 mod revocation;
 mod signing;
+mod signing_queue;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
@@ -14,7 +16,6 @@ use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetWallet, Submit};
 use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, TransactionStatus, WalletInfo};
-use mesa_crypto::SigningKey;
 use mesa_types::{AccountId, AssetId, Envelope, Instruction, SequenceId, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -23,13 +24,12 @@ pub use self::client_fields::add_salt;
 use self::reservation::BATCH_LIFETIME;
 pub use self::revocation::Revocation;
 use self::signing::Cosigner;
+use self::signing_queue::SigningQueue;
 use crate::nonces::NonceTracker;
 use crate::refusal::RefusalKind;
 use crate::tracker::Gap;
-use crate::{Client, ClientError, Connection, Outcome, SignedTransaction, TransactionState};
+use crate::{Client, ClientError, Connection, Outcome, SignedTransaction, Signer, TransactionState};
 
-/// The longest time from signing to the first submission in which no `noop` takes a transaction's nonce.
-const MAX_STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const GAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
@@ -45,7 +45,7 @@ fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
 pub struct Wallet {
     client: Client,
     id: WalletId,
-    key: SigningKey,
+    key: Arc<dyn Signer>,
     is_trade_key: bool,
     /// The sequence of `nonces`.
     sequence: SequenceId,
@@ -57,8 +57,9 @@ pub struct Wallet {
     sponsor: Option<(Cosigner, AccountId)>,
     cosigners: Vec<Cosigner>,
     nonces: Mutex<NonceTracker>,
-    /// Queues the callers that wait for nonces.
-    assignment_lock: tokio::sync::Mutex<()>,
+    signing_queue: SigningQueue,
+    /// Held while `noop`s are signed for a gap, which every waiting submission reports.
+    gap_lock: tokio::sync::Mutex<()>,
 }
 
 /// The submissions that the tracker counts as in progress. Dropping it ends the rest without an outcome.
@@ -91,7 +92,7 @@ impl Drop for OpenSubmissions<'_> {
 
 impl Wallet {
     /// Reads the wallet's nonce and checks that `key` is its key or its trade key. A granted trade key signs trade nonces.
-    pub async fn open(client: Client, id: WalletId, key: SigningKey) -> Result<Self, ClientError> {
+    pub async fn open(client: Client, id: WalletId, key: impl Signer + 'static) -> Result<Self, ClientError> {
         let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
         let public_key = key.get_public_key();
         if public_key != info.key && Some(public_key) != info.trade_key {
@@ -111,7 +112,7 @@ impl Wallet {
         Ok(Self {
             client,
             id,
-            key,
+            key: Arc::new(key),
             is_trade_key,
             sequence: SequenceId { wallet: id, is_trade },
             fee_account,
@@ -120,7 +121,8 @@ impl Wallet {
             sponsor: None,
             cosigners: Vec::new(),
             nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
-            assignment_lock: ().into(),
+            signing_queue: SigningQueue::default(),
+            gap_lock: ().into(),
         })
     }
 
@@ -134,7 +136,8 @@ impl Wallet {
             sponsor: self.sponsor.clone(),
             cosigners: self.cosigners.clone(),
             nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
-            assignment_lock: ().into(),
+            signing_queue: SigningQueue::default(),
+            gap_lock: ().into(),
             ..*self
         }
     }
@@ -208,34 +211,15 @@ impl Wallet {
         self.sign_consecutively(transfers, BATCH_LIFETIME, count.saturating_sub(1) as u16).await
     }
 
-    async fn sign_consecutively(
-        &self,
-        instructions: Vec<Instruction>,
-        lifetime: Duration,
-        mut reserved_count: u16,
-    ) -> Result<Vec<SignedTransaction>, ClientError> {
-        self.check_keys()?;
-        let expiry_slot = self.client.estimate_slot_after(lifetime).await?;
-        self.check_exit_funds(&instructions, expiry_slot).await?;
-        let nonces = self.assign_nonces(instructions.len(), expiry_slot, lifetime).await?;
-        let sign_pair = |(nonce, instruction)| {
-            let transaction =
-                self.sign_instruction(nonce, expiry_slot, instruction, std::mem::take(&mut reserved_count));
-            self.nonces.lock().record_id(&transaction);
-            transaction
-        };
-        Ok(nonces.zip(instructions).map(sign_pair).collect())
-    }
-
+    /// Its waits are measured from `start_time`.
     async fn assign_nonces(
         &self,
         count: usize,
-        expiry_slot: Slot,
         lifetime: Duration,
+        start_time: Instant,
     ) -> Result<Range<u64>, ClientError> {
-        let (start_time, options) = (Instant::now(), self.client.get_options());
+        let options = self.client.get_options();
         let current_slot = self.client.estimate_slot_after(Duration::ZERO).await?;
-        let _guard = self.assignment_lock.lock().await;
         // Otherwise overlapping refusals would widen the gap without bound, and each of its nonces costs a fee.
         let gap_timeout = options.retry_timeout.min(lifetime / 2);
         while start_time.elapsed() < gap_timeout && self.nonces.lock().has_open_gap(Instant::now()) {
@@ -248,8 +232,7 @@ impl Wallet {
             // After a failure, the expired nonces are filled with `noop`s instead.
             tokio::time::timeout(timeout, self.replace_nonce(slot)).await.ok();
         }
-        let storage_deadline = Instant::now() + MAX_STORAGE_TIMEOUT.min(lifetime / 3);
-        let nonces = self.nonces.lock().assign_nonces(count, expiry_slot, storage_deadline);
+        let nonces = self.nonces.lock().assign_nonces(count);
         if nonces.end - nonces.start < count as u64 {
             let message = format!("the next nonce is {}, expected room for {count} more", nonces.start);
             return Err(ClientError::InvalidResponse(message));
@@ -345,14 +328,18 @@ impl Wallet {
     pub(crate) async fn fill_gaps(&self, mut gaps: Vec<Gap>) -> Result<(), ClientError> {
         gaps.retain(|gap| SequenceId::from_nonce(gap.wallet, gap.nonce) == self.sequence);
         let Some(gap) = gaps.into_iter().min_by_key(|gap| gap.nonce) else { return Ok(()) };
-        let expiry_slot = self.estimate_expiry_slot().await?;
+        self.estimate_expiry_slot().await?;
         if self.nonces.lock().find_cancelled_nonce().is_some() {
             self.refresh_nonce(ReadOptions::CONFIRMED).await?;
         }
-        let nonces: Vec<_> =
-            self.nonces.lock().list_gaps(gap.nonce, Instant::now()).take(MAX_BATCH_TRANSACTIONS).collect();
-        let sign_noop = |nonce| self.sign_noop(nonce, expiry_slot);
-        let noops: Vec<_> = nonces.into_iter().map(sign_noop).collect();
+        let Ok(guard) = self.gap_lock.try_lock() else { return Ok(()) };
+        let list_gaps = || {
+            Vec::from_iter(
+                self.nonces.lock().list_gaps(gap.nonce, Instant::now()).take(MAX_BATCH_TRANSACTIONS),
+            )
+        };
+        let noops = self.sign_noops(list_gaps).await?;
+        drop(guard);
         if noops.is_empty() {
             return Ok(());
         }

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetWallet;
-use mesa_client::{Client, ClientError, Draft};
-use mesa_crypto::SigningKey;
+use mesa_client::{Client, ClientError, Draft, Signer};
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{Instruction, WalletId};
 
@@ -67,14 +67,16 @@ pub struct FileSigner {
 }
 
 impl FileSigner {
-    async fn read_current_key(&self, client: &Client) -> anyhow::Result<(WalletId, SigningKey)> {
+    async fn read_current_key(
+        &self,
+        client: &Client,
+        network: &NetworkArguments,
+    ) -> anyhow::Result<(WalletId, Arc<dyn Signer>)> {
         let (wallet, key) = read_wallet_key(&self.key)?;
-        let (actual, expected) = (
-            key.get_public_key(),
-            client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.key,
-        );
+        let (actual, expected) =
+            (key.public_key, client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.key);
         ensure!(actual == expected, "the key for wallet {wallet} is {actual}, expected {expected}");
-        Ok((wallet, key))
+        Ok((wallet, key.into_signer(network.signer_command.as_deref())?))
     }
 
     /// Locks the file that is at the path once the lock is held, because each signer replaces it.
@@ -134,17 +136,18 @@ pub async fn run_subcommand(
         Command::Show { file } => read_draft(&file)?,
         Command::Sign { signer, yes } => {
             let (mut draft, (wallet, key)) =
-                (read_draft(&signer.file)?, signer.read_current_key(&client).await?);
+                (read_draft(&signer.file)?, signer.read_current_key(&client, network).await?);
             let (_, terms) = describe_terms(&client, &draft).await?;
-            draft.add_signature(wallet, &key)?;
-            if !yes {
+            // An external signer must not sign before the approval. A wrong key gets its error without a question.
+            if !yes && draft.get_body().iter_signers().any(|signer| signer == wallet) {
                 ask_for_approval(&terms, wallet)?;
             }
+            draft.request_signature(wallet, &key).await?;
             signer.update_file(&client, draft)?
         }
         Command::Sponsor(signer) => {
             let (mut draft, (wallet, key)) =
-                (read_draft(&signer.file)?, signer.read_current_key(&client).await?);
+                (read_draft(&signer.file)?, signer.read_current_key(&client, network).await?);
             let current_fee = client.read_min_fee().await?;
             let min_fee = current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry_slot));
             let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);

@@ -2,11 +2,14 @@
 
 use std::path::PathBuf;
 
+use mesa_client::CommandSigner;
 use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
-use mesa_types::SignatureScheme;
+use mesa_types::{PublicKey, SignatureScheme};
 use serde_json::json;
 
 use crate::output::OutputFormat;
+use crate::user::run_future;
+use crate::user::wallet_key::WalletKey;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,24 +21,36 @@ pub struct Arguments {
     /// Print the public values of an existing file instead of creating one.
     #[arg(long)]
     show: bool,
+    /// Create a wallet's file for this key of an HSM or a key service, instead of a new secret key.
+    #[arg(long, value_name = "HEX", requires = "signer_command", conflicts_with_all = ["validator", "show"])]
+    public_key: Option<PublicKey>,
+    /// The program that signs for --public-key. It must sign a test message.
+    #[arg(long, env = "MESA_SIGNER_COMMAND", value_name = "PROGRAM")]
+    signer_command: Option<PathBuf>,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     if !arguments.show {
-        KeyFile { key: SigningKey::generate(), wallet: None }.write(&arguments.file)?;
+        match arguments.public_key.zip(arguments.signer_command) {
+            Some((public_key, program)) => run_future(WalletKey::create_external(
+                &arguments.file,
+                &CommandSigner { program, public_key },
+            ))?,
+            None => KeyFile { key: SigningKey::generate(), wallet: None }.write(&arguments.file)?,
+        }
         eprintln!("Wrote {}", arguments.file.display());
     }
-    let key = KeyFile::read(&arguments.file)?.key;
-    let scheme = if arguments.validator { SignatureScheme::Bls } else { SignatureScheme::Ed25519 };
-    let info = ValidatorKeys::new(key).to_validator_info(0, scheme);
-    output.print_result(
-        &json!({ "file": arguments.file.to_string_lossy(), "key": info.key, "bls": info.bls }),
-        || match info.bls {
+    let key = WalletKey::read_file(&arguments.file)?.public_key;
+    let validator_key = arguments.validator.then(|| KeyFile::read(&arguments.file)).transpose()?;
+    let bls = validator_key
+        .and_then(|file| ValidatorKeys::new(file.key).to_validator_info(0, SignatureScheme::Bls).bls);
+    output.print_result(&json!({ "file": arguments.file.to_string_lossy(), "key": key, "bls": bls }), || {
+        match bls {
             Some(bls) => format!(
                 "key = \"{}\"\nbls = {{ key = \"{}\", proof_of_possession = \"{}\" }}",
-                info.key, bls.key, bls.proof_of_possession
+                key, bls.key, bls.proof_of_possession
             ),
-            None => info.key.to_string(),
-        },
-    )
+            None => key.to_string(),
+        }
+    })
 }

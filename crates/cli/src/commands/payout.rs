@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
@@ -32,8 +31,6 @@ use crate::user::run_future;
 use crate::user::text_file::EncodingArguments;
 
 const CONCURRENT_LOOKUPS: usize = 256;
-/// The fee check covers the fee changes that are scheduled within this time.
-const FEE_ESTIMATE_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -318,9 +315,7 @@ impl<'a> Payout<'a> {
         }
         let mut fees = 0;
         for (transfer, count) in groups.into_values() {
-            let draft =
-                self.sender.wallet.prepare_draft(build_instruction(transfer), FEE_ESTIMATE_LIFETIME).await?;
-            fees += count * i128::from(draft.get_body().envelope.fee);
+            fees += count * i128::from(self.sender.wallet.estimate_fee(build_instruction(transfer)).await?);
         }
         Ok(fees)
     }

@@ -7,7 +7,6 @@ use futures_util::future::try_join_all;
 use mesa_api::methods::GetWallet;
 use mesa_api::{EventInfo, ReadOptions, WalletAddress, WalletInfo, WalletName};
 use mesa_client::Revocation;
-use mesa_crypto::KeyFile;
 use mesa_types::{Instruction, PublicKey, ShortList, WalletId};
 
 use crate::output::OutputFormat;
@@ -134,8 +133,8 @@ struct WalletReport<'a> {
 
 /// Records `wallet` in the key file before the chain knows the key, so that an interruption cannot strand it.
 fn link_new_key(path: &Path, wallet: WalletId) -> anyhow::Result<PublicKey> {
-    read_unlinked_key(path, Some(wallet))?;
-    Ok(KeyFile::record_wallet(path, wallet)?.key.get_public_key())
+    let key = read_unlinked_key(path, Some(wallet))?;
+    key.record_wallet(wallet).map(|()| key.public_key)
 }
 
 /// Fails unless only `key` and `trusted_guardians` control the wallet. Anyone can give a wallet any key or trade key.
@@ -181,7 +180,8 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Link { file, wallet, trade_key: is_trade_key, guardian: trusted_names } => {
                 let client = network.connect_for_key(&file).await?;
                 let wallet = client.resolve_wallet(wallet)?;
-                let key = read_unlinked_key(&file, Some(wallet))?.get_public_key();
+                let key_file = read_unlinked_key(&file, Some(wallet))?;
+                let key = key_file.public_key;
                 let info = client.get_verified_wallet(wallet).await?;
                 let trusted_guardians =
                     try_join_all(trusted_names.iter().map(|name| name.resolve_wallet(&client))).await?;
@@ -190,7 +190,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 } else {
                     check_ownership(&Catalog::read(&client).await?, &info, key, &trusted_guardians)?;
                 }
-                KeyFile::record_wallet(&file, wallet)?;
+                key_file.record_wallet(wallet)?;
                 let address = client.get_wallet_address(wallet);
                 output.print_result(&WalletReport { info: &info, address }, || {
                     format!("Linked {} to wallet {wallet} ({address})", file.display())
@@ -372,7 +372,7 @@ async fn show_wallets(
 }
 
 async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputFormat) -> anyhow::Result<()> {
-    let key = new_key.get_key(|path| Ok(read_unlinked_key(path, None)?.get_public_key()))?;
+    let key = new_key.get_key(|path| Ok(read_unlinked_key(path, None)?.public_key))?;
     if sender.draft.is_some() {
         eprintln!(
             "Once the draft has applied, record the new wallet in its key file with `mesa wallet link`"
@@ -383,7 +383,8 @@ async fn open_wallet(sender: &Sender, new_key: &NewKeyArguments, output: OutputF
     let events = report.get_applied().map_or(&[][..], |record| &record.receipt.events);
     for event in events {
         if let (EventInfo::WalletOpened { wallet }, Some(path)) = (event, &new_key.new_key) {
-            KeyFile::record_wallet(path, *wallet)
+            read_unlinked_key(path, Some(*wallet))
+                .and_then(|key| key.record_wallet(*wallet))
                 .with_context(|| format!("opened wallet {wallet}, but cannot record it"))?;
         }
     }

@@ -18,6 +18,7 @@ use super::journal::{Journal, StateDirectory};
 use super::keys::{IdPolicy, WalletArgument, read_cosigner, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
 use super::terms::create_draft_file;
+use super::wallet_key::WalletKey;
 use crate::output::OutputFormat;
 
 /// The longest wait for a lagging validator to reach the wallet's last transaction.
@@ -74,7 +75,9 @@ impl SignerArguments {
 
 impl KeyArguments {
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
+        let open_signer = |key: WalletKey| key.into_signer(network.signer_command.as_deref());
         let (id, key) = read_wallet_key(&self.key)?;
+        let key = open_signer(key)?;
         let client = network.connect_for_key(&self.key).await?;
         let state = network.open_state_directory(&client)?;
         if let Some(slot) = state.read_last_slot(id) {
@@ -86,11 +89,11 @@ impl KeyArguments {
         let mut wallet = Wallet::open(client.clone(), id, key).await?;
         if let Some(text) = &self.sponsor {
             let (sponsor, key) = read_cosigner(text, &client).await?;
-            wallet.set_sponsor(sponsor, key).await?;
+            wallet.set_sponsor_with_signer(sponsor, key.map(open_signer).transpose()?).await?;
         }
         for text in &self.cosigner {
             let (cosigner, key) = read_cosigner(text, &client).await?;
-            wallet.add_cosigner(cosigner, key)?;
+            wallet.add_cosigner_with_signer(cosigner, key.map(open_signer).transpose()?)?;
         }
         let id_policy = IdPolicy::new(network.allow_wallet_ids, Some(&self.key));
         Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })

@@ -7,11 +7,12 @@ use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
 use mesa_api::{AddressError, ReadOptions, WalletName};
 use mesa_client::Client;
-use mesa_crypto::{KeyFile, SigningKey};
+use mesa_crypto::KeyFile;
 use mesa_testnet::DEMO_WALLET_NAMES;
 use mesa_types::{PublicKey, WalletId};
 
 use super::network::LOCAL_DIRECTORY;
+use super::wallet_key::WalletKey;
 
 /// Returns `name` if it is a file, and otherwise the demo wallet of that name if there is one.
 fn resolve_key_path(name: &Path) -> PathBuf {
@@ -59,22 +60,22 @@ impl IdPolicy {
 }
 
 /// Reads a key that is linked to a wallet.
-pub fn read_wallet_key(name: &Path) -> anyhow::Result<(WalletId, SigningKey)> {
+pub fn read_wallet_key(name: &Path) -> anyhow::Result<(WalletId, WalletKey)> {
     let path = resolve_key_path(name);
-    let KeyFile { key, wallet } = KeyFile::read(&path)?;
-    let wallet = wallet.with_context(|| {
+    let key = WalletKey::read_file(&path)?;
+    let wallet = key.wallet.with_context(|| {
         format!("key file {} has no wallet; use `mesa wallet open` or `mesa wallet link`", path.display())
     })?;
     Ok((wallet, key))
 }
 
 /// Reads a key that is about to be linked to `wallet`, or to a new wallet if that is `None`.
-pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<SigningKey> {
-    let key_file = KeyFile::read(path)?;
+pub fn read_unlinked_key(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<WalletKey> {
+    let key_file = WalletKey::read_file(path)?;
     if let Some(linked) = key_file.wallet {
         ensure!(Some(linked) == wallet, "key file {} already belongs to wallet {linked}", path.display());
     }
-    Ok(key_file.key)
+    Ok(key_file)
 }
 
 /// A wallet as the user named it.
@@ -125,7 +126,7 @@ impl WalletArgument {
 }
 
 fn read_wallet_argument(name: &Path) -> anyhow::Result<WalletArgument> {
-    read_wallet_key(name).map(|(wallet, key)| WalletArgument::KeyFile(wallet, key.get_public_key()))
+    read_wallet_key(name).map(|(wallet, key)| WalletArgument::KeyFile(wallet, key.public_key))
 }
 
 /// Parses an address, a wallet id, the name of a demo wallet or the path of a key file.
@@ -143,7 +144,7 @@ pub fn parse_wallet(text: &str) -> Result<WalletArgument, String> {
 }
 
 /// Returns the wallet that `text` names, with its key if `text` is a key file.
-pub async fn read_cosigner(text: &str, client: &Client) -> anyhow::Result<(WalletId, Option<SigningKey>)> {
+pub async fn read_cosigner(text: &str, client: &Client) -> anyhow::Result<(WalletId, Option<WalletKey>)> {
     let name = parse_wallet(text)
         .map_err(anyhow::Error::msg)
         .with_context(|| format!("signer {text:?} is invalid"))?;

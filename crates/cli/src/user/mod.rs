@@ -15,6 +15,7 @@ pub mod predecessors;
 pub mod stored_reads;
 pub mod terms;
 pub mod text_file;
+pub mod wallet_key;
 
 pub use pending_file::PendingFile;
 

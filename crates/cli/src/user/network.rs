@@ -42,6 +42,9 @@ pub struct NetworkArguments {
     /// Accept a wallet id as a payee, a guardian, an issuer, or a wallet to recover or freeze. Unlike an address, a mistyped id names a stranger.
     #[arg(long, global = true, env = "MESA_ALLOW_WALLET_IDS", value_parser = clap::builder::BoolishValueParser::new())]
     pub allow_wallet_ids: bool,
+    /// The program that signs for key files without a secret key, such as one that calls an HSM.
+    #[arg(long, global = true, env = "MESA_SIGNER_COMMAND", value_name = "PROGRAM")]
+    pub signer_command: Option<PathBuf>,
     /// Sign payments in transaction version 3, which needs rules version 5 and which earlier clients cannot decode.
     #[arg(long, global = true, env = "MESA_TRANSACTION_VERSION_3", value_parser = clap::builder::BoolishValueParser::new())]
     transaction_version_3: bool,

@@ -6,6 +6,7 @@ mod nonces;
 mod outcomes;
 mod recovery;
 mod selection;
+mod signers;
 mod sponsors;
 mod tracker;
 

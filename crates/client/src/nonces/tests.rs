@@ -75,7 +75,7 @@ impl Model {
             );
         }
         let (expiry_slot, storage_slot) = (Slot(self.slot + LIFETIME_SLOTS), self.slot + STORAGE_SLOTS);
-        let nonce = self.tracker.assign_nonces(1, expiry_slot, self.get_time(storage_slot)).start;
+        let nonce = self.tracker.assign_nonces(1).start;
         assert!(
             self.iter_live().all(|(live_nonce, _)| live_nonce < nonce),
             "nonce {nonce} is not above the live ones"
@@ -86,7 +86,7 @@ impl Model {
         let envelope =
             Envelope { wallet: WalletId(1), nonce, expiry_slot, fee: 1, fee_account: AccountId(2) };
         let transaction = SignedTransaction { id, envelope, bytes: Default::default() };
-        self.tracker.record_id(&transaction);
+        self.tracker.record_signed(&transaction, self.get_time(storage_slot), self.get_time(storage_slot));
         self.payments.push(Payment { transaction, stage: Stage::Signed { storage_slot }, is_held: false });
         nonce
     }
@@ -237,4 +237,22 @@ fn refresh_after_an_expiry_removes_a_consumed_submission() {
         model.execute_next(&[]);
         model.advance_payment(index, 3);
     }
+}
+
+#[test]
+fn unsent_transaction_keeps_its_nonce_longer_until_it_is_dropped() {
+    let (mut tracker, start_time) = (NonceTracker::new(0), Instant::now());
+    let get_time = |seconds| start_time + std::time::Duration::from_secs(seconds);
+    let is_consumable = |tracker: &NonceTracker| {
+        [9, 11, 25].map(|seconds| !tracker.select_consumable(0..1, get_time(seconds)).is_empty())
+    };
+    let nonce = tracker.assign_nonces(1).start;
+    assert_eq!(is_consumable(&tracker), [false; 3]);
+    let envelope =
+        Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(9), fee: 1, fee_account: AccountId(2) };
+    let transaction = SignedTransaction { id: TransactionId::default(), envelope, bytes: vec![1].into() };
+    tracker.record_signed(&transaction, get_time(10), get_time(24));
+    assert_eq!(is_consumable(&tracker), [false, false, true]);
+    drop(transaction);
+    assert_eq!(is_consumable(&tracker), [false, true, true]);
 }

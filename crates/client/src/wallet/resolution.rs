@@ -200,12 +200,13 @@ impl Wallet {
             let Response { context, value: chain_nonce } = self.refresh_nonce(options).await?;
             let unconsumed =
                 BTreeSet::from_iter(nonces.iter().copied().filter(|nonce| *nonce >= chain_nonce));
-            let Some(&first_nonce) = unconsumed.first() else { return Ok(context.slot) };
-            let sign_noop = |nonce| self.sign_noop(nonce, expiry_slot);
-            let consumable = self.nonces.lock().select_consumable(unconsumed.into_iter(), Instant::now());
-            let noops: Vec<_> = consumable.into_iter().map(sign_noop).collect();
+            if unconsumed.is_empty() {
+                return Ok(context.slot);
+            }
+            let list_consumable =
+                || self.nonces.lock().select_consumable(unconsumed.iter().copied(), Instant::now());
             let min_fees = self.client.list_min_fees(expiry_slot);
-            let mut tracker = self.track_transactions(noops, false);
+            let mut tracker = self.track_transactions(self.sign_noops(list_consumable).await?, false);
             tracker.run_submission(commitment, false).await?;
             let previous_slot = options.min_context_slot;
             for outcome in tracker.iter_outcomes() {
@@ -224,7 +225,8 @@ impl Wallet {
             }
             if start_time.elapsed() >= self.client.get_options().outcome_timeout {
                 let last_status = format!("waiting for nonce {chain_nonce}");
-                return Err(ClientError::OutcomeUnknown { id: sign_noop(first_nonce).id, last_status });
+                let noop = self.build_noop(*unconsumed.first().expect("it is not empty"), expiry_slot);
+                return Err(ClientError::OutcomeUnknown { id: self.compute_id(&noop), last_status });
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

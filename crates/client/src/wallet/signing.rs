@@ -1,5 +1,6 @@
 //! Builds a wallet's transactions, with its sponsor and cosigners.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -8,11 +9,13 @@ use mesa_api::methods::{GetBalance, GetWallet};
 use mesa_crypto::SigningKey;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::transaction::MAX_SIGNERS;
-use mesa_types::{Envelope, Instruction, PublicKey, ShortList, Slot, TransactionBody, WalletId};
+use mesa_types::{
+    Envelope, Instruction, PublicKey, ShortList, Slot, TransactionBody, TransactionId, WalletId,
+};
 
 use super::client_fields::add_client_fields;
 use super::{Wallet, find_fee_account};
-use crate::{ClientError, Draft, SignedTransaction};
+use crate::{ClientError, Draft, SignedTransaction, Signer, authorize_transactions};
 
 /// Those of an exit with seven guardians.
 const MAX_EXIT_FEE_UNITS: u64 = 2;
@@ -21,7 +24,7 @@ const MAX_EXIT_FEE_UNITS: u64 = 2;
 #[derive(Clone)]
 pub(super) struct Cosigner {
     wallet: WalletId,
-    key: Option<SigningKey>,
+    key: Option<Arc<dyn Signer>>,
 }
 
 impl Wallet {
@@ -31,6 +34,15 @@ impl Wallet {
         wallet: WalletId,
         key: Option<SigningKey>,
     ) -> Result<(), ClientError> {
+        self.set_sponsor_with_signer(wallet, key.map(|key| Arc::new(key) as _)).await
+    }
+
+    /// Like [`Self::set_sponsor`] for any [`Signer`].
+    pub async fn set_sponsor_with_signer(
+        &mut self,
+        wallet: WalletId,
+        key: Option<Arc<dyn Signer>>,
+    ) -> Result<(), ClientError> {
         let info = self.client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
         self.sponsor = Some((Cosigner { wallet, key }, find_fee_account(&info)?));
         Ok(())
@@ -39,6 +51,15 @@ impl Wallet {
     /// Makes `wallet`, such as a guardian, authorize each later transaction. Without its `key`, use
     /// [`Self::prepare_draft`].
     pub fn add_cosigner(&mut self, wallet: WalletId, key: Option<SigningKey>) -> Result<(), ClientError> {
+        self.add_cosigner_with_signer(wallet, key.map(|key| Arc::new(key) as _))
+    }
+
+    /// Like [`Self::add_cosigner`] for any [`Signer`].
+    pub fn add_cosigner_with_signer(
+        &mut self,
+        wallet: WalletId,
+        key: Option<Arc<dyn Signer>>,
+    ) -> Result<(), ClientError> {
         // The sender and a sponsor also sign.
         let (count, limit) = (self.cosigners.len() + 1, MAX_SIGNERS - 2);
         if count > limit {
@@ -53,6 +74,14 @@ impl Wallet {
     /// Returns the sponsor, or else this wallet.
     pub fn get_fee_payer(&self) -> WalletId {
         self.sponsor.as_ref().map_or(self.id, |(sponsor, _)| sponsor.wallet)
+    }
+
+    /// Returns the fee that `instruction` would pay now. It signs nothing.
+    pub async fn estimate_fee(&self, instruction: Instruction) -> Result<u64, ClientError> {
+        Ok(self
+            .build_body(0, self.estimate_expiry_slot().await?, instruction, Some(0), |_| true)
+            .envelope
+            .fee)
     }
 
     /// Returns for how many transactions with `instruction` the fee payer has available funds.
@@ -79,7 +108,7 @@ impl Wallet {
         let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
         for wallet in draft.list_missing_signers() {
             if let Some(key) = self.find_key(wallet) {
-                draft.add_signature(wallet, key)?;
+                draft.request_signature(wallet, key).await?;
             }
         }
         Ok(draft)
@@ -106,7 +135,7 @@ impl Wallet {
         self.sponsor.iter().map(|(sponsor, _)| sponsor).chain(&self.cosigners)
     }
 
-    fn find_key(&self, wallet: WalletId) -> Option<&SigningKey> {
+    fn find_key(&self, wallet: WalletId) -> Option<&Arc<dyn Signer>> {
         if wallet == self.id {
             return Some(&self.key);
         }
@@ -125,38 +154,62 @@ impl Wallet {
         )))
     }
 
-    /// Signs the wallet's own `noop`. Equal ones have one id, or a repeated gap repair would conflict with the previous
+    /// Signs `noop`s for the ascending nonces that `list_nonces` returns both before and after the signer has run.
+    pub(super) async fn sign_noops(
+        &self,
+        list_nonces: impl Fn() -> Vec<u64>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let (nonces, lifetime) = (list_nonces(), self.client.get_options().transaction_lifetime);
+        let build_bodies =
+            |expiry_slot| nonces.iter().map(|nonce| self.build_noop(*nonce, expiry_slot)).collect();
+        let mut noops = self.sign_before_expiry(nonces.len(), lifetime, build_bodies).await?;
+        let nonces = list_nonces();
+        noops.retain(|noop| nonces.binary_search(&noop.envelope.nonce).is_ok());
+        Ok(noops)
+    }
+
+    /// Builds the wallet's own `noop`. Equal ones have one id, or a repeated gap repair would conflict with the previous
     /// one. It omits the cosigners without a key, so that it needs no other machine.
-    pub(super) fn sign_noop(&self, nonce: u64, expiry_slot: Slot) -> SignedTransaction {
+    pub(super) fn build_noop(&self, nonce: u64, expiry_slot: Slot) -> TransactionBody {
         let has_key = |cosigner: &Cosigner| cosigner.key.is_some();
         // The main key can consume a trade nonce only with a revocation, and this one always fails.
         let instruction = match self.sequence.is_trade && !self.is_trade_key {
             true => Instruction::RevokeTradeKey { key: PublicKey::ZERO },
             false => Instruction::Noop,
         };
-        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, None, has_key))
+        self.build_body(nonce, expiry_slot, instruction, None, has_key)
     }
 
-    /// [`Self::check_keys`] must have passed.
-    pub(super) fn sign_instruction(
+    pub(super) fn compute_id(&self, body: &TransactionBody) -> TransactionId {
+        TransactionId(self.client.get_genesis().chain_id.hash_keyed(&body.encode()))
+    }
+
+    /// Calls each signer once. All `bodies` have the same signers, whose keys this wallet has.
+    pub(super) async fn sign_bodies(
         &self,
-        nonce: u64,
-        expiry_slot: Slot,
-        instruction: Instruction,
-        reserved_count: u16,
-    ) -> SignedTransaction {
-        self.sign_body(&self.build_body(nonce, expiry_slot, instruction, Some(reserved_count), |_| true))
-    }
-
-    fn sign_body(&self, body: &TransactionBody) -> SignedTransaction {
-        let (id, bytes) = body.encode_signed(&self.client.get_genesis().chain_id, |wallet, id| {
-            self.find_key(wallet).expect("each included signer has a key").authorize_transaction(id)
+        bodies: Vec<TransactionBody>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let ids = Vec::from_iter(bodies.iter().map(|body| self.compute_id(body)));
+        let mut calls = Vec::new();
+        for wallet in bodies.first().into_iter().flat_map(TransactionBody::iter_signers) {
+            calls.push(authorize_transactions(
+                self.find_key(wallet).expect("each included signer has a key"),
+                &ids,
+            ));
+        }
+        let authorizations = futures_util::future::try_join_all(calls).await?;
+        let transactions = bodies.iter().enumerate().map(|(index, body)| {
+            let mut lists = authorizations.iter();
+            let (id, bytes) = body.encode_signed(&self.client.get_genesis().chain_id, |_, _| {
+                lists.next().expect("each signer has a list")[index]
+            });
+            SignedTransaction { id, envelope: body.envelope, bytes: bytes.into() }
         });
-        SignedTransaction { id, envelope: body.envelope, bytes: bytes.into() }
+        Ok(transactions.collect())
     }
 
     /// Without a `reserved_count`, the body has no salt either.
-    fn build_body(
+    pub(super) fn build_body(
         &self,
         nonce: u64,
         expiry_slot: Slot,

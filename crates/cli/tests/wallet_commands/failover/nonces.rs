@@ -150,10 +150,8 @@ fn expired_noop_is_signed_again() {
     });
 }
 
-/// The wallet cannot tell it from an abandoned one, behind which the later payment would expire.
 #[test]
-#[should_panic(expected = "the payment that was held back is superseded")]
-fn known_issue_a_payment_that_is_held_back_is_superseded() {
+fn payment_that_is_held_back_keeps_its_nonce() {
     let shell = Shell::start(1);
     let proxies: [_; 1] = start_proxies(&shell);
     run_test(async {
@@ -162,9 +160,6 @@ fn known_issue_a_payment_that_is_held_back_is_superseded() {
         let later_submission = wallet.submit_transactions(&payments[1..], Commitment::Confirmed);
         tokio::time::timeout(TEST_TIMEOUT / 2, later_submission).await.ok();
         let outcomes = wallet.submit_transactions(&payments[..1], Commitment::Confirmed).await.unwrap();
-        assert!(
-            outcomes[0] != mesa_client::Outcome::Superseded,
-            "the payment that was held back is superseded"
-        );
+        assert!(outcomes[0].get_applied().is_some(), "the outcome is {}", outcomes[0]);
     });
 }

@@ -1,0 +1,86 @@
+//! A slow signer expires no payment, and a failing one leaves no gap.
+
+use std::sync::Mutex;
+
+use futures_util::future::{BoxFuture, join_all};
+use mesa_client::{ClientError, Signer, SigningMessage};
+use mesa_crypto::SigningKey;
+use mesa_types::{PublicKey, Signature};
+
+use super::*;
+
+struct TestSigner {
+    key: SigningKey,
+    delay_per_message: Duration,
+    batch_sizes: Mutex<Vec<usize>>,
+    alter_signatures: Mutex<fn(&mut Vec<Signature>)>,
+}
+
+impl Signer for TestSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_messages<'a>(
+        &'a self,
+        messages: &'a [SigningMessage],
+    ) -> BoxFuture<'a, Result<Vec<Signature>, ClientError>> {
+        Box::pin(async {
+            self.batch_sizes.lock().unwrap().push(messages.len());
+            tokio::time::sleep(self.delay_per_message * messages.len() as u32).await;
+            let mut signatures = self.key.sign_messages(messages).await?;
+            self.alter_signatures.lock().unwrap()(&mut signatures);
+            Ok(signatures)
+        })
+    }
+}
+
+async fn open_slow_wallet(shell: &Shell) -> (Wallet, Arc<TestSigner>) {
+    let options = ClientOptions { transaction_lifetime: Duration::from_secs(3), ..ClientOptions::default() };
+    let client = Client::connect(&shell.cluster.list_rpc_addresses(), options).await.unwrap();
+    let signer = Arc::new(TestSigner {
+        key: shell.cluster.get_directory().read_wallet("alice").unwrap().key,
+        delay_per_message: Duration::from_millis(20),
+        batch_sizes: Mutex::default(),
+        alter_signatures: Mutex::new(|_| {}),
+    });
+    (Wallet::open(client, WalletId(1), signer.clone()).await.unwrap(), signer)
+}
+
+#[test]
+fn slow_signer_signs_concurrent_payments_together_and_expires_none() {
+    let shell = Shell::start(1);
+    run_test(async {
+        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let payments = (0..300).map(|_| wallet.execute_instruction(build_transfer(), Commitment::Confirmed));
+        for outcome in join_all(payments).await {
+            assert!(outcome.as_ref().unwrap().get_applied().is_some(), "{outcome:?}");
+        }
+        let batch_sizes = signer.batch_sizes.lock().unwrap();
+        assert!(batch_sizes.len() < 10, "{batch_sizes:?}");
+    });
+    assert_eq!(
+        shell.run_json("transfer --key alice --to bob --amount 1 --asset EUR")["record"]["nonce"],
+        300
+    );
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000004.00");
+}
+
+#[test]
+fn failed_or_cancelled_signing_frees_its_nonces() {
+    let shell = Shell::start(1);
+    run_test(async {
+        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let sign_payments = |count| wallet.sign_instructions(vec![build_transfer(); count]);
+        *signer.alter_signatures.lock().unwrap() = |signatures| signatures.truncate(1);
+        assert!(
+            sign_payments(2).await.unwrap_err().to_string().contains("returned 1 signatures, expected 2")
+        );
+        *signer.alter_signatures.lock().unwrap() = |signatures| signatures[1] = signatures[0];
+        assert!(sign_payments(2).await.unwrap_err().to_string().contains("signature 1 is not valid"));
+        *signer.alter_signatures.lock().unwrap() = |_| {};
+        let cancelled = tokio::time::timeout(Duration::from_millis(100), sign_payments(1_000));
+        let (cancelled, later) = tokio::join!(biased; cancelled, sign_payments(1));
+        assert_eq!((cancelled.is_err(), later.unwrap()[0].envelope.nonce), (true, 0));
+    });
+}

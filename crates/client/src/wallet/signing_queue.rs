@@ -1,0 +1,174 @@
+//! Signs the instructions of concurrent callers together, and early enough before their expiry slot.
+//!
+//! One batch is signed at a time, so the wait for a slow signer precedes the choice of nonces and of the expiry slot,
+//! and a failure leaves no gap.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use mesa_types::{Instruction, Slot, TransactionBody};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Wallet;
+use crate::failover::{RETRY_DELAY, compute_deadline};
+use crate::nonces::NonceTracker;
+use crate::{ClientError, SignedTransaction};
+
+/// The longest time from signing to the first submission in which no `noop` takes a dropped transaction's nonce.
+const MAX_STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A transaction that its caller still holds loses its nonce this long before the later ones would expire behind it.
+/// It covers two reports of the gap and the `noop`.
+const GAP_REPAIR_TIME: Duration = Duration::from_secs(6);
+/// A batch is signed again if its signer has used over a quarter of its lifetime, and over this.
+const MIN_SIGNING_TOLERANCE: Duration = Duration::from_millis(250);
+const MAX_SIGNING_ATTEMPTS: usize = 4;
+/// A batch takes no further request once it has this many instructions.
+const MAX_COMBINED_COUNT: usize = 2_048;
+
+struct Request {
+    instructions: Vec<Instruction>,
+    lifetime: Duration,
+    reserved_count: u16,
+    result: Mutex<Option<Result<Vec<SignedTransaction>, ClientError>>>,
+}
+
+#[derive(Default)]
+pub(super) struct SigningQueue {
+    /// In the order of the calls. A request stays until it has a result, so a cancelled caller loses no other's.
+    requests: Mutex<Vec<Weak<Request>>>,
+    /// Its holder signs for all.
+    lock: tokio::sync::Mutex<()>,
+    /// The size and the duration of the latest slow batch.
+    slow_batch: Mutex<Option<(usize, Duration)>>,
+}
+
+impl SigningQueue {
+    /// Returns the first requests without a result that have one lifetime.
+    fn list_next_batch(&self) -> Vec<Arc<Request>> {
+        let mut requests = self.requests.lock();
+        requests.retain(|request| request.upgrade().is_some_and(|request| request.result.lock().is_none()));
+        let (mut count, mut lifetime) = (0, None);
+        let is_included = |request: &Arc<Request>| {
+            let has_room = count < MAX_COMBINED_COUNT;
+            count += request.instructions.len();
+            has_room && *lifetime.get_or_insert(request.lifetime) == request.lifetime
+        };
+        requests.iter().filter_map(Weak::upgrade).take_while(is_included).collect()
+    }
+}
+
+/// Frees those of its nonces that are still unsigned when it is dropped.
+struct AssignedNonces<'a>(&'a Mutex<NonceTracker>, Range<u64>);
+
+impl Drop for AssignedNonces<'_> {
+    fn drop(&mut self) {
+        self.0.lock().release_unsigned(self.1.clone());
+    }
+}
+
+impl Wallet {
+    pub(super) async fn sign_consecutively(
+        &self,
+        instructions: Vec<Instruction>,
+        lifetime: Duration,
+        reserved_count: u16,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        self.check_keys()?;
+        self.check_exit_funds(&instructions, self.client.estimate_slot_after(lifetime).await?).await?;
+        let (queue, start_time) = (&self.signing_queue, Instant::now());
+        let request = Arc::new(Request { instructions, lifetime, reserved_count, result: None.into() });
+        queue.requests.lock().push(Arc::downgrade(&request));
+        let guard = queue.lock.lock().await;
+        while request.result.lock().is_none() {
+            let batch = queue.list_next_batch();
+            let mut result = self.sign_requests(&batch, start_time).await.map(Vec::into_iter);
+            for request in batch {
+                *request.result.lock() = Some(match &mut result {
+                    Ok(transactions) => Ok(transactions.take(request.instructions.len()).collect()),
+                    Err(error) => Err(error.clone()),
+                });
+            }
+        }
+        let request = Arc::into_inner(request).expect("only the lock's holder shares a request");
+        drop(guard);
+        let transactions = request.result.into_inner().expect("the loop has ended")?;
+        // A search for reservations covers a fixed time, so the unused allowance for a slow signer must pass first.
+        while reserved_count > 0
+            && self.client.extrapolate_slot(lifetime + lifetime / 4)
+                < Some(transactions[0].envelope.expiry_slot)
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Ok(transactions)
+    }
+
+    async fn sign_requests(
+        &self,
+        requests: &[Arc<Request>],
+        start_time: Instant,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let (lifetime, count) =
+            (requests[0].lifetime, requests.iter().map(|request| request.instructions.len()).sum());
+        let nonces = AssignedNonces(&self.nonces, self.assign_nonces(count, lifetime, start_time).await?);
+        let build_bodies = |expiry_slot| {
+            let mut bodies = Vec::with_capacity(count);
+            for request in requests {
+                for (index, instruction) in request.instructions.iter().enumerate() {
+                    let nonce = nonces.1.start + bodies.len() as u64;
+                    let reserved_count = if index == 0 { request.reserved_count } else { 0 };
+                    bodies.push(self.build_body(
+                        nonce,
+                        expiry_slot,
+                        instruction.clone(),
+                        Some(reserved_count),
+                        |_| true,
+                    ));
+                }
+            }
+            bodies
+        };
+        let transactions = self.sign_before_expiry(count, lifetime, build_bodies).await?;
+        let storage_deadline = compute_deadline(MAX_STORAGE_TIMEOUT.min(lifetime / 3));
+        let retention_deadline = compute_deadline(lifetime.saturating_sub(GAP_REPAIR_TIME));
+        for transaction in &transactions {
+            self.nonces.lock().record_signed(transaction, storage_deadline, retention_deadline);
+        }
+        Ok(transactions)
+    }
+
+    /// Signs the `count` bodies that `build_bodies` returns for an expiry slot, so that most of `lifetime` remains
+    /// afterwards. Signatures that came too late are discarded. They have the same nonces, so they cannot pay twice.
+    /// The client must have read a slot.
+    pub(super) async fn sign_before_expiry(
+        &self,
+        count: usize,
+        lifetime: Duration,
+        build_bodies: impl Fn(Slot) -> Vec<TransactionBody>,
+    ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let (slow_batch, tolerance) =
+            (&self.signing_queue.slow_batch, MIN_SIGNING_TOLERANCE.max(lifetime / 4));
+        for _ in 0..MAX_SIGNING_ATTEMPTS {
+            let allowance = slow_batch.lock().map_or(Duration::ZERO, |(slow_count, duration)| {
+                duration.mul_f64(1.25 * (count as f64 / slow_count as f64).min(1.0))
+            });
+            let expiry_slot = self.client.extrapolate_slot(lifetime.saturating_add(allowance));
+            let start_time = Instant::now();
+            let transactions =
+                self.sign_bodies(build_bodies(expiry_slot.expect("a slot has been read"))).await?;
+            let elapsed = start_time.elapsed();
+            if elapsed > tolerance {
+                *slow_batch.lock() = Some((count.max(1), elapsed));
+            } else {
+                slow_batch.lock().take_if(|(slow_count, _)| *slow_count <= count);
+            }
+            if elapsed <= allowance + tolerance {
+                return Ok(transactions);
+            }
+        }
+        Err(ClientError::Signer(format!(
+            "each of {MAX_SIGNING_ATTEMPTS} attempts took much longer than the previous one"
+        )))
+    }
+}
