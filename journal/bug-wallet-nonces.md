@@ -13,10 +13,10 @@
 Returning over trailing free nonces is not enough: while tasks overlap, some transaction is always live above the gap. Signing therefore waits while there is such a gap; the new transaction would have waited behind it anyway. Assigning the gap's nonces instead would break the order of signing. Returning whenever nothing is being submitted would reuse the nonces of stored payments.
 
 Nothing tells an abandoned transaction from one that is being stored. Waiting for its expiry would let the later ones expire too, so it is protected for 10 s or a third of its lifetime. After that it may be `Superseded`, which is true and proven.
-No rule avoids that: until its caller submits it, a stored payment and an abandoned one look the same, and the wallet must consume the nonce before the later ones expire. Sending it instead of a `noop` could pay what a crashed caller never recorded.
-The open case is `known_issue_a_payment_that_is_held_back_is_superseded`.
+That superseded a payment which a program only held back, for example for an approval. We first judged it unavoidable, but the two cases do differ: a program that holds a payment back still has the object. So the nonce now stays protected while any reference to the transaction exists (a shared `Bytes` in Rust, a weak reference in Python), until 6 s before it would expire anyway. Those 6 s let the later ones apply. Sending it instead of a `noop` could pay what a crashed caller never recorded.
+The tests are `payment_that_is_held_back_keeps_its_nonce` and `test_unsent_payment_keeps_its_nonce_until_it_is_dropped`.
 
-**Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s. Signing waits for at most half a lifetime.
+**Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s, or 24 s if the program keeps it and does not cancel it. Signing waits for at most half a lifetime.
 
 **Tests.** Seeded models in `crates/client/src/nonces/tests.rs` and `python/tests/test_nonce_model.py`; `failover::nonces` and `python/tests/test_nonces.py` on a validator.
 

@@ -50,6 +50,15 @@ async def test_payment_that_is_being_stored_gets_no_noop(cluster: Cluster) -> No
         assert all(map(is_applied, [*await wallet.submit_transactions(stored), await later]))
 
 
+async def test_unsent_payment_keeps_its_nonce_until_it_is_dropped(cluster: Cluster) -> None:
+    async with open_wallet(cluster, 1) as (wallet, _):
+        retained, dropped, later = await wallet.sign_instructions([PAYMENT] * 3)
+        del dropped
+        submission = asyncio.create_task(wallet.submit_transactions([later]))
+        await asyncio.sleep(14)
+        assert all(map(is_applied, [*await wallet.submit_transactions([retained]), *await submission]))
+
+
 async def test_nonces_of_expired_transactions_are_assigned_again(cluster: Cluster) -> None:
     async with open_wallet(cluster, 1, transaction_lifetime=0.5) as (wallet, _):
         abandoned = await wallet.sign_instructions([PAYMENT] * 3)

@@ -16,15 +16,18 @@ from .errors import (
     MesaError,
     OutcomeUnknownError,
     RpcError,
+    SignerError,
     TransportError,
     WrongChainError,
 )
 from .keys import SigningKey
 from .orders import LocalOrders
-from .submission import Outcome, is_applied
+from .signers import Signer
+from .submission import Outcome, Resolution, TransactionState, is_applied
 from .subscription import Subscription
+from .tracker import TransactionTracker
 from .transactions import SignedTransaction, TransactionBody, generate_salt
-from .wallet import Resolution, Wallet
+from .wallet import Wallet
 
 __all__ = [
     "AbandonedCursorError",
@@ -45,9 +48,13 @@ __all__ = [
     "Resolution",
     "RpcError",
     "SignedTransaction",
+    "Signer",
+    "SignerError",
     "SigningKey",
     "Subscription",
     "TransactionBody",
+    "TransactionState",
+    "TransactionTracker",
     "TransportError",
     "Wallet",
     "WrongChainError",

@@ -27,9 +27,10 @@ from .proofs import (
     verify_wallet_proof,
 )
 from .record_checks import read_instruction, require_equal
-from .submission import Outcome, Submission
+from .submission import Outcome
 from .subscription import Subscription
 from .subscription_sockets import SocketPool
+from .tracker import TransactionTracker
 from .transactions import SignedTransaction
 from .validator_sets import ValidatorSet
 from .verifier import Verifier, compute_record_id
@@ -616,21 +617,23 @@ class Client:
             (seconds + time.monotonic() - read_time) * 1000 / self.genesis.genesis.slot_duration_ms
         )
 
+    def track_transactions(
+        self, transactions: Sequence[SignedTransaction], *, may_be_sent: bool = True
+    ) -> TransactionTracker:
+        """Tracks transactions of any wallets. `may_be_sent` is false only if no validator has seen them."""
+        return TransactionTracker(self, None, transactions, may_be_sent=may_be_sent)
+
     async def submit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
-        return await Submission(
-            self.endpoints, self.verifier, transactions, commitment, [False] * len(transactions)
-        ).run_to_end()
+        return await self.track_transactions(transactions, may_be_sent=False).wait_for_outcomes(commitment)
 
     async def resubmit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
-        return await Submission(
-            self.endpoints, self.verifier, transactions, commitment, [True] * len(transactions)
-        ).run_to_end()
+        return await self.track_transactions(transactions).wait_for_outcomes(commitment)
 
     async def subscribe(
         self,

@@ -15,6 +15,7 @@ from .errors import MesaError
 from .instructions import Instruction
 from .keys import SigningKey
 from .models import Response, WalletInfo
+from .signers import Signer, authorize_transactions
 from .transactions import SignedTransaction, decode_body, hash_keyed
 
 
@@ -58,13 +59,23 @@ class Draft:
     def list_missing_signers(self) -> list[int]:
         return [wallet for wallet in self._list_signers() if wallet not in self._file.signatures]
 
-    def add_signature(self, key: SigningKey) -> None:
-        """This authorizes the instruction to spend the funds of `key.wallet`, so check the body first."""
+    def _check_signer(self, key: Signer) -> int:
         if key.wallet is None or key.wallet not in self._list_signers():
             raise ValueError(f"key.wallet is {key.wallet}, expected one of {self._list_signers()}")
-        self._file.signatures[key.wallet] = key.public_key, key.authorize_transaction(self.id)[32:].hex()
+        return key.wallet
 
-    async def add_sponsor_signature(self, client: Client, key: SigningKey, max_fee: int) -> None:
+    def add_signature(self, key: SigningKey) -> None:
+        """This authorizes the instruction to spend the funds of `key.wallet`, so check the body first."""
+        wallet = self._check_signer(key)
+        self._file.signatures[wallet] = key.public_key, key.authorize_transaction(self.id)[32:].hex()
+
+    async def request_signature(self, key: Signer) -> None:
+        """Like `add_signature` for any `Signer`."""
+        wallet = self._check_signer(key)
+        [authorization] = await authorize_transactions(key, [self.id])
+        self._file.signatures[wallet] = key.public_key, authorization[32:].hex()
+
+    async def add_sponsor_signature(self, client: Client, key: Signer, max_fee: int) -> None:
         """Signs only if that authorizes nothing but a fee of at most `max_fee`, or raises `ValueError`.
 
         A signature is valid for every signer that has its key, so this reads the keys of the others.
@@ -94,7 +105,7 @@ class Draft:
         if second := await client.endpoints.find_second_validator(index):
             with contextlib.suppress(MesaError):
                 await check_keys(second[1])
-        self.add_signature(key)
+        await self.request_signature(key)
 
     def sponsor_fee(self, key: SigningKey, max_fee: int) -> None:
         """Like `add_sponsor_signature`, but blocks. It needs an open `Client` of the chain."""

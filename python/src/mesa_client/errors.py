@@ -34,6 +34,10 @@ class RpcError(MesaError):
         self.is_unsupported = self.name in ("method_not_found", "invalid_params")
 
 
+class SignerError(MesaError):
+    """A `Signer` failed, or returned an invalid signature."""
+
+
 class TransportError(MesaError):
     """A connection failed or timed out."""
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
@@ -76,6 +77,10 @@ class SigningKey:
         """Returns `public_key || signature`, which one signer contributes to a transaction."""
         message = build_signed_message(TRANSACTION_DOMAIN, decode_hex("transaction_id", transaction_id, 32))
         return self._public_key + crypto_sign(message, self._secret_key)[:64]
+
+    async def sign_messages(self, messages: Sequence[bytes]) -> list[bytes]:
+        """Implements `Signer`."""
+        return [crypto_sign(message, self._secret_key)[:64] for message in messages]
 
     def __repr__(self) -> str:
         return f"SigningKey(public_key={self.public_key}, wallet={self.wallet})"

@@ -1,6 +1,7 @@
 """Tracks a wallet's transactions that can still apply, so that exactly their nonces stay assigned."""
 
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
@@ -18,8 +19,17 @@ class _LiveTransaction:
     expiry_slot: int
     storage_deadline: float | None = None
     """Set until its first submission. Up to this time, the caller may still be storing it."""
+    retention: tuple[weakref.ref[SignedTransaction], float] | None = None
+    """The signed object, and the time that replaces `storage_deadline` while a caller has a reference."""
     submission_count: int = 0
     is_cancelled: bool = False
+
+    def is_expected(self, now: float) -> bool:
+        """Whether it is unsent, and its caller may still submit it."""
+        is_retained = (
+            self.retention is not None and now < self.retention[1] and self.retention[0]() is not None
+        )
+        return self.storage_deadline is not None and (now < self.storage_deadline or is_retained)
 
 
 class NonceTracker:
@@ -41,11 +51,16 @@ class NonceTracker:
         self._expired_slot: int | None = None
 
     def register_transaction(
-        self, transaction: SignedTransaction, storage_timeout: float | None = None
+        self,
+        transaction: SignedTransaction,
+        storage_timeout: float | None = None,
+        retention_timeout: float = 0,
     ) -> _LiveTransaction:
-        """Keeps its nonce from being assigned. Pass `storage_timeout` for one that was just signed."""
+        """Keeps its nonce from being assigned. Pass the timeouts for one that was just signed."""
         deadline = None if storage_timeout is None else self._read_clock() + storage_timeout
         live = _LiveTransaction(transaction.expiry_slot, deadline)
+        if retention_timeout:
+            live.retention = weakref.ref(transaction), self._read_clock() + retention_timeout
         if transaction.nonce < self.first_unconsumed:
             return live
         self.next_nonce = max(self.next_nonce, transaction.nonce + 1)
@@ -161,7 +176,7 @@ class NonceTracker:
         """Whether a caller is submitting a transaction with `nonce`, or is expected to."""
         now = self._read_clock()
         return any(
-            not live.is_cancelled and (live.submission_count > 0 or now < (live.storage_deadline or now))
+            not live.is_cancelled and (live.submission_count > 0 or live.is_expected(now))
             for live in self._list_live(nonce)
         )
 

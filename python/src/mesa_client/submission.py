@@ -1,10 +1,11 @@
-"""Resubmits signed transactions until the chain gives each a final outcome."""
+"""Sends batches of transactions, and derives their states from the answers."""
 
 import asyncio
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 from enum import Enum, auto
-from typing import TypeGuard
+from typing import Literal, TypeGuard
 
 import msgspec
 
@@ -18,6 +19,7 @@ from .models import (
     Executed,
     Expired,
     Pending,
+    Receipt,
     Refused,
     Response,
     Superseded,
@@ -40,6 +42,31 @@ _STALL_SUSPENSION_SECONDS = 30
 _ARCHIVE_SUSPENSION_SECONDS = 3600
 _PROGRESS_SLOTS = 96
 """Three times the slots that finalization takes. A validator that ends nothing for so long is left."""
+
+
+@dataclass(frozen=True, slots=True)
+class Resolution:
+    """How a transaction ended, proven by the signatures of over 2/3 of the stake."""
+
+    transaction_id: str
+    receipt: Receipt | None
+    """The receipt of whichever transaction consumed the nonce.
+
+    It is `None` if the nonce was unconsumed at the transaction's expiry slot, and a `noop` was refused.
+    For a transaction of an earlier chain, it is `None` if that chain ended without consuming the nonce.
+    """
+
+    @property
+    def is_applied(self) -> bool:
+        """If this is false, the transaction has not applied and never will."""
+        receipt = self.receipt
+        return receipt is not None and (receipt.id, receipt.code) == (self.transaction_id, "applied")
+
+
+TransactionState = Literal["signed", "pending"] | Outcome | Resolution
+"""No validator holds a `"signed"` transaction, so its refusal is an outcome."""
+Batch = dict[int, TransactionState]
+"""The states during an attempt, by index."""
 
 
 class _ResultId(msgspec.Struct):
@@ -76,7 +103,7 @@ def classify_refusal(error: ErrorObject) -> RefusalKind:
 
 
 class Submission:
-    """The state of a set of transactions across attempts."""
+    """What the attempts of one call have learned about the validators."""
 
     def __init__(
         self,
@@ -84,7 +111,6 @@ class Submission:
         verifier: Verifier,
         transactions: Sequence[SignedTransaction],
         commitment: Commitment,
-        may_be_held: list[bool],
     ) -> None:
         if commitment not in ("confirmed", "finalized"):
             raise ValueError(f"commitment is {commitment!r}, expected confirmed or finalized")
@@ -95,49 +121,40 @@ class Submission:
         self._progress_time = time.monotonic()
         self._commitment = commitment
         self._deadline = time.monotonic() + endpoints.options.outcome_timeout
-        self._open_indexes = list(range(len(transactions)))
-        # If some validator may hold a transaction, a refusal is no outcome.
-        self._may_be_held = may_be_held
+        self._first_open_index = 0
         self._last_status = "not sent"
         # The endpoints that have answered as an archive.
         self._archive_indexes: set[int] = set()
         self.endpoint_index = -1
         """The node that answered the latest attempt."""
-        self._outcomes: dict[int, Outcome] = {}
 
-    def poll_outcomes(self) -> list[Outcome] | None:
-        """Returns the outcomes if all are known. Raises `OutcomeUnknownError` after the deadline."""
-        if not self._open_indexes:
-            return [self._outcomes[index] for index in range(len(self._transactions))]
-        if time.monotonic() >= self._deadline:
-            open_id = self._transactions[self._open_indexes[0]].id
-            if (end := self._endpoints.reported_end) and str(end) != self._last_status:
-                self._last_status += f"; {end}"
-            raise OutcomeUnknownError(self._transactions, open_id, self._last_status)
-        return None
+    def take_batch(self, states: list[TransactionState]) -> Batch:
+        """Returns the next open transactions, or raises `OutcomeUnknownError` after the deadline.
 
-    async def run_to_end(self) -> list[Outcome]:
-        while (outcomes := self.poll_outcomes()) is None:
-            await self.run_attempt()
-        return outcomes
-
-    async def run_attempt(self) -> tuple[list[tuple[int, Outcome]], list[tuple[int, int]]]:
-        """Sends one batch to the active validator.
-
-        Returns the new outcomes by index, and the wallets and nonces that the validator lacks.
+        Their `states` become pending, which stays true if the attempt is cancelled.
         """
-        batch, byte_count = [], 0
-        for index in self._open_indexes[: self._endpoints.item_limit.count]:
+        batch, byte_count, is_late = Batch(), 0, time.monotonic() >= self._deadline
+        for index in range(self._first_open_index, len(states)):
+            if not isinstance(states[index], str):
+                continue
+            if is_late:
+                if (end := self._endpoints.reported_end) and str(end) != self._last_status:
+                    self._last_status += f"; {end}"
+                raise OutcomeUnknownError(self._transactions, self._transactions[index].id, self._last_status)
             byte_count += len(self._transactions[index].encoding)
-            if byte_count > _MAX_BATCH_BYTES:
+            if byte_count > _MAX_BATCH_BYTES or len(batch) >= self._endpoints.item_limit.count:
                 break
-            batch.append(index)
+            batch[index], states[index] = states[index], "pending"
+        self._first_open_index = next(iter(batch), len(states))
+        return batch
+
+    async def run_attempt(self, batch: Batch) -> list[tuple[int, int]]:
+        """Sends `batch` to a validator and updates it. Returns the wallets and nonces that it lacks."""
         self.endpoint_index, statuses = await self._race_batch(batch)
         for index, status in zip(batch, statuses, strict=False):
-            self._record_status(index, status)
+            batch[index] = self._derive_state(batch[index], status)
         await self._confirm_refusals(batch)
-        remaining = [index for index in batch if index not in self._outcomes]
-        self._open_indexes[: len(batch)] = remaining
+        remaining = [state for state in batch.values() if isinstance(state, str)]
         if len(remaining) < len(batch):
             self._progress_time = time.monotonic()
         gaps = [
@@ -160,16 +177,16 @@ class Submission:
                 self._endpoints.retire_connection(self.endpoint_index)
                 self._progress_time = time.monotonic()
             await asyncio.sleep(RETRY_DELAY_SECONDS)
-        return [(index, self._outcomes[index]) for index in batch if index in self._outcomes], gaps
+        return gaps
 
-    async def _race_batch(self, batch: list[int]) -> tuple[int, list[TransactionStatus]]:
+    async def _race_batch(self, batch: Batch) -> tuple[int, list[TransactionStatus]]:
         send_count, count = 0, self._endpoints.get_count()
 
         async def attempt(endpoint_index: int) -> Response[list[TransactionStatus]]:
             nonlocal send_count
             connection = await self._endpoints.get_connection(endpoint_index)
             send_count += 1
-            return await self._send_batch(connection, batch)
+            return await self._send_batch(connection, list(batch))
 
         self._endpoints.prober.record_submission()
         indexes = ((self._endpoints.get_submission_index() + offset) % count for offset in range(count))
@@ -189,10 +206,10 @@ class Submission:
         # A validator whose answer was not used may hold the transactions.
         if send_count > bool(statuses):
             for index in batch:
-                self._may_be_held[index] = True
+                batch[index] = "pending"
         return endpoint_index, statuses
 
-    async def _confirm_refusals(self, batch: list[int]) -> None:
+    async def _confirm_refusals(self, batch: Batch) -> None:
         """Sends the refused transactions to a second validator. The first may lag, or have forwarded them.
 
         Without a second one, it asks the first again once that has caught up.
@@ -200,7 +217,7 @@ class Submission:
         refused = [
             index
             for index in batch
-            if isinstance(outcome := self._outcomes.get(index), Refused)
+            if isinstance(outcome := batch[index], Refused)
             and outcome.error.data.name not in ("invalid_signature", "method_not_found")
         ]
         if not refused:
@@ -212,7 +229,7 @@ class Submission:
             )
         except MesaError:
             for index in refused:
-                del self._outcomes[index]
+                batch[index] = "signed"
             return
         try:
             statuses = (await self._send_batch(connection, refused)).value
@@ -220,8 +237,7 @@ class Submission:
             statuses = [Unknown()] * len(refused)
         for index, status in zip(refused, statuses, strict=True):
             if not isinstance(status, Refused) or classify_refusal(status.error) is RefusalKind.INCONCLUSIVE:
-                del self._outcomes[index]
-                self._record_status(index, status)
+                batch[index] = self._derive_state("pending", status)
 
     async def _send_batch(
         self, connection: Connection, batch: list[int]
@@ -251,30 +267,19 @@ class Submission:
         await self._verifier.verify_statuses(connection, transactions, response)
         return response
 
-    def _record_status(self, index: int, status: TransactionStatus) -> None:
-        match status:
-            case Executed() | Superseded() | Expired():
-                self._outcomes[index] = status
-            case Refused(error):
-                self._last_status = error.message
-                if self._record_refusal(index, error):
-                    self._outcomes[index] = status
-            case _:
-                self._last_status = repr(status)
-                self._may_be_held[index] = True
-
-    def _record_refusal(self, index: int, error: ErrorObject) -> bool:
-        """Returns whether `error` is the transaction's outcome."""
+    def _derive_state(self, state: TransactionState, status: TransactionStatus) -> TransactionState:
+        if isinstance(status, Pending | Unknown):
+            self._last_status = repr(status)
+            return "pending"
         # No other cause is permanent. Even `malformed` depends on the validator's build and rules version.
-        if error.data.name == "invalid_signature":
-            return True
-        match classify_refusal(error):
-            case RefusalKind.INCONCLUSIVE:
-                self._may_be_held[index] = True
-            case RefusalKind.READ_ONLY:
-                self._archive_indexes.add(self.endpoint_index)
-                has_validator = len(self._archive_indexes) < self._endpoints.get_count()
-                return not has_validator and not self._may_be_held[index]
-            case RefusalKind.INVALID:
-                return not self._may_be_held[index]
-        return False
+        if not isinstance(status, Refused) or status.error.data.name == "invalid_signature":
+            return status
+        self._last_status, kind = status.error.message, classify_refusal(status.error)
+        if kind is RefusalKind.READ_ONLY:
+            self._archive_indexes.add(self.endpoint_index)
+        if kind is RefusalKind.INCONCLUSIVE or state == "pending":
+            return "pending"
+        has_validator = len(self._archive_indexes) < self._endpoints.get_count()
+        if kind is RefusalKind.TEMPORARY or (kind is RefusalKind.READ_ONLY and has_validator):
+            return "signed"
+        return status

@@ -40,7 +40,7 @@ def hash_keyed(chain_id: str, data: bytes) -> bytes:
     return blake3(data, key=decode_hex("chain_id", chain_id, 32)).digest()
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class SignedTransaction:
     """A transaction that applies at most once, however often it is submitted. Store `encoding` to resume."""
 

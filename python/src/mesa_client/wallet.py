@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import copy
+import functools
 import itertools
 import time
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from typing import Self
 
 from .client import Client, ReadOptions
@@ -25,7 +26,6 @@ from .instructions import (
     set_trade_key,
 )
 from .item_limit import MAX_BATCH_TRANSACTIONS
-from .keys import SigningKey
 from .models import (
     Commitment,
     Executed,
@@ -38,8 +38,11 @@ from .models import (
     is_trade_nonce,
 )
 from .nonces import NonceTracker
-from .submission import Outcome, RefusalKind, Submission, classify_refusal, is_applied
-from .transactions import SignedTransaction, TransactionBody, generate_salt
+from .signers import Signer, authorize_transactions
+from .signing_queue import SigningQueue
+from .submission import Outcome, RefusalKind, Resolution, classify_refusal, is_applied
+from .tracker import TransactionTracker
+from .transactions import SignedTransaction, TransactionBody, generate_salt, hash_keyed
 
 _FEE_ASSET = 0
 _NOOP = noop()
@@ -47,7 +50,9 @@ _NOOP = noop()
 _FAILING_REVOCATION = revoke_trade_key("00" * 32)
 """It replaces `_NOOP` where the main key consumes a trade nonce, which only a revocation may."""
 _MAX_STORAGE_SECONDS = 10
-"""The longest time from signing to the first submission in which no `noop` takes a transaction's nonce."""
+"""The longest time from signing to the first submission in which a dropped transaction keeps its nonce."""
+_GAP_REPAIR_SECONDS = 6
+"""A transaction that its caller still holds loses its nonce this long before later ones would expire."""
 _GAP_POLL_SECONDS = 0.005
 _CLEAR_TRADE_KEY = set_trade_key(None)
 """It removes any trade key under every rules version, but needs its fee and a wallet nonce."""
@@ -63,25 +68,6 @@ def _is_exit(instruction: Instruction) -> bool:
     )
 
 
-@dataclass(frozen=True, slots=True)
-class Resolution:
-    """How a transaction ended, proven by the signatures of over 2/3 of the stake."""
-
-    transaction_id: str
-    receipt: Receipt | None
-    """The receipt of whichever transaction consumed the nonce.
-
-    It is `None` if the nonce was unconsumed at the transaction's expiry slot, and a `noop` was refused.
-    For a transaction of an earlier chain, it is `None` if that chain ended without consuming the nonce.
-    """
-
-    @property
-    def is_applied(self) -> bool:
-        """If this is false, the transaction has not applied and never will."""
-        receipt = self.receipt
-        return receipt is not None and (receipt.id, receipt.code) == (self.transaction_id, "applied")
-
-
 class Wallet:
     """A wallet with its key. Its methods may run concurrently; transactions apply in signing order.
 
@@ -89,7 +75,7 @@ class Wallet:
     wait for it. So does that of an abandoned one. No payment is signed twice, so no retry pays twice.
     """
 
-    def __init__(self, client: Client, key: SigningKey, info: WalletInfo) -> None:
+    def __init__(self, client: Client, key: Signer, info: WalletInfo) -> None:
         self.client = client
         self.id = info.id
         self.address = client.get_wallet_address(info.id)
@@ -104,10 +90,12 @@ class Wallet:
         self._lacks_increased_fee = False
         self._uses_trade_nonces = self._is_trade_key and info.is_trade_key_granted
         self._nonces = NonceTracker(info.get_nonce(self._uses_trade_nonces))
-        self._assignment_lock = asyncio.Lock()
+        self._signing_queue = SigningQueue(client.endpoints.options.transaction_lifetime)
+        self._gap_lock = asyncio.Lock()
+        """Held while `noop`s are signed for a gap, which every waiting submission reports."""
 
     @classmethod
-    async def open(cls, client: Client, key: SigningKey) -> Self:
+    async def open(cls, client: Client, key: Signer) -> Self:
         """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
@@ -120,7 +108,8 @@ class Wallet:
         """Returns a wallet with the same signers that uses the trade nonces or the wallet nonces."""
         other = copy.copy(self)
         other._uses_trade_nonces, other._nonces = is_trade, NonceTracker(info.get_nonce(is_trade))
-        other._assignment_lock = asyncio.Lock()
+        other._signing_queue = SigningQueue(self.client.endpoints.options.transaction_lifetime)
+        other._gap_lock = asyncio.Lock()
         return other
 
     async def _open_other_sequence(self, nonces: Iterable[int]) -> Self | None:
@@ -136,17 +125,17 @@ class Wallet:
     def _is_own_sequence(self, wallet: int, nonce: int) -> bool:
         return wallet == self.id and is_trade_nonce(nonce) == self._uses_trade_nonces
 
-    async def set_sponsor(self, sponsor: SigningKey | int | str) -> None:
+    async def set_sponsor(self, sponsor: Signer | int | str) -> None:
         """Makes a wallet pay each later fee. With its address instead of its key, use `prepare_draft`."""
         info = (await self.client.get_wallet(self._register_signer(sponsor), commitment="confirmed")).value
         self._sponsor = info.id, info.get_account(_FEE_ASSET).id
 
-    def add_cosigner(self, cosigner: SigningKey | int | str) -> None:
+    def add_cosigner(self, cosigner: Signer | int | str) -> None:
         """Makes a wallet, such as a guardian, authorize each later transaction. See `set_sponsor`."""
         self._cosigners.append(self._register_signer(cosigner))
 
-    def _register_signer(self, signer: SigningKey | int | str) -> int:
-        if not isinstance(signer, SigningKey):
+    def _register_signer(self, signer: Signer | int | str) -> int:
+        if isinstance(signer, int | str):
             return self.client.parse_wallet(signer)
         if signer.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
@@ -162,7 +151,7 @@ class Wallet:
         body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
         draft = Draft(self.client.genesis.chain_id, body.encode())
         for wallet in self._keys.keys() & draft.list_missing_signers():
-            draft.add_signature(self._keys[wallet])
+            await draft.request_signature(self._keys[wallet])
         return draft
 
     async def execute_instruction(
@@ -226,16 +215,21 @@ class Wallet:
     async def sign_instructions(self, instructions: Iterable[Instruction]) -> list[SignedTransaction]:
         """Signs with consecutive nonces and the required fee. Store the result if it must survive a crash."""
         instructions = list(instructions)
-        expiry_slot = await self._estimate_expiry_slot()
-        await self._check_exit_funds(instructions, expiry_slot)
-        await self._synchronize_nonces()
-        transactions = [
-            self._sign_instruction(nonce, expiry_slot, instruction)
-            for nonce, instruction in enumerate(instructions, self._nonces.next_nonce)
-        ]
-        storage_timeout = min(_MAX_STORAGE_SECONDS, self.client.endpoints.options.transaction_lifetime / 3)
+        await self._check_exit_funds(instructions, await self._estimate_expiry_slot())
+        start_time = time.monotonic()
+        return await self._signing_queue.sign_together(
+            instructions, lambda batch: self._sign_batch(batch, start_time)
+        )
+
+    async def _sign_batch(
+        self, instructions: list[Instruction], start_time: float
+    ) -> list[SignedTransaction]:
+        await self._synchronize_nonces(start_time)
+        transactions = await self._sign_instructions(dict(enumerate(instructions, self._nonces.next_nonce)))
+        lifetime = self.client.endpoints.options.transaction_lifetime
+        timeouts = min(_MAX_STORAGE_SECONDS, lifetime / 3), max(0, lifetime - _GAP_REPAIR_SECONDS)
         for transaction in transactions:
-            self._nonces.register_transaction(transaction, storage_timeout)
+            self._nonces.register_transaction(transaction, *timeouts)
         return transactions
 
     async def _check_exit_funds(self, instructions: Sequence[Instruction], expiry_slot: int) -> None:
@@ -247,56 +241,50 @@ class Wallet:
             max_fees = _MAX_EXIT_FEE_UNITS * last_fee * len(instructions)
             self._lacks_increased_fee = funds.balance - funds.held < max_fees
 
-    async def _synchronize_nonces(self) -> None:
+    async def _synchronize_nonces(self, start_time: float) -> None:
         """Lets the next nonce return over refused and expired transactions."""
-        start_time, options = time.monotonic(), self.client.endpoints.options
-        current_slot = await self.client.estimate_slot_after(0)
-        async with self._assignment_lock:
-            # Otherwise overlapping refusals would widen the gap without bound, and each nonce costs a fee.
-            gap_deadline = start_time + min(options.retry_timeout, options.transaction_lifetime / 2)
-            while time.monotonic() < gap_deadline and self._nonces.has_open_gap():  # noqa: ASYNC110
-                await asyncio.sleep(_GAP_POLL_SECONDS)
-            timeout = start_time + options.request_timeout - time.monotonic()
-            if timeout > 0 and (slot := self._nonces.find_refresh_slot(current_slot)) is not None:
-                previous_nonce = self._nonces.first_unconsumed
-                # After a failure, the expired nonces are filled with `noop`s instead.
-                with contextlib.suppress(MesaError, TimeoutError):
-                    async with asyncio.timeout(timeout):
-                        state = await self.client.get_wallet(
-                            self.id, commitment="confirmed", min_context_slot=slot
-                        )
-                    self._nonces.replace_state(
-                        previous_nonce, state.value.get_nonce(self._uses_trade_nonces), state.context.slot
+        options, current_slot = self.client.endpoints.options, await self.client.estimate_slot_after(0)
+        # Otherwise overlapping refusals would widen the gap without bound, and each nonce costs a fee.
+        gap_deadline = start_time + min(options.retry_timeout, options.transaction_lifetime / 2)
+        while time.monotonic() < gap_deadline and self._nonces.has_open_gap():  # noqa: ASYNC110
+            await asyncio.sleep(_GAP_POLL_SECONDS)
+        timeout = start_time + options.request_timeout - time.monotonic()
+        if timeout > 0 and (slot := self._nonces.find_refresh_slot(current_slot)) is not None:
+            previous_nonce = self._nonces.first_unconsumed
+            # After a failure, the expired nonces are filled with `noop`s instead.
+            with contextlib.suppress(MesaError, TimeoutError):
+                async with asyncio.timeout(timeout):
+                    state = await self.client.get_wallet(
+                        self.id, commitment="confirmed", min_context_slot=slot
                     )
+                self._nonces.replace_state(
+                    previous_nonce, state.value.get_nonce(self._uses_trade_nonces), state.context.slot
+                )
+
+    def track_transactions(
+        self, transactions: Sequence[SignedTransaction], *, may_be_sent: bool = True
+    ) -> TransactionTracker:
+        """Like `Client.track_transactions`. It also updates the nonces, fills gaps, resolves and cancels."""
+        return TransactionTracker(self.client, self, transactions, may_be_sent=may_be_sent)
 
     async def submit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Submits new transactions and waits for their outcomes, or raises `OutcomeUnknownError`."""
-        outcomes = await self._run_submission(transactions, commitment, is_first=True)
-        await self._check_superseded(transactions, outcomes)
-        return outcomes
+        return await self.track_transactions(transactions, may_be_sent=False).wait_for_outcomes(commitment)
 
     async def resubmit_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Like `submit_transactions` if a validator may hold them already. A refusal is then no outcome."""
-        outcomes = await self._run_submission(transactions, commitment, is_first=False)
-        await self._check_superseded(transactions, outcomes)
-        return outcomes
+        return await self.track_transactions(transactions).wait_for_outcomes(commitment)
 
-    async def _check_superseded(
-        self, transactions: Sequence[SignedTransaction], outcomes: list[Outcome]
-    ) -> None:
-        """Raises if a transaction was superseded by one whose outcome was `Refused` or `Expired`.
+    async def _check_superseded(self, transactions: Sequence[SignedTransaction], indexes: list[int]) -> None:
+        """Raises if one of `indexes` was superseded by one whose outcome was `Refused` or `Expired`.
 
         It may be the repetition of that payment, and `Superseded` would permit signing it once more.
         """
-        superseded = [
-            transaction
-            for transaction, outcome in zip(transactions, outcomes, strict=True)
-            if isinstance(outcome, Superseded) and transaction.wallet == self.id
-        ]
+        superseded = [transactions[index] for index in indexes if transactions[index].wallet == self.id]
         unproven_nonces = set(self._nonces.unproven.values() if superseded else ())
         for transaction in (item for item in superseded if item.nonce in unproven_nonces):
             try:
@@ -325,7 +313,7 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Resolution]:
         """Like `resolve_transaction` for several transactions."""
-        return await self._end_transactions(transactions, commitment, is_cancellation=False)
+        return await self.track_transactions(transactions).resolve_transactions(commitment)
 
     async def _end_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
@@ -356,9 +344,8 @@ class Wallet:
             self._nonces.register_transaction(transaction)
         chain_nonce = (await self._refresh_nonce()).value
         unconsumed = [transaction for transaction in transactions if transaction.nonce >= chain_nonce]
-        await self._run_submission(
-            sorted(unconsumed, key=lambda item: item.nonce), commitment, is_first=False
-        )
+        tracker = self.track_transactions(sorted(unconsumed, key=lambda item: item.nonce))
+        await tracker._run_submission(commitment, checks_superseded=False)
         return await self._prove_transactions(transactions, commitment, is_cancellation=False)
 
     async def cancel_transaction(
@@ -376,7 +363,7 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment = "finalized"
     ) -> list[Resolution]:
         """Like `cancel_transaction` for several transactions, none of which it releases."""
-        return await self._end_transactions(transactions, commitment, is_cancellation=True)
+        return await self.track_transactions(transactions).cancel_transactions(commitment)
 
     async def _prove_transactions(
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
@@ -443,13 +430,11 @@ class Wallet:
             state = await self._refresh_nonce(options)
             if not (unconsumed := sorted({nonce for nonce in nonces if nonce >= state.value})):
                 return state.context.slot
-            noops = [
-                self._sign_instruction(nonce, expiry_slot, _NOOP)
-                for nonce in self._nonces.select_consumable(unconsumed)
-            ]
+            noops = await self._sign_noops(functools.partial(self._nonces.select_consumable, unconsumed))
+            tracker = self.track_transactions(noops, may_be_sent=False)
             min_slot = previous_slot = options.get("min_context_slot", 0)
             min_fees = self.client.list_min_fees(expiry_slot)
-            for outcome in await self._run_submission(noops, commitment, is_first=True):
+            for outcome in await tracker._run_submission(commitment, checks_superseded=False):
                 # After a fee change, the next round signs the new fee.
                 if isinstance(outcome, Refused) and min_fees == self.client.list_min_fees(expiry_slot):
                     raise RpcError(outcome.error)
@@ -458,8 +443,9 @@ class Wallet:
             if min_slot > previous_slot:
                 continue
             if time.monotonic() >= deadline:
-                first_noop = self._sign_instruction(unconsumed[0], expiry_slot, _NOOP)
-                raise OutcomeUnknownError(noops, first_noop.id, f"waiting for nonce {state.value}")
+                first_noop = self._build_body(unconsumed[0], expiry_slot, _NOOP, omits_remote_signers=True)
+                noop_id = first_noop.compute_id(self.client.genesis.chain_id)
+                raise OutcomeUnknownError(noops, noop_id, f"waiting for nonce {state.value}")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _read_nonce_receipts(
@@ -479,51 +465,21 @@ class Wallet:
         self._nonces.observe_state(nonce, state.context.slot)
         return Response(state.context, nonce)
 
-    async def _run_submission(
-        self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_first: bool
-    ) -> list[Outcome]:
-        may_be_held = [not is_first] * len(transactions)
-        submission = Submission(
-            self.client.endpoints, self.client.verifier, transactions, commitment, may_be_held
-        )
-        own = {
-            index: item
-            for index, item in enumerate(transactions)
-            if self._is_own_sequence(item.wallet, item.nonce)
-        }
-        for index, transaction in own.items():
-            may_be_held[index] |= self._nonces.start_submission(transaction)
-        try:
-            while (outcomes := submission.poll_outcomes()) is None:
-                endings, gaps = await submission.run_attempt()
-                self._nonces.finish_submissions(
-                    (own.pop(index), end) for index, end in endings if index in own
-                )
-                if missing_nonces := [
-                    nonce for wallet, nonce in gaps if self._is_own_sequence(wallet, nonce)
-                ]:
-                    # The next attempt reports the gap again if this fails.
-                    with contextlib.suppress(MesaError):
-                        await self._fill_gaps(submission.endpoint_index, min(missing_nonces))
-        finally:
-            self._nonces.finish_submissions((transaction, None) for transaction in own.values())
-        if any(isinstance(item, Refused) and item.error.data.name == "fee_too_low" for item in outcomes):
-            with contextlib.suppress(MesaError):
-                await self.client.refresh_sets()
-        if any(isinstance(outcome, Superseded) for outcome in outcomes):
-            # Another process uses this wallet. If the read fails, the next outcome repeats it.
-            with contextlib.suppress(MesaError):
-                await self._refresh_nonce()
-        return outcomes
-
-    async def _fill_gaps(self, endpoint_index: int, first_missing_nonce: int) -> None:
-        expiry_slot = await self._estimate_expiry_slot()
+    async def _fill_gaps(self, endpoint_index: int, gaps: list[tuple[int, int]]) -> None:
+        """Sends `noop`s from the lowest missing nonce in this wallet's sequence."""
+        if not (missing_nonces := [nonce for wallet, nonce in gaps if self._is_own_sequence(wallet, nonce)]):
+            return
         if self._nonces.find_cancelled_nonce() is not None:
             await self._refresh_nonce()
         # Only that validator holds the transactions that wait.
         connection = await self.client.endpoints.get_connection(endpoint_index)
-        gaps = itertools.islice(self._nonces.iter_gaps(first_missing_nonce), MAX_BATCH_TRANSACTIONS)
-        if not (noops := [self._sign_instruction(nonce, expiry_slot, _NOOP) for nonce in gaps]):
+        if self._gap_lock.locked():
+            return
+        async with self._gap_lock:
+            noops = await self._sign_noops(
+                lambda: itertools.islice(self._nonces.iter_gaps(min(missing_nonces)), MAX_BATCH_TRANSACTIONS)
+            )
+        if not noops:
             return
         was_sent = [self._nonces.start_submission(transaction) for transaction in noops]
         outcomes: list[Outcome | None] = [None] * len(noops)
@@ -539,14 +495,44 @@ class Wallet:
     async def _estimate_expiry_slot(self) -> int:
         return await self.client.estimate_slot_after(self.client.endpoints.options.transaction_lifetime)
 
-    def _sign_instruction(self, nonce: int, expiry_slot: int, instruction: Instruction) -> SignedTransaction:
-        # A noop must not wait for another machine.
-        body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP)
-        try:
-            keys = [self._keys[wallet] for wallet in (self.id, *body.list_cosigners())]
-        except KeyError as error:
-            raise ValueError(f"wallet {error} must sign too; pass its key, or use prepare_draft") from None
-        return body.attach_authorizations(self.client.genesis.chain_id, keys)
+    async def _sign_noops(self, iter_nonces: Callable[[], Iterable[int]]) -> list[SignedTransaction]:
+        """Signs `noop`s for the nonces that `iter_nonces` yields both before and after the signer has run."""
+        noops = await self._sign_instructions(dict.fromkeys(iter_nonces(), _NOOP))
+        nonces = set(iter_nonces())
+        return [transaction for transaction in noops if transaction.nonce in nonces]
+
+    async def _sign_instructions(self, instructions: dict[int, Instruction]) -> list[SignedTransaction]:
+        """Signs each instruction with its nonce, in one call per signer."""
+
+        async def sign_bodies(lifetime: float) -> list[SignedTransaction]:
+            expiry_slot, chain_id = (
+                await self.client.estimate_slot_after(lifetime),
+                self.client.genesis.chain_id,
+            )
+            unsigned, ids_by_signer = [], dict[int, list[str]]()
+            for nonce, instruction in instructions.items():
+                # A noop must not wait for another machine.
+                body = self._build_body(
+                    nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP
+                )
+                encoding, signers = body.encode(), (self.id, *body.list_cosigners())
+                transaction_id = hash_keyed(chain_id, encoding).hex()
+                unsigned.append((transaction_id, nonce, encoding, signers))
+                for wallet in signers:
+                    ids_by_signer.setdefault(wallet, []).append(transaction_id)
+            if missing := [wallet for wallet in ids_by_signer if wallet not in self._keys]:
+                raise ValueError(f"wallet {missing[0]} must sign too; pass its key, or use prepare_draft")
+            authorizations = {
+                wallet: iter(await authorize_transactions(self._keys[wallet], ids))
+                for wallet, ids in ids_by_signer.items()
+            }
+            transactions = []
+            for transaction_id, nonce, encoding, signers in unsigned:
+                encoding += b"".join(next(authorizations[wallet]) for wallet in signers)
+                transactions.append(SignedTransaction(transaction_id, self.id, nonce, expiry_slot, encoding))
+            return transactions
+
+        return await self._signing_queue.sign_before_expiry(len(instructions), sign_bodies)
 
     def _build_body(
         self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool

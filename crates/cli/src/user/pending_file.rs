@@ -13,7 +13,8 @@ const MAX_PROBE_BYTES: u64 = 1 << 16;
 fn is_key_file(path: &Path) -> std::io::Result<bool> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_PROBE_BYTES).read_to_end(&mut bytes)?;
-    Ok(serde_json::from_slice::<serde_json::Value>(&bytes).is_ok_and(|fields| fields.get("seed").is_some()))
+    Ok(serde_json::from_slice::<serde_json::Value>(&bytes)
+        .is_ok_and(|fields| fields.get("seed").or(fields.get("public_key")).is_some()))
 }
 
 /// A temporary file that becomes `path` on commit and is deleted otherwise.
