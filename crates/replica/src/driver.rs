@@ -150,6 +150,9 @@ impl Replica {
         let effect = match output {
             Output::Send { to, message } => Effect::Transmit(Outbound::Message { to, message }),
             Output::DeferredBroadcast(message) => Effect::Transmit(Outbound::DeferredBroadcast(message)),
+            Output::FlushDeferred { recent_count } => {
+                Effect::Transmit(Outbound::FlushDeferred { recent_count })
+            }
             Output::Broadcast(messages) => Effect::Transmit(Outbound::Broadcast(messages)),
             Output::Disseminate(proposal) => Effect::Transmit(Outbound::Disseminate(proposal)),
             Output::SendProposal { to, proposal } => Effect::Transmit(Outbound::Proposal { to, proposal }),

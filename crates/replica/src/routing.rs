@@ -32,6 +32,8 @@ pub enum Outbound {
     Broadcast(Vec<Message>),
     /// A message for every other validator that waits for the next broadcast of messages or of a lane's batch.
     DeferredBroadcast(Message),
+    /// The deferred messages, if more than the last `recent_count` are unsent.
+    FlushDeferred { recent_count: usize },
     /// Our own proposal, for every other validator.
     Disseminate(Proposal),
     /// A requested proposal from memory.
@@ -51,10 +53,8 @@ pub enum Route {
     Sequence(Vec<Route>),
     /// The transport sends `frame` to one peer.
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
-    /// The transport sends `frame` to every peer.
-    Broadcast { channel: Channel, frame: Bytes },
-    /// The transport sends `frame` to every peer, and to `last_peers` after the others.
-    OrderedBroadcast { channel: Channel, frame: Bytes, last_peers: Vec<ValidatorId> },
+    /// The transport sends `frames` to every peer in one write, and to `last_peers` after the others.
+    Broadcast { frames: Vec<(Channel, Bytes)>, last_peers: Vec<ValidatorId> },
     /// The disseminator sends our proposal.
     Disseminate(OutgoingProposal),
     /// The disseminator receives `frame`. Its proposals go to [`Router::route_disseminated`].
@@ -73,6 +73,10 @@ pub enum Route {
     ReceiptFrame { from: ValidatorId, frame: Bytes },
     /// State sync receives `frame`.
     SyncFrame { from: ValidatorId, frame: Bytes },
+}
+
+fn encode_messages(messages: Vec<Message>) -> Vec<(Channel, Bytes)> {
+    Message::encode_frames(messages).map(|frame| (Channel::Consensus, frame)).collect()
 }
 
 /// Encodes, decodes and addresses. Any thread may call it, and clones share the leader predictions.
@@ -147,6 +151,10 @@ impl Router {
                 self.deferred_messages.lock().push(message);
                 Route::Sequence(Vec::new())
             }
+            (Outbound::FlushDeferred { recent_count }, _) => {
+                let is_due = self.deferred_messages.lock().len() > recent_count;
+                if is_due { self.route_broadcast(Vec::new()) } else { Route::Sequence(Vec::new()) }
+            }
             (Outbound::Disseminate(proposal), Topology::Mesh) => {
                 // The next leader waits for a window's last block, so it is served first.
                 let slot = proposal.block.get_header().slot;
@@ -168,16 +176,9 @@ impl Router {
                 }
                 Destination::UrgentPeer(to) => Route::Send { to, channel: Channel::Repair, frame },
                 Destination::AllPeersLeadersLast(leaders) => {
-                    let mut last_peers = leaders.to_vec();
-                    last_peers.dedup();
-                    let batch = Route::OrderedBroadcast { channel: Channel::Transaction, frame, last_peers };
-                    Route::Sequence(vec![self.route_broadcast(Vec::new()), batch])
+                    self.route_lane_broadcast(frame, leaders.to_vec())
                 }
-                // The transport writes both frames at once, and a write costs more than its bytes.
-                Destination::AllPeers => Route::Sequence(vec![
-                    self.route_broadcast(Vec::new()),
-                    Route::Broadcast { channel: Channel::Transaction, frame },
-                ]),
+                Destination::AllPeers => self.route_lane_broadcast(frame, Vec::new()),
             },
             (Outbound::Message { to, message }, Topology::Overlay(_)) => {
                 Route::Overlay(OverlayEvent::Send { to, message })
@@ -188,15 +189,21 @@ impl Router {
         }
     }
 
+    /// Adds the deferred messages to `frame`, because a write costs more than its bytes.
+    fn route_lane_broadcast(&self, frame: Bytes, mut last_peers: Vec<ValidatorId>) -> Route {
+        let messages = std::mem::take(&mut *self.deferred_messages.lock());
+        let mut frames = encode_messages(messages);
+        frames.push((Channel::Transaction, frame));
+        last_peers.dedup();
+        Route::Broadcast { frames, last_peers }
+    }
+
     fn route_broadcast(&self, new_messages: Vec<Message>) -> Route {
         let mut messages = std::mem::take(&mut *self.deferred_messages.lock());
         messages.extend(new_messages);
         match self.topology {
             _ if messages.is_empty() => Route::Sequence(Vec::new()),
-            Topology::Mesh => {
-                let build_route = |frame| Route::Broadcast { channel: Channel::Consensus, frame };
-                Route::Sequence(Message::encode_frames(messages).map(build_route).collect())
-            }
+            Topology::Mesh => Route::Broadcast { frames: encode_messages(messages), last_peers: Vec::new() },
             Topology::Overlay(_) => Route::Overlay(OverlayEvent::Broadcast(messages)),
         }
     }
@@ -275,8 +282,8 @@ mod tests {
 
     fn list_frames(route: Route) -> Vec<Bytes> {
         match route {
-            Route::Sequence(routes) => routes.into_iter().flat_map(list_frames).collect(),
-            Route::Broadcast { frame, .. } => vec![frame],
+            Route::Sequence(routes) if routes.is_empty() => Vec::new(),
+            Route::Broadcast { frames, .. } => frames.into_iter().map(|(_, frame)| frame).collect(),
             _ => panic!("the route is {route:?}, expected a broadcast"),
         }
     }
@@ -306,6 +313,12 @@ mod tests {
         let frames = send_outbound(Outbound::Transactions(Destination::AllPeers, batch.clone()));
         assert_eq!(frames, [Message::encode_list(&[build_message(1)]), batch]);
         assert!(send_outbound(Outbound::Broadcast(Vec::new())).is_empty());
+
+        // The deadline of a message that left with a batch does not send a later one.
+        send_outbound(Outbound::DeferredBroadcast(build_message(5)));
+        assert!(send_outbound(Outbound::FlushDeferred { recent_count: 1 }).is_empty());
+        let frames = send_outbound(Outbound::FlushDeferred { recent_count: 0 });
+        assert_eq!(frames, [Message::encode_list(&[build_message(5)])]);
 
         send_outbound(Outbound::DeferredBroadcast(build_message(2)));
         let frames = send_outbound(Outbound::Broadcast(vec![build_message(3)]));

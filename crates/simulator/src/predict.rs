@@ -123,7 +123,7 @@ pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
     let mut rules = TimeoutRule::ALL.map(|rule| (rule.get_name(), prediction.timeout_counts[rule as usize]));
     println!("\ncauses of the slowest 1%, in percent: {}", format_counts(&mut causes));
     println!("TIMEOUTs: {}", format_counts(&mut rules));
-    println!("frames per validator and second: {:.0}", prediction.frame_rate);
+    println!("socket writes per validator and second: {:.0}", prediction.write_rate);
     let block_count = simulation.sum_lane_counter(|counters| counters.assembled_block_count).max(1);
     let compute_rate = |select_counter: fn(LaneCounters) -> u64| {
         100.0 * simulation.sum_lane_counter(select_counter) as f64 / block_count as f64

@@ -33,8 +33,8 @@ pub(super) struct OutputQueue {
     durable_sequence: u64,
     /// When each persist above `durable_sequence` was emitted.
     persist_times: VecDeque<Duration>,
-    /// The time of the first [`Output::DeferredBroadcast`] that no [`Output::Broadcast`] has followed.
-    deferred_since: Option<Duration>,
+    /// The time of each [`Output::DeferredBroadcast`] that is not due, and that no [`Output::Broadcast`] has followed.
+    deferral_times: VecDeque<Duration>,
 }
 
 impl OutputQueue {
@@ -48,7 +48,8 @@ impl OutputQueue {
 
     /// Broadcasts `message` and the deferred ones, sharing a frame with a broadcast that was not polled yet.
     pub fn broadcast_message(&mut self, message: Option<Message>) {
-        let follows_deferred = self.deferred_since.take().is_some();
+        let follows_deferred = !self.deferral_times.is_empty();
+        self.deferral_times.clear();
         match self.ready.iter_mut().rev().take(8).find(|output| matches!(output, Output::Broadcast(_))) {
             Some(Output::Broadcast(frame)) if frame.len() < 8 && !follows_deferred => frame.extend(message),
             _ => self.ready.push_back(Output::Broadcast(Vec::from_iter(message))),
@@ -58,7 +59,7 @@ impl OutputQueue {
     /// Broadcasts `message` within a slot, and if possible at no cost of its own.
     pub fn defer_broadcast(&mut self, message: Message, now: Duration) {
         self.push(Output::DeferredBroadcast(message));
-        self.deferred_since.get_or_insert(now);
+        self.deferral_times.push_back(now);
     }
 
     /// Returns the sequence at which the current safety state, and every block stored so far, will be durable.
@@ -139,11 +140,12 @@ impl Core {
 
     /// Sends the deferred messages that found no broadcast within one slot.
     pub(super) fn advance_rebroadcasts(&mut self) -> Option<Duration> {
-        let deadline = self.outputs.deferred_since? + self.pacing.get_block_interval();
-        if deadline > self.now {
-            return Some(deadline);
+        let (timeout, times) = (self.pacing.get_block_interval(), &mut self.outputs.deferral_times);
+        let due_count = times.partition_point(|time| *time + timeout <= self.now);
+        times.drain(..due_count);
+        if due_count > 0 {
+            self.outputs.ready.push_back(Output::FlushDeferred { recent_count: times.len() });
         }
-        self.outputs.broadcast_message(None);
-        None
+        Some(*times.front()? + timeout)
     }
 }

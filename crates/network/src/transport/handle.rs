@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
-use super::mailbox::{Command, Mailbox, OrderedBroadcast, Receivers};
+use super::mailbox::{Broadcast, Command, Mailbox};
 use super::query::QueryHandler;
 use super::{Channel, PeerRole, PeerTable};
 
@@ -132,38 +132,38 @@ pub struct NetworkHandle(pub(super) Arc<SharedState>);
 impl NetworkHandle {
     /// Queues `frame` for `peer`. A frame for this validator or for an unknown or retired one is not sent.
     pub fn send_frame(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
-        if peer != self.0.own_id {
-            self.post_frame(self.0.get_mailbox(peer), Receivers::Peer(peer), channel, frame);
-        }
-    }
-
-    /// Queues `frame` for every neighbor. It is not delivered to this validator.
-    pub fn broadcast_frame(&self, channel: Channel, frame: Bytes) {
-        for mailbox in &self.0.mailboxes {
-            self.post_frame(mailbox, Receivers::Neighbors, channel, frame.clone());
-        }
-    }
-
-    /// Like [`Self::broadcast_frame`], but queues `frame` for `last_peers` only after every I/O thread has offered it to the
-    /// other neighbors' sockets. A full socket delays nobody.
-    pub fn broadcast_frame_in_order(&self, channel: Channel, frame: Bytes, last_peers: Vec<ValidatorId>) {
-        let broadcast = Arc::new(OrderedBroadcast { channel, frame: frame.clone(), last_peers });
-        // The iterator moves `broadcast` into its last item, so the I/O threads hold the only references.
-        for (mailbox, broadcast) in
-            self.0.mailboxes.iter().zip(std::iter::repeat_n(broadcast, self.0.mailboxes.len()))
+        if peer != self.0.own_id
+            && self.check_length(channel, &frame)
+            && !self.0.get_mailbox(peer).post_command(Command::Send { peer, channel, frame })
         {
-            self.post_frame(mailbox, Receivers::FirstNeighbors(broadcast), channel, frame.clone());
+            self.0.counters.frames_dropped.add(1);
         }
     }
 
-    fn post_frame(&self, mailbox: &Mailbox, receivers: Receivers, channel: Channel, frame: Bytes) {
+    /// Queues `frames` for every neighbor at once, so that they share a write. They are not delivered to this validator.
+    ///
+    /// `last_peers` follow once every I/O thread has offered the frames to the other sockets. A full socket delays nobody.
+    pub fn broadcast_frames(&self, mut frames: Vec<(Channel, Bytes)>, last_peers: Vec<ValidatorId>) {
+        frames.retain(|(channel, frame)| self.check_length(*channel, frame));
+        let frame_count = frames.len() as u64;
+        // The iterator moves its value into its last item, so the I/O threads hold the only references.
+        let references =
+            std::iter::repeat_n(Arc::new(Broadcast { frames, last_peers }), self.0.mailboxes.len());
+        for (mailbox, broadcast) in self.0.mailboxes.iter().zip(references) {
+            if !mailbox.post_command(Command::Broadcast(broadcast)) {
+                self.0.counters.frames_dropped.add(frame_count);
+            }
+        }
+    }
+
+    /// Returns whether `frame` is within the limit of `channel`, and otherwise counts it as dropped.
+    fn check_length(&self, channel: Channel, frame: &Bytes) -> bool {
         let (length, limit) = (frame.len(), channel.get_frame_limit());
         if length > limit {
             tracing::error!("{channel:?} frame has {length} bytes, expected at most {limit}; it is not sent");
-        }
-        if length > limit || !mailbox.post_command(Command::Send { receivers, channel, frame }) {
             self.0.counters.frames_dropped.add(1);
         }
+        length <= limit
     }
 
     /// Whether an authenticated connection to `peer` is open.

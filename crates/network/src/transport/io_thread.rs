@@ -16,7 +16,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::connection::Connection;
 use super::handle::SharedState;
-use super::mailbox::{Command, OrderedBroadcast, Receivers, WAKE_TOKEN};
+use super::mailbox::{Broadcast, Command, WAKE_TOKEN};
 use super::peer::{MAX_CONNECTIONS, Peer};
 use super::{Channel, FrameHandler, NetworkHandle, PeerRole, TransportConfig};
 
@@ -36,8 +36,8 @@ pub struct IoThread {
     peers: FxHashMap<ValidatorId, Peer>,
     /// The peers that may have something to read or write.
     scheduled_peers: Vec<ValidatorId>,
-    /// The ordered broadcasts that this turn writes.
-    ordered_broadcasts: Vec<Arc<OrderedBroadcast>>,
+    /// The broadcasts that this turn writes.
+    broadcasts: Vec<Arc<Broadcast>>,
 }
 
 fn schedule_peer(scheduled_peers: &mut Vec<ValidatorId>, id: ValidatorId, peer: &mut Peer) {
@@ -89,7 +89,7 @@ impl IoThread {
             neighbors: Arc::default(),
             peers: FxHashMap::default(),
             scheduled_peers: Vec::new(),
-            ordered_broadcasts: Vec::new(),
+            broadcasts: Vec::new(),
         }
     }
 
@@ -126,22 +126,8 @@ impl IoThread {
             self.shared.mailboxes[self.index].take_commands(&mut commands);
             for command in commands.drain(..) {
                 match command {
-                    Command::Send { receivers: Receivers::Peer(id), channel, frame } => {
-                        self.queue_frame(id, channel, &frame, now)
-                    }
-                    Command::Send { receivers: Receivers::Neighbors, channel, frame } => {
-                        for id in self.neighbors.clone().iter() {
-                            self.queue_frame(*id, channel, &frame, now);
-                        }
-                    }
-                    Command::Send { receivers: Receivers::FirstNeighbors(broadcast), channel, frame } => {
-                        for id in
-                            self.neighbors.clone().iter().filter(|id| !broadcast.last_peers.contains(id))
-                        {
-                            self.queue_frame(*id, channel, &frame, now);
-                        }
-                        self.ordered_broadcasts.push(broadcast);
-                    }
+                    Command::Send { peer, channel, frame } => self.queue_frame(peer, channel, &frame, now),
+                    Command::Broadcast(broadcast) => self.start_broadcast(broadcast, now),
                     Command::Adopt { peer, connection } => self.adopt_connection(peer, connection),
                     Command::EndDial(id) => {
                         let peer = self.peers.entry(id).or_default();
@@ -158,15 +144,22 @@ impl IoThread {
                 (last_maintenance_time, maintenance_time) = (now, now + self.heartbeat_interval / 4);
             }
             self.write_connections(&mut batch);
-            self.finish_ordered_broadcasts();
+            self.finish_broadcasts();
         }
     }
 
-    fn finish_ordered_broadcasts(&mut self) {
-        for broadcast in self.ordered_broadcasts.drain(..).filter_map(Arc::into_inner) {
-            let handle = NetworkHandle(self.shared.clone());
-            for peer in broadcast.last_peers {
-                handle.send_frame(peer, broadcast.channel, broadcast.frame.clone());
+    fn start_broadcast(&mut self, broadcast: Arc<Broadcast>, now: Instant) {
+        for id in self.neighbors.clone().iter().filter(|id| !broadcast.last_peers.contains(id)) {
+            broadcast.frames.iter().for_each(|(channel, frame)| self.queue_frame(*id, *channel, frame, now));
+        }
+        self.broadcasts.push(broadcast);
+    }
+
+    fn finish_broadcasts(&mut self) {
+        for Broadcast { frames, last_peers } in self.broadcasts.drain(..).filter_map(Arc::into_inner) {
+            for peer in last_peers {
+                let handle = NetworkHandle(self.shared.clone());
+                frames.iter().for_each(|(channel, frame)| handle.send_frame(peer, *channel, frame.clone()));
             }
         }
     }

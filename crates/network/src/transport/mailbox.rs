@@ -16,25 +16,18 @@ pub const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 /// Bounds each channel's frames while the I/O thread is stalled.
 const CHANNEL_LIMIT_BYTES: usize = 128 << 20;
 
-/// A broadcast that reaches `last_peers` last. The I/O thread that releases the last reference sends their copies.
-pub struct OrderedBroadcast {
-    pub channel: Channel,
-    pub frame: Bytes,
+/// Frames for every neighbor. The I/O thread that releases the last reference sends the copies of `last_peers`.
+pub struct Broadcast {
+    pub frames: Vec<(Channel, Bytes)>,
     pub last_peers: Vec<ValidatorId>,
-}
-
-/// Some of one I/O thread's peers.
-pub enum Receivers {
-    Peer(ValidatorId),
-    Neighbors,
-    /// The neighbors other than the broadcast's last peers.
-    FirstNeighbors(Arc<OrderedBroadcast>),
 }
 
 /// A request to an I/O thread.
 pub enum Command {
-    /// Queues a frame.
-    Send { receivers: Receivers, channel: Channel, frame: Bytes },
+    /// Queues a frame for one peer.
+    Send { peer: ValidatorId, channel: Channel, frame: Bytes },
+    /// Queues frames for the thread's neighbors, other than the last peers.
+    Broadcast(Arc<Broadcast>),
     /// Takes over an authenticated connection.
     Adopt { peer: ValidatorId, connection: Box<Connection> },
     /// Reports that a requested dial failed.
@@ -52,6 +45,15 @@ struct Contents {
     is_reader_blocked: bool,
 }
 
+impl Contents {
+    fn try_charge_frame(&mut self, channel: Channel, frame: &Bytes) -> bool {
+        let byte_count = &mut self.byte_counts[channel as usize];
+        let is_within_limit = *byte_count <= CHANNEL_LIMIT_BYTES;
+        *byte_count += if is_within_limit { frame.len() + FRAME_OVERHEAD_BYTES } else { 0 };
+        is_within_limit
+    }
+}
+
 /// The commands for one I/O thread.
 pub struct Mailbox {
     contents: Mutex<Contents>,
@@ -64,15 +66,18 @@ impl Mailbox {
         Ok(Self { contents: Mutex::default(), waker: mio::Waker::new(poll.registry(), WAKE_TOKEN)? })
     }
 
-    /// Appends `command` and returns true, unless it is a frame beyond the limit.
+    /// Appends `command` and returns true, unless it has a frame beyond the limit.
     pub fn post_command(&self, command: Command) -> bool {
         let mut contents = self.contents.lock();
-        if let Command::Send { channel, frame, .. } = &command {
-            let byte_count = &mut contents.byte_counts[*channel as usize];
-            if *byte_count > CHANNEL_LIMIT_BYTES {
-                return false;
+        let is_within_limit = match &command {
+            Command::Send { channel, frame, .. } => contents.try_charge_frame(*channel, frame),
+            Command::Broadcast(broadcast) => {
+                broadcast.frames.iter().all(|(channel, frame)| contents.try_charge_frame(*channel, frame))
             }
-            *byte_count += frame.len() + FRAME_OVERHEAD_BYTES;
+            _ => true,
+        };
+        if !is_within_limit {
+            return false;
         }
         contents.commands.push(command);
         let is_reader_blocked = std::mem::take(&mut contents.is_reader_blocked);

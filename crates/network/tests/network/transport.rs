@@ -87,7 +87,7 @@ impl Node {
 fn broadcasts_queued_before_connecting_reach_every_peer() {
     let nodes: Vec<_> = build_configs(6).into_iter().map(Node::start).collect();
     for (index, node) in nodes.iter().enumerate() {
-        node.handle.broadcast_frame(Channel::Shard, vec![index as u8; 100_000].into());
+        node.handle.broadcast_frames(vec![(Channel::Shard, vec![index as u8; 100_000].into())], Vec::new());
     }
     for (index, node) in nodes.iter().enumerate() {
         let mut actual: Vec<_> = (0..5).map(|_| node.receive_frame()).collect();
@@ -116,7 +116,7 @@ fn ordered_broadcast_reaches_its_last_peers_after_a_stalled_io_thread_has_resume
     // One I/O thread serves validators 1 and 3, and the stalled one serves 2 and 4.
     peers[1].send_text(0, "stall");
     stalls.recv_timeout(TEST_TIMEOUT).unwrap();
-    handle.broadcast_frame_in_order(Channel::Consensus, "batch".into(), vec![ValidatorId(0), ValidatorId(1)]);
+    handle.broadcast_frames(vec![(Channel::Consensus, "batch".into())], vec![ValidatorId(0), ValidatorId(1)]);
     peers[2].expect_text(0, "batch");
     handle.send_frame(ValidatorId(1), Channel::Consensus, "later".into());
     peers[0].expect_text(0, "later");
@@ -144,7 +144,7 @@ fn peer_table_adds_replaces_and_retires_validators() {
 
     nodes[0].handle.update_peers(table);
     wait_until(|| list_links().eq([false, false, true, true]));
-    nodes[0].handle.broadcast_frame(Channel::Consensus, "members".into());
+    nodes[0].handle.broadcast_frames(vec![(Channel::Consensus, "members".into())], Vec::new());
     nodes[3..].iter().for_each(|node| node.expect_text(0, "members"));
     assert_eq!([1, 2].map(|index| nodes[index].frames.len()), [0, 0]);
 }
@@ -238,7 +238,7 @@ fn validator_that_is_no_neighbor_is_dialed_on_demand() {
     let mut configs = build_configs(3);
     configs.iter_mut().for_each(|(config, _)| config.neighbors = Some(Vec::new()));
     let nodes: Vec<_> = configs.into_iter().map(Node::start).collect();
-    nodes[0].handle.broadcast_frame(Channel::Consensus, "for neighbors".into());
+    nodes[0].handle.broadcast_frames(vec![(Channel::Consensus, "for neighbors".into())], Vec::new());
     nodes[0].send_text(2, "request");
     nodes[2].expect_text(0, "request");
     nodes[2].send_text(0, "reply");

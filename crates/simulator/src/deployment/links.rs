@@ -26,6 +26,11 @@ impl Simulation {
         frame.bytes.len() * if has_entries { self.get_deployment().get_weight() as usize } else { 1 }
     }
 
+    /// Whether a further frame shares the write of the previous one. It never does without a deployment.
+    pub(crate) fn has_pending_write(&self, from: usize, to: usize) -> bool {
+        self.deployment.links.get(&(from, to)).is_some_and(|link| link.write_time > self.now)
+    }
+
     /// Sends a frame that its I/O thread writes at `write_time`. Without a loss, it spends `delay` between the machines.
     pub(crate) fn write_to_link(
         &mut self,
@@ -39,8 +44,9 @@ impl Simulation {
             (self.network.get_round_trip(from, to), self.compute_real_length(&frame));
         let create_link =
             || Link { tcp: TcpLink::new(round_trip), write_time: Duration::ZERO, poll_time: None };
-        let link = self.deployment.links.entry((from, to)).or_insert_with(create_link);
-        let packet_count = u32::from(std::mem::replace(&mut link.write_time, write_time) <= self.now);
+        let packet_count = u32::from(!self.has_pending_write(from, to));
+        self.deployment.links.entry((from, to)).or_insert_with(create_link).write_time = write_time;
+        self.deployment.write_count += u64::from(packet_count);
         let mut send_time = self.charge_network_stack(from, packet_count, byte_count).max(write_time);
         // A pause can interrupt a broadcast.
         if let Some((_, duration)) =

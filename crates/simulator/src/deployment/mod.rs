@@ -94,6 +94,7 @@ struct ClientRecord {
 #[derive(Default)]
 pub(crate) struct DeploymentState {
     links: FxHashMap<(usize, usize), Link>,
+    write_count: u64,
     /// The start and the length of each process's next pause.
     next_pauses: FxHashMap<usize, (Duration, Duration)>,
     clients: Vec<ClientRecord>,

@@ -21,8 +21,8 @@ pub struct Prediction {
     pub table: LatencyTable,
     /// The TIMEOUTs of those validators, indexed by [`TimeoutRule`].
     pub timeout_counts: [u64; TimeoutRule::ALL.len()],
-    /// The frames that the mean validator sends per second.
-    pub frame_rate: f64,
+    /// The mean validator's socket writes per second.
+    pub write_rate: f64,
 }
 
 impl Prediction {
@@ -43,9 +43,9 @@ impl Simulation {
     pub fn predict_latency(&mut self, duration: Duration) -> Result<Prediction, Violation> {
         let measured_times = Prediction::WARM_UP..Prediction::WARM_UP + duration;
         self.run_for(measured_times.end + DRAIN_DURATION)?;
-        let frame_rate =
-            self.report.packet_count as f64 / self.now.as_secs_f64() / self.processes.len() as f64;
-        let mut prediction = Prediction { frame_rate, ..Prediction::default() };
+        let write_rate =
+            self.deployment.write_count as f64 / self.now.as_secs_f64() / self.processes.len() as f64;
+        let mut prediction = Prediction { write_rate, ..Prediction::default() };
         for (index, record) in self.deployment.clients.iter().enumerate() {
             let mut latencies = Vec::new();
             if let Some(status) = self.get_status(index).filter(|_| !record.was_stopped) {

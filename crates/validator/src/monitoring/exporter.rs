@@ -236,6 +236,7 @@ fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
     }
     for (name, help, value) in [
         ("network_dropped_frames", "Frames over a limit or without a connection", statistics.frames_dropped),
+        ("network_socket_writes", "Writes to the sockets of peers", statistics.socket_writes),
         ("network_connections", "Completed handshakes", statistics.connections_established),
         ("network_failed_handshakes", "Handshakes that failed", statistics.handshakes_failed),
     ] {
