@@ -11,6 +11,11 @@ use crate::safety_state::SafetyState;
 
 /// The largest network in which every validator hears every other one directly.
 pub const MAX_FULL_MESH_VALIDATORS: usize = 64;
+
+/// Returns the longest interval between the batches of a loaded lane. It bounds a validator's writes per second.
+pub fn compute_broadcast_interval(validator_count: usize) -> Duration {
+    Duration::from_micros(400) * validator_count as u32
+}
 /// About the CPU time of a message. With 40 validators, reads then add about one broadcast per slot.
 /// A shorter interval congested 40 machines and made writes slower (`journal/finalized-reads.md`).
 const SHARED_READ_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(300);

@@ -74,7 +74,7 @@ pub enum Output {
     Send { to: ValidatorId, message: Message },
     /// Send the deferred messages and then these, if there are any, to every other validator in one frame.
     Broadcast(Vec<Message>),
-    /// Send this message with the next [`Self::Broadcast`] or with other traffic. It is due after a slot.
+    /// Send this message with the next [`Self::Broadcast`] or with other traffic. It is due within two slots.
     DeferredBroadcast(Message),
     /// All but the last `recent_count` deferred messages are due. If a due one is unsent, send all unsent ones.
     FlushDeferred { recent_count: usize },

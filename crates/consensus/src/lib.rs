@@ -42,7 +42,7 @@ pub mod window;
 pub use activation::Announcement;
 pub use authenticator::{Authenticator, CommitteeAuthenticator, SetAuthenticators};
 pub use clock::{ClockFault, ClockReading, ClockSource};
-pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Restore, RestoreError};
+pub use config::{Config, MAX_FULL_MESH_VALIDATORS, Restore, RestoreError, compute_broadcast_interval};
 #[cfg(feature = "fault-injection")]
 pub use derivation::Derivation;
 #[cfg(feature = "fault-injection")]

@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::{Authenticator, MAX_FULL_MESH_VALIDATORS};
+use mesa_consensus::{Authenticator, MAX_FULL_MESH_VALIDATORS, compute_broadcast_interval};
 use mesa_crypto::Committee;
 use mesa_types::{Block, BlockId, ValidatorId};
 
 use crate::Layout;
 
-/// The time between two broadcasts of an idle network, per validator. It bounds the number of frames that a validator sends per second.
-const BROADCAST_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(200);
-/// The interval grows to this multiple at blocks of a third of the full length.
-const MAX_INTERVAL_FACTOR: f64 = 2.0;
+/// The broadcast interval doubles from an idle network to blocks of the full length divided by this.
+const LOADED_BLOCK_DIVISOR: usize = 3;
 /// If all lanes together carry less per block, sending it inside the proposal takes fewer frames and less time.
 const INLINE_BLOCK_BYTES: usize = 16 << 10;
 
@@ -59,9 +57,10 @@ impl MempoolConfig {
 
     /// Returns the time between two broadcasts. A light load has CPU time for more frames, and a heavy one has not.
     pub(crate) fn get_broadcast_interval(&self, mean_block_bytes: usize) -> Duration {
-        let load = (3.0 * mean_block_bytes as f64 / self.estimate_full_block_bytes().max(1) as f64).min(1.0);
-        let interval = BROADCAST_INTERVAL_PER_VALIDATOR * self.committee.get_validator_count() as u32;
-        self.forward_interval.max(interval.mul_f64(1.0 + (MAX_INTERVAL_FACTOR - 1.0) * load))
+        let load =
+            (LOADED_BLOCK_DIVISOR * mean_block_bytes) as f64 / self.estimate_full_block_bytes().max(1) as f64;
+        let interval = compute_broadcast_interval(self.committee.get_validator_count());
+        self.forward_interval.max(interval.mul_f64((1.0 + load.min(1.0)) / 2.0))
     }
 
     /// Whether every validator is connected to every other. An overlay never broadcasts a batch.

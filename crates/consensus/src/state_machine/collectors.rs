@@ -1,7 +1,7 @@
 //! Routes ACKs and votes to a collector in each site, which sends the certificate to its site.
 //!
-//! This saves the all-to-all messages and costs one hop within a site. A window's last slot is also broadcast within a
-//! slot, and its certificates cover its ancestors, so faulty collectors delay a block at most until then.
+//! This saves the all-to-all messages and costs one hop within a site. A window's last slot is also broadcast within two
+//! slots, and its certificates cover its ancestors, so faulty collectors delay a block at most until then.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

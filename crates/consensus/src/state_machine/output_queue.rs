@@ -6,6 +6,7 @@ use std::time::Duration;
 use mesa_types::ValidatorId;
 
 use super::Core;
+use crate::config::{MAX_FULL_MESH_VALIDATORS, compute_broadcast_interval};
 use crate::interface::Output;
 use crate::message::{Message, Proposal};
 use crate::rules::check_release;
@@ -56,7 +57,7 @@ impl OutputQueue {
         }
     }
 
-    /// Broadcasts `message` within a slot, and if possible at no cost of its own.
+    /// Broadcasts `message` within two slots, and if possible at no cost of its own.
     pub fn defer_broadcast(&mut self, message: Message, now: Duration) {
         self.push(Output::DeferredBroadcast(message));
         self.deferral_times.push_back(now);
@@ -138,9 +139,20 @@ impl Core {
         }
     }
 
-    /// Sends the deferred messages that found no broadcast within one slot.
+    /// Returns one to two slots. In a mesh, that covers the wait for our lane's next batch.
+    fn compute_deferral_timeout(&self) -> Duration {
+        let (slot, count) =
+            (self.pacing.get_block_interval(), self.get_current_stakes().list_members().len());
+        if count > MAX_FULL_MESH_VALIDATORS {
+            slot
+        } else {
+            compute_broadcast_interval(count).clamp(slot, 2 * slot)
+        }
+    }
+
+    /// Sends the deferred messages that found no broadcast within their timeout.
     pub(super) fn advance_rebroadcasts(&mut self) -> Option<Duration> {
-        let (timeout, times) = (self.pacing.get_block_interval(), &mut self.outputs.deferral_times);
+        let (timeout, times) = (self.compute_deferral_timeout(), &mut self.outputs.deferral_times);
         let due_count = times.partition_point(|time| *time + timeout <= self.now);
         times.drain(..due_count);
         if due_count > 0 {
