@@ -36,6 +36,8 @@ pub struct MempoolConfig {
     pub max_block_cost_target: u64,
     /// The minimum time between two batches.
     pub forward_interval: Duration,
+    /// The time between two broadcasts. `None` derives it from the validator count and the load.
+    pub broadcast_interval: Option<Duration>,
     /// A lane that carries fewer bytes per block goes to the next leaders only. `None` selects the default.
     pub min_broadcast_bytes: Option<usize>,
 }
@@ -60,7 +62,8 @@ impl MempoolConfig {
         let load =
             (LOADED_BLOCK_DIVISOR * mean_block_bytes) as f64 / self.estimate_full_block_bytes().max(1) as f64;
         let interval = compute_broadcast_interval(self.committee.get_validator_count());
-        self.forward_interval.max(interval.mul_f64((1.0 + load.min(1.0)) / 2.0))
+        self.forward_interval
+            .max(self.broadcast_interval.unwrap_or(interval.mul_f64((1.0 + load.min(1.0)) / 2.0)))
     }
 
     /// Whether every validator is connected to every other. An overlay never broadcasts a batch.

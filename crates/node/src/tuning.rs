@@ -19,6 +19,9 @@ pub struct Tuning {
     pub mempool_capacity: usize,
     /// The minimum interval between two batches of this validator's lane.
     pub forward_interval_ms: u64,
+    /// Replaces the derived interval between this lane's broadcasts. Among 40 validators, 6 ms gains about 2 ms on healthy
+    /// machines, and 16 ms gains about 6 ms on overcommitted ones. Each loses on the others (`journal/socket-writes.md`).
+    pub broadcast_interval_ms: Option<u8>,
     /// The lane's bytes per block from which it is broadcast, instead of sent to the next leaders (`docs/lanes.md`).
     pub min_broadcast_bytes: Option<usize>,
     /// The sum of cost bounds up to which this validator fills its blocks. A transfer has about 330.
@@ -61,6 +64,7 @@ impl Default for Tuning {
             uses_idle_scheduling: false,
             mempool_capacity: 131_072,
             forward_interval_ms: 3,
+            broadcast_interval_ms: None,
             min_broadcast_bytes: None,
             block_cost_target: 4_000_000,
             snapshot_interval_transactions: 1_000_000,

@@ -43,6 +43,7 @@ impl Simulation {
             block_cost_target,
             max_block_cost_target: block_cost_target * 3 / 2,
             forward_interval,
+            broadcast_interval: self.scenario.broadcast_interval,
             min_broadcast_bytes: Some(self.scenario.min_broadcast_bytes),
         };
         let mut mempool =

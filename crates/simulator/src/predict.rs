@@ -48,6 +48,9 @@ pub struct Arguments {
     /// Broadcasts every ACK and vote.
     #[arg(long)]
     no_collectors: bool,
+    /// Every validator's tuning key `broadcast_interval_ms` [default: derived].
+    #[arg(long, value_name = "MS")]
+    broadcast_interval_ms: Option<u8>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -72,6 +75,7 @@ fn build_scenario(arguments: &Arguments) -> anyhow::Result<Scenario> {
         Deployment { machines, processor, rate, packet_loss },
     );
     scenario.uses_collectors = arguments.no_collectors.then_some(false);
+    scenario.broadcast_interval = arguments.broadcast_interval_ms.map(u64::from).map(from_millis);
     if let Some(site) = arguments.site_loss {
         let site_count = scenario.sites.list_names().len();
         ensure!(site_count > 1, "--site-loss requires --sites with at least 2 sites");

@@ -163,6 +163,7 @@ pub(crate) fn create_mempool(
         max_block_cost_target: (tuning.block_cost_target.saturating_mul(2))
             .min(state.get_global().block_cost_limit / 4 * 3),
         forward_interval: Duration::from_millis(tuning.forward_interval_ms),
+        broadcast_interval: tuning.broadcast_interval_ms.map(u64::from).map(Duration::from_millis),
         min_broadcast_bytes: tuning.min_broadcast_bytes,
     };
     Mempool::new(config, outbox, wallets)

@@ -108,6 +108,7 @@ impl Network {
                 block_cost_target: BLOCK_COST_TARGET,
                 max_block_cost_target: 2 * BLOCK_COST_TARGET,
                 forward_interval: Duration::ZERO,
+                broadcast_interval: None,
                 min_broadcast_bytes: Some(0),
             };
             Mempool::new(config, Arc::new(Outbox::new(CAPACITY).into()), wallets)
