@@ -89,6 +89,8 @@ tests:
       - { series: 'mesa_history_backfill_blocks{job="mesa"}', values: 0x60 }
       - { series: 'mesa_history_damaged_indexes{job="mesa"}', values: 0x60 }
       - { series: 'mesa_archive_lag_blocks{job="mesa"}', values: 0+1500x60 }
+      - { series: 'mesa_history_store_lag_blocks{job="mesa"}', values: 0+3000x60 }
+      - { series: 'mesa_history_store_failures_total{job="mesa",instance="other"}', values: 0+2x60 }
       - { series: 'mesa_disk_volatile{job="mesa"}', values: 1x60 }
       - { series: 'mesa_disk_direct_io{job="mesa"}', values: 1x60 }
       - { series: 'mesa_max_rules_version{job="mesa"}', values: 1x60 }
@@ -124,6 +126,7 @@ tests:
           - { labels: '{alertname="MesaStorageDamage"}', value: 1 }
           - { labels: '{alertname="MesaHistoryNotRepaired"}', value: 1 }
           - { labels: '{alertname="MesaArchiveLag"}', value: 1 }
+          - { labels: '{alertname="MesaHistoryStore"}', value: 2 }
           - { labels: '{alertname="MesaUnsafeFileSystem"}', value: 1 }
           - { labels: '{alertname="MesaRulesUpgradeNeeded"}', value: 1 }
           - { labels: '{alertname="MesaRpcRefusals"}', value: 1 }

@@ -184,6 +184,13 @@ groups:
         annotations:
           summary: "An archive that {{ $labels.instance }} lists is behind, damaged or unreachable, so history is not pruned."
 
+      - alert: MesaHistoryStore
+        expr: mesa_history_store_lag_blocks > 50000 or increase(mesa_history_store_failures_total[10m]) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The history store of {{ $labels.instance }} is behind, full, damaged or unreachable."
+
       - alert: MesaUnsafeFileSystem
         expr: mesa_disk_volatile == 1 or mesa_disk_direct_io == 0
         for: 5m

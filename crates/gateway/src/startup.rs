@@ -11,7 +11,9 @@ use mesa_node::incident_log::run_pending_rebuild;
 use mesa_node::monitoring::run_monitoring;
 use mesa_node::read_genesis;
 use mesa_node::served_check::ServedCheck;
-use mesa_node::store::{build_store_config, build_store_hooks, open_genesis_snapshot};
+use mesa_node::store::{
+    build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
+};
 use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use mesa_rpc::RpcServer;
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
@@ -81,7 +83,10 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         log.get_reader(),
         snapshot,
         stored.as_ref().map(|stored| &stored.sidecar),
-        build_store_config(&settings),
+        mesa_storage::StoreConfig {
+            history_store: build_history_store_config(&settings, false)?,
+            ..build_store_config(&settings)
+        },
         build_store_hooks(&settings, supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
     )?;
     let served_check = ServedCheck::new(&settings, &execution.guard)?;

@@ -6,8 +6,8 @@ use anyhow::{anyhow, ensure};
 use mesa_auditor::SnapshotError;
 use mesa_served_check::Mismatch;
 use mesa_storage::{
-    DataDirectory, GenesisSnapshot, PackedSnapshot, SnapshotContent, SnapshotHeader, StorageError,
-    StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
+    DataDirectory, GenesisSnapshot, HistoryStoreConfig, PackedSnapshot, SnapshotContent, SnapshotHeader,
+    StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
 
@@ -88,6 +88,25 @@ pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
         block_time_rule: mesa_storage::BlockTimeRule::new(genesis),
         ..StoreConfig::default()
     }
+}
+
+/// Returns the settings of the history store, if there is one. A validator serves no read from it, so that no thread of a
+/// voting process waits for it. Any other node prunes regardless of it, unless that is a writer.
+pub fn build_history_store_config(
+    settings: &NodeSettings<'_>,
+    is_validator: bool,
+) -> anyhow::Result<Option<HistoryStoreConfig>> {
+    let Some(options) = &settings.tuning.history_store else { return Ok(None) };
+    let config = options.build_config(settings.genesis.compute_chain_id())?;
+    // A block must be sealed well before it expires.
+    let max_volume_blocks =
+        settings.tuning.history_retention_blocks.map_or(u64::MAX, |block_count| block_count / 4);
+    Ok(Some(HistoryStoreConfig {
+        serves_reads: !is_validator,
+        limits_pruning: is_validator || config.is_writer,
+        volume_blocks: config.volume_blocks.min(max_volume_blocks).max(1),
+        ..config
+    }))
 }
 
 /// Has the auditor recompute the state hash, the totals and the invariants of a snapshot file.

@@ -2,6 +2,7 @@
 
 use mesa_guard::Strategy;
 use mesa_network::TransportOptions;
+use mesa_objects::HistoryStoreOptions;
 use mesa_rpc::RpcConfig;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,8 @@ pub struct Tuning {
     /// Deletes old history while `archive_addresses` is empty, even if no other node has it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub prunes_without_archive: bool,
+    /// A validator refuses new transactions while its file system has less space. Defaults to 5% of it, up to 2 GiB.
+    pub min_free_disk_bytes: Option<u64>,
     /// The share of `core_count`, in percent, that the sampled check of served answers may use, on its own thread and on
     /// the read threads. With 0, only outcomes and balances are checked (`docs/guard.md`).
     pub served_check_cpu_percent: f64,
@@ -47,6 +50,9 @@ pub struct Tuning {
     pub execution_strategy: Strategy,
     /// From this many transactions per 16 ms, each executor verifies only its assigned signatures (`docs/guard.md`).
     pub min_divided_signatures: usize,
+    /// Where old history is kept (`docs/history-store.md`).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history_store: Option<HistoryStoreOptions>,
     /// Peer connections.
     pub transport: TransportOptions,
     /// The keys of earlier releases that the file names. They have no effect, and the validator warns about them.
@@ -74,9 +80,11 @@ impl Default for Tuning {
             history_retention_blocks: None,
             archive_addresses: Vec::new(),
             prunes_without_archive: false,
+            min_free_disk_bytes: None,
             served_check_cpu_percent: crate::served_check::DEFAULT_CPU_PERCENT,
             execution_strategy: Strategy::Auto,
             min_divided_signatures: mesa_guard::DEFAULT_MIN_DIVIDED_SIGNATURES,
+            history_store: None,
             transport: TransportOptions::default(),
             ignored_keys: Vec::new(),
             rpc: RpcConfig::default(),
@@ -87,7 +95,7 @@ impl Default for Tuning {
 impl Tuning {
     /// Whether history is deleted only after an archive has served it.
     pub fn prunes_only_archived(&self) -> bool {
-        !(self.prunes_without_archive && self.archive_addresses.is_empty())
+        !self.archive_addresses.is_empty() || !(self.prunes_without_archive || self.history_store.is_some())
     }
 
     /// Returns the configured core count, or the machine's.

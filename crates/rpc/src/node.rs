@@ -82,6 +82,8 @@ pub enum Unavailable {
     Overloaded {
         retry_after_ms: u64,
     },
+    /// The free disk space is below the reserve. The code is `overloaded`.
+    DiskFull,
     Halted {
         reason: String,
     },
@@ -154,6 +156,7 @@ impl From<Unavailable> for RpcError {
             Unavailable::Overloaded { retry_after_ms } => {
                 Self::from_full_queue("the validator's queue", retry_after_ms)
             }
+            Unavailable::DiskFull => Self::from_full_queue("the validator's disk", 1000),
             Unavailable::Halted { reason } => {
                 Self::new(ErrorCode::Halted, format!("the validator is halted: {reason}"))
             }

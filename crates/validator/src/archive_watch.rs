@@ -37,7 +37,9 @@ pub(crate) struct ArchiveWatch {
 impl ArchiveWatch {
     pub fn new(tuning: &Tuning) -> Arc<Self> {
         let addresses = tuning.archive_addresses.clone();
-        if let Some(block_count) = tuning.history_retention_blocks.filter(|_| addresses.is_empty()) {
+        if let Some(block_count) =
+            tuning.history_retention_blocks.filter(|_| addresses.is_empty() && tuning.history_store.is_none())
+        {
             let effect = match tuning.prunes_without_archive {
                 true => "older history is deleted even if no other node has it",
                 false => {

@@ -36,6 +36,7 @@ pub(crate) struct ValidatorNode {
     pub membership: Arc<crate::membership::Membership>,
     pub read_barriers: Arc<ReadBarriers>,
     pub archive_watch: Arc<crate::archive_watch::ArchiveWatch>,
+    pub min_free_disk_bytes: Option<u64>,
     pub proof_permits: Arc<Semaphore>,
 }
 
@@ -43,6 +44,13 @@ impl ValidatorNode {
     /// Returns the validator set of the confirmed slot.
     pub fn get_committee(&self) -> Arc<mesa_crypto::Committee> {
         self.membership.identity.sets.get_committee(self.get_confirmed_slot())
+    }
+
+    /// Whether the disk had less free space than its reserve, when that was last measured.
+    pub fn is_below_disk_reserve(&self) -> bool {
+        self.health.get_disk_status().is_some_and(|disk| {
+            disk.available_bytes < self.min_free_disk_bytes.unwrap_or((disk.size_bytes / 20).min(2 << 30))
+        })
     }
 
     pub fn get_confirmed_slot(&self) -> Slot {
@@ -54,7 +62,8 @@ impl Node for ValidatorNode {
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
         let (start, slot) = (std::time::Instant::now(), self.get_confirmed_slot());
         let leaving = self.membership.is_leaving(slot).then_some(Unavailable::Leaving);
-        if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()) {
+        let disk_full = self.is_below_disk_reserve().then_some(Unavailable::DiskFull);
+        if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()).or(disk_full) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
         let results =

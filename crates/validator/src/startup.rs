@@ -114,6 +114,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         feed: mesa_node::feed::BlockFeed::start(&store, &directory, &supervisor)?,
         served_check: ServedCheck::new(&settings, &execution.guard)?,
+        min_free_disk_bytes: config.tuning.min_free_disk_bytes,
         health: Arc::new(Health::new(core.get_status())),
         #[cfg(feature = "fault-injection")]
         inbox: inbox.clone(),

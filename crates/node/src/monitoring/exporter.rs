@@ -64,7 +64,7 @@ pub(super) fn encode_metrics(node: &dyn MonitoredNode) -> String {
     let states = NodeState::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
     scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
     // A family's samples must be adjacent, and a validator continues the last one, `slot`.
-    for collect in [collect_process, collect_storage, collect_rpc, collect_positions] {
+    for collect in [collect_process, collect_storage, collect_history_store, collect_rpc, collect_positions] {
         collect(node.get_sources(), &mut scrape);
     }
     node.collect_metrics(&mut scrape);
@@ -105,6 +105,19 @@ fn collect_positions(sources: &MetricSources, scrape: &mut Scrape) {
     let heights = positions.map(|(name, position)| (name, ConstGauge::new(position.height)));
     scrape.add_family("height", "The highest block that has reached a level", "level", heights);
     scrape.add_slots(positions.map(|(name, position)| (name, position.slot)));
+}
+
+/// Without a history store, each value is 0.
+fn collect_history_store(sources: &MetricSources, scrape: &mut Scrape) {
+    let (status, position) =
+        (sources.store.get_history_store_status(), sources.store.get_position(ReadLevel::Finalized));
+    let (lag, status) = (
+        status.map_or(0, |status| position.height.saturating_sub(status.height)),
+        status.unwrap_or_default(),
+    );
+    scrape.add_gauge("history_store_lag_blocks", "Finalized blocks that the history store lacks", lag);
+    scrape.add_gauge("history_store_segments", "Indexes that a lookup searches there", status.segment_count);
+    scrape.add_counter("history_store_failures", "Operations on it that have failed", status.failure_count);
 }
 
 /// A value that cannot be read is left out, which Prometheus shows as a gap.

@@ -55,6 +55,7 @@ pub(crate) fn get_validator_condition(node: &ValidatorNode) -> Condition {
             format!("its answers are stale: no quorum has shown within {stall_timeout:?} that it has the latest blocks"),
         ),
         _ if let Some(fault @ ClockFault::NoQuorum { .. }) = status.clock_fault => (NodeState::Stalled, fault.to_string()),
+        _ if node.is_below_disk_reserve() => (NodeState::Overloaded, "the free disk space is below min_free_disk_bytes; voting, but refusing transactions".into()),
         _ if service.is_overloaded => (NodeState::Overloaded, "the mempool is full, and admits no transaction".into()),
         _ if let Some(fault) = status.clock_fault => (NodeState::WrongClock, fault.to_string()),
         _ if identity.get_stake(&node.get_committee()) == 0 => {
