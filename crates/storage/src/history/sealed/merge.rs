@@ -46,9 +46,7 @@ impl<'a> Merge<'a> {
         let (mut batch, mut entry_count) = (Vec::new(), 0);
         while entry_count < store.get_config().volume_index_entries {
             stop.check_signal()?;
-            for (root, stream) in &mut self.inputs {
-                stream.fill_entries().inspect_err(|error| store.note_index_error(*root, error))?;
-            }
+            self.inputs.iter_mut().try_for_each(|(_, stream)| stream.fill_entries())?;
             let last_entries = self.inputs.iter().filter_map(|(_, stream)| stream.entries.last().copied());
             let Some(bound) = last_entries.min() else { return Ok(true) };
             batch.clear();
@@ -121,8 +119,7 @@ impl<'a> IndexMerger<'a> {
             self.next_removal_time = Instant::now() + REMOVAL_INTERVAL;
             self.remove_replaced_indexes()?;
         }
-        let damaged_index = store.damaged_index.lock().take();
-        if let Some(root) = damaged_index {
+        if let Some(root) = store.pages.take_damaged_index() {
             store.commit_change(|catalog| {
                 let segment = catalog.segments.iter_mut().find(|segment| segment.index == root);
                 Ok(segment.is_some_and(|segment| !std::mem::replace(&mut segment.is_index_damaged, true)))

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 pub(super) use self::blocks::BlockReader;
 use self::catalog::{Catalog, Segment};
 use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
-use self::tree::{PageReference, PageStore, TreeCursor};
+use self::tree::{PageStore, TreeCursor};
 use crate::ChainStore;
 use crate::background::StopSignal;
 use crate::config::ReceiptsHasher;
@@ -44,8 +44,6 @@ pub(crate) struct HistoryStore {
     linked: Mutex<(Arc<Catalog>, u64)>,
     /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
     is_unreachable: AtomicBool,
-    /// The root of an index in which a read has found damage.
-    damaged_index: Mutex<Option<PageReference>>,
     failure_count: AtomicU64,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -72,7 +70,6 @@ impl HistoryStore {
             linked: Mutex::new((catalog.clone(), 0)),
             catalog: Mutex::new(catalog),
             is_unreachable: AtomicBool::default(),
-            damaged_index: Mutex::default(),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),
         })

@@ -10,7 +10,7 @@ use super::HistoryStore;
 use super::blocks::BlockReader;
 use super::catalog::{Catalog, Segment};
 use super::index::{build_entry, find_entries, get_location};
-use super::tree::{PageReference, TreeCursor};
+use super::tree::TreeCursor;
 use crate::error::{Result, StorageError};
 use crate::history::keys::Query;
 use crate::history::query::describe_gap;
@@ -38,15 +38,6 @@ impl Shared {
         let first_height = self.get_sealed_view().map_or(1, |view| view.end_height);
         let gaps = self.history.list_unavailable_heights(self.get_history_height()).into_iter();
         gaps.map(|gap| gap.start.max(first_height)..gap.end).filter(|gap| !gap.is_empty()).collect()
-    }
-}
-
-impl HistoryStore {
-    /// Has a writer rebuild the index at `root` if `error` is damage.
-    pub(super) fn note_index_error(&self, root: PageReference, error: &StorageError) {
-        if error.is_damage() {
-            *self.damaged_index.lock() = Some(root);
-        }
     }
 }
 
@@ -156,7 +147,6 @@ impl SealedView<'_> {
                 is_descending,
                 limit,
             )
-            .inspect_err(|error| self.store.note_index_error(*index, error))
         });
         Ok(entries?.into_iter().map(get_location).collect())
     }

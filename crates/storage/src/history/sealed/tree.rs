@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mesa_types::Hash;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -115,6 +116,8 @@ pub(super) struct PageStore {
     pub config: HistoryStoreConfig,
     cache: Cache<Hash, Page, PageWeighter>,
     next_nonce: AtomicU64,
+    /// The root of an index, and the key whose search has found damage there.
+    suspect_index: Mutex<Option<(PageReference, Key)>>,
 }
 
 impl PageStore {
@@ -122,6 +125,7 @@ impl PageStore {
         let page_count = (config.cache_bytes as usize / config.page_bytes).max(1);
         Self {
             cache: Cache::with_weighter(page_count, config.cache_bytes, PageWeighter),
+            suspect_index: Mutex::default(),
             next_nonce: config.first_nonce.into(),
             config,
         }
@@ -146,7 +150,14 @@ impl PageStore {
         reference.decode_page(&self.read_pack(reference, Some(start..start + u64::from(reference.length)))?)
     }
 
-    /// No manifest may refer to those packs.
+    /// Returns the root of the index in which a search has last found damage, unless that was temporary.
+    pub fn take_damaged_index(&self) -> Option<PageReference> {
+        let (root, key) = self.suspect_index.lock().take()?;
+        let result = TreeCursor::open_sequential(self, root).descend_to_leaf(key);
+        result.is_err_and(|error| error.is_damage()).then_some(root)
+    }
+
+    /// No catalog may refer to those packs.
     pub fn remove_packs(&self, prefix: &PackPrefix) -> Result<()> {
         let name = prefix.format_name();
         self.config.objects.remove_objects(&name).add_context("remove", Path::new(&name))
@@ -210,6 +221,14 @@ impl<'a> TreeCursor<'a> {
     }
 
     pub fn find_leaf(&mut self, key: Key) -> Result<Leaf> {
+        self.descend_to_leaf(key).inspect_err(|error| {
+            if error.is_damage() && self.root.prefix.is_index {
+                *self.pages.suspect_index.lock() = Some((self.root, key));
+            }
+        })
+    }
+
+    fn descend_to_leaf(&mut self, key: Key) -> Result<Leaf> {
         let (mut reference, mut keys) = (self.root, 0..Key::MAX);
         loop {
             let children = match self.load_page(&reference)? {
