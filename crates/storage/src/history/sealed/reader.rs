@@ -1,4 +1,4 @@
-//! Clients' reads of the store. Every failure is [`StorageError::HistoryUnavailable`], never an absence.
+//! Clients' reads of the store. Every failure is [`crate::StorageError::HistoryUnavailable`], never an absence.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::blocks::BlockReader;
 use super::catalog::{Catalog, Segment};
 use super::index::{build_entry, find_entries, get_location};
 use super::tree::TreeCursor;
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::history::keys::Query;
 use crate::history::query::describe_gap;
 use crate::workers::Shared;

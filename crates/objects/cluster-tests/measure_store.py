@@ -1,0 +1,121 @@
+"""Fills a history store with `mesa bench`, and prints its size and the latencies of a gateway without a cache."""
+
+import argparse
+import base64
+import contextlib
+import json
+import os
+import random
+import secrets
+import shutil
+import time
+from pathlib import Path
+from typing import Any
+
+from harness import Network, Node, create_network, wait_until
+
+SAMPLE_COUNT = 200
+PAGE_RECORDS = 100
+
+
+def list_files(directory: Path) -> list[Path]:
+    return [Path(parent, name) for parent, _, names in os.walk(directory) for name in names]
+
+
+def evict_page_cache(paths: list[Path]) -> None:
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def sample_records(gateway: Node, heights: list[int]) -> list[Any]:
+    """Returns the first transaction of random blocks."""
+    records: list[Any] = []
+    while len(records) < SAMPLE_COUNT:
+        block = gateway.read_value("getRawBlocks", firstHeight=random.choice(heights), limit=1)[0]
+        record = gateway.read_value("getTransaction", id=base64.b64decode(block["receipts"])[:32].hex())
+        records += [record] if record else []
+    return records
+
+
+def measure_lookups(network: Network, gateway: Node, heights: list[int]) -> None:
+    records, paths = sample_records(gateway, heights), list_files(network.directory / "store")
+    accounts = {event["account"] for record in records for event in record["receipt"]["events"] if "balance" in event}
+    pages = [{"account": account, "limit": PAGE_RECORDS} for account in accounts]
+    full_pages = [page for page in pages if len(gateway.read_value("getHistory", **page)["items"]) == PAGE_RECORDS]
+    requests: dict[tuple[str, str], list[Any]] = {
+        ("present id", "getTransaction"): [{"id": record["receipt"]["id"]} for record in records],
+        ("absent id", "getTransaction"): [{"id": secrets.token_hex(32)} for _ in records],
+        ("absent reference", "findTransactions"): [{"reference": secrets.token_hex(16)} for _ in records],
+        ("full page", "getHistory"): random.choices(full_pages, k=SAMPLE_COUNT),
+    }
+    for (name, method), parameter_sets in requests.items():
+        durations_ms = []
+        for index, params in enumerate(parameter_sets):
+            if index % 10 == 0:
+                evict_page_cache(paths)
+            start_time = time.perf_counter()
+            gateway.read_value(method, commitment="confirmed", **params)
+            durations_ms.append(1000 * (time.perf_counter() - start_time))
+        p50, p99 = (sorted(durations_ms)[SAMPLE_COUNT * percent // 100 - 1] for percent in (50, 99))
+        print(f"  {name}: p50 {p50:.1f} ms, p99 {p99:.1f} ms", flush=True)
+
+
+def print_costs(network: Network, validator: Node, transaction_count: int) -> None:
+    for kind in ("blocks", "index", "catalogs"):
+        for directory in network.directory.glob(f"store/*/{kind}"):
+            byte_count = sum(path.stat().st_size for path in list_files(directory))
+            print(f"{kind}: {byte_count / transaction_count:.1f} bytes per transaction")
+    for task in Path(f"/proc/{validator.process.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if (name := (task / "comm").read_text().strip()) in ("storage-seal", "storage-merge"):
+                cpu_ns = int((task / "schedstat").read_text().split()[0])
+                print(f"{name}: {cpu_ns / transaction_count:.0f} ns of CPU per transaction")
+
+
+def measure_store(network: Network, arguments: argparse.Namespace) -> None:
+    if arguments.s3:
+        network.start_s3_server()
+    state = f"--accounts={arguments.accounts}"
+    tuning = ["core_count=4", "snapshot_interval_blocks=500", "snapshot_min_interval_s=5"]
+    tuning.append(f"history_retention_blocks={4 * arguments.volume_blocks}")
+    [validator] = network.start_validators(1, 1, tuning, state)
+    heights: list[int] = []
+    transaction_count = 0
+    for duration_s in arguments.seconds:
+        first_height = int(validator.read_metric('height{level="confirmed"}'))
+        options = f"--rpc={validator.address} --rate={arguments.rate} --seconds={duration_s} --check=skip --output=json"
+        report = json.loads(network.run_command("bench", state, f"--workload={arguments.workload}", *options.split()))
+        transaction_count += report["confirmed"]
+        heights += range(first_height, int(validator.read_metric('height{level="confirmed"}')))
+        wait_until("all is pruned", lambda: validator.read_metric("history_missing_blocks") > heights[-1])
+        gateway = network.start_gateway([validator], 400, 0)
+        volume_count = validator.read_metric('height{level="finalized"}') // arguments.volume_blocks
+        print(f"{transaction_count} transactions, at least {volume_count:.0f} volumes")
+        measure_lookups(network, gateway, heights)
+        for name in ("history_store_segments", "history_store_failures_total", "process_open_fds"):
+            print(f"  {name}: validator {validator.read_metric(name):.0f}, gateway {gateway.read_metric(name):.0f}")
+        gateway.kill_process()
+        shutil.rmtree(gateway.config_path.parent)
+    wait_until(
+        "replaced indexes of transactions are removed",
+        lambda: count_overlaps(network, heights[-1]) == 0,
+    )
+    print_costs(network, validator, transaction_count)
+
+
+def count_overlaps(network: Network, last_height: int) -> int:
+    names = sorted(path.name.split("-") for path in network.directory.glob("store/*/index/*"))
+    return sum(last_height > int(right[0]) < int(left[1]) for left, right in zip(names, names[1:]))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--s3", action="store_true")
+    parser.add_argument("--accounts", type=int, default=2_000_000)
+    parser.add_argument("--workload", default="reference")
+    parser.add_argument("--rate", type=int, default=50_000)
+    parser.add_argument("--volume-blocks", type=int, default=500)
+    parser.add_argument("seconds", type=int, nargs="+", help="the duration of the load before each measurement")
+    with create_network() as measured_network:
+        measure_store(measured_network, parser.parse_args())
