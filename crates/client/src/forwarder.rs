@@ -44,6 +44,8 @@ pub struct ForwarderOptions {
     pub send_interval: Duration,
     /// See [`StreamSender::set_early_outcomes`].
     pub early_outcomes: bool,
+    /// See [`Router::hedges_refusals`].
+    pub hedges_refusals: bool,
 }
 
 impl Default for ForwarderOptions {
@@ -54,6 +56,7 @@ impl Default for ForwarderOptions {
             hedge_delay: DEFAULT_HEDGE_DELAY,
             send_interval: Duration::from_millis(1),
             early_outcomes: false,
+            hedges_refusals: false,
         }
     }
 }
@@ -138,8 +141,10 @@ pub fn start_forwarder(
     if addresses.is_empty() {
         return Err(ClientError::InvalidInput("addresses is empty, expected at least one".into()));
     }
+    let mut router = Router::new(addresses.len(), options.hedge_delay, options.timeout);
+    router.hedges_refusals = options.hedges_refusals;
     let state = State {
-        router: Router::new(addresses.len(), options.hedge_delay, options.timeout),
+        router,
         copies: vec![FxHashMap::default(); addresses.len()],
         events: Vec::new(),
         finalized_height: 0,
@@ -180,6 +185,12 @@ impl Forwarder {
             self.0.batch_signals[index].notify_one();
         }
         Ok(())
+    }
+
+    /// Avoids the validator at `endpoint` for `duration`, unless no other is usable.
+    pub fn suspend_validator(&self, endpoint: usize, duration: Duration) {
+        self.0
+            .update_state(|state, now| state.router.get_selector().suspend_endpoint(endpoint, now, duration));
     }
 
     /// Returns the counters.

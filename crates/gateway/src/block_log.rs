@@ -71,7 +71,7 @@ pub fn open_log(
         Role::Gateway => DirectoryOwner::Gateway,
         Role::Archive => DirectoryOwner::Archive,
     })?;
-    if let Some(reason) = &damage {
+    if let Some(reason) = damage.as_ref().filter(|_| role == Role::Archive) {
         tracing::warn!(reason, "the block log is new or damaged; its missing blocks will be fetched");
     }
     let was_empty = height == 0 && recovered.records.len() == 0;

@@ -1,9 +1,11 @@
 //! Checks clients' transactions as a validator does, and passes them to the client library's forwarder.
 //!
-//! Outcomes come only from the gateway's own chain. Of the validators' reports, it uses just the refusals.
+//! Outcomes come only from the gateway's own chain. A validator whose report that chain contradicts is suspended.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use mesa_api::{ErrorCode, RpcError};
@@ -17,13 +19,18 @@ use mesa_types::{Envelope, ExecutedBlock};
 use parking_lot::Mutex;
 
 use crate::GatewayConfig;
-use crate::pending::{PendingTable, compute_tag};
+use crate::pending::{OutcomeReport, PendingTable, compute_tag};
 
 const SWEEP_INTERVAL_HEIGHTS: u64 = 64;
+/// A reported height is capped at this distance from the gateway's, so that a false one does not postpone its check.
+const MAX_REPORT_LEAD_HEIGHTS: u64 = 512;
+const FALSE_REPORT_SUSPENSION: Duration = Duration::from_secs(300);
 
 pub(crate) struct Forwarding {
     pub forwarder: Forwarder,
     pub pending: Mutex<PendingTable>,
+    /// By the forwarder's endpoint index.
+    addresses: Vec<String>,
     store: Arc<ChainStore>,
     sets: SetHistory,
     /// That of the last published block.
@@ -31,7 +38,7 @@ pub(crate) struct Forwarding {
 }
 
 impl Forwarding {
-    /// Connects to the validators of `config` on the current runtime. Pass the events to [`Self::report_refusals`].
+    /// Connects to the validators of `config` on the current runtime. Pass the events to [`Self::handle_events`].
     pub fn start(
         config: &GatewayConfig,
         store: Arc<ChainStore>,
@@ -40,10 +47,10 @@ impl Forwarding {
         let validators = config.iter_sources().filter(|(validator, _)| validator.is_some());
         let addresses = Vec::from_iter(validators.map(|(_, address)| address.to_owned()));
         let capacity = config.tuning.mempool_capacity;
-        let options = ForwarderOptions { capacity, ..Default::default() };
+        let options = ForwarderOptions { capacity, hedges_refusals: true, ..Default::default() };
         let (forwarder, events) = start_forwarder(&addresses, sets.get_latest().get_chain_id(), options)?;
         let (pending, rules_version) = (PendingTable::new(capacity).into(), LATEST_RULES_VERSION.into());
-        Ok((Arc::new(Self { forwarder, pending, store, sets, rules_version }), events))
+        Ok((Arc::new(Self { forwarder, pending, addresses, store, sets, rules_version }), events))
     }
 
     pub fn forward_transactions(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
@@ -58,7 +65,7 @@ impl Forwarding {
                     Admission { id: transaction.id, envelope: transaction.envelope },
                     compute_tag(&transaction.id),
                 );
-                if pending.insert_transaction(admission, sender, slot)?
+                if pending.insert_transaction(admission, transaction.bytes.clone(), sender, slot)?
                     && self.forwarder.submit_transaction(tag, transaction.bytes).is_err()
                 {
                     pending.remove_transaction(tag);
@@ -71,7 +78,11 @@ impl Forwarding {
     }
 
     /// Call it after the store has `executed`.
-    pub fn handle_confirmed(&self, ExecutedBlock { block, receipts, .. }: &ExecutedBlock) {
+    pub fn handle_confirmed(
+        &self,
+        ExecutedBlock { block, receipts, .. }: &ExecutedBlock,
+        server: &RpcServer,
+    ) {
         let (header, mut pending) = (block.get_header(), self.pending.lock());
         self.rules_version.store(header.rules_version, Ordering::Relaxed);
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
@@ -79,17 +90,44 @@ impl Forwarding {
                 pending.advance_sequence(envelope.get_sequence(), envelope.nonce.saturating_add(1));
             }
         }
-        if header.height.is_multiple_of(SWEEP_INTERVAL_HEIGHTS) {
-            let state = self.store.read_state(ReadLevel::Confirmed);
-            pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
+        if !header.height.is_multiple_of(SWEEP_INTERVAL_HEIGHTS) {
+            return;
+        }
+        let state = self.store.read_state(ReadLevel::Confirmed);
+        pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
+        drop(state);
+        let (reports, mut dropped) = (pending.take_false_reports(header.height), Vec::new());
+        for endpoint in BTreeSet::from_iter(reports.iter().map(|(endpoint, ..)| *endpoint)) {
+            tracing::warn!(
+                address = self.addresses[endpoint],
+                "a validator has reported an outcome that the chain lacks"
+            );
+            self.forwarder.suspend_validator(endpoint, FALSE_REPORT_SUSPENSION);
+        }
+        for (_, Admission { id, .. }, bytes) in reports {
+            if self.forwarder.submit_transaction(compute_tag(&id), bytes).is_err() {
+                dropped.extend(pending.remove_transaction(compute_tag(&id)));
+            }
+        }
+        drop(pending);
+        if !dropped.is_empty() {
+            server.notify_dropped(&dropped);
         }
     }
 
-    /// Tells waiting clients which transactions the forwarder has given up. It never returns.
-    pub async fn report_refusals(self: Arc<Self>, mut events: ForwarderEvents, server: RpcServer) {
+    /// Records reported outcomes, and tells waiting clients which transactions the forwarder has given up. It never returns.
+    pub async fn handle_events(self: Arc<Self>, mut events: ForwarderEvents, server: RpcServer) {
         loop {
-            for event in events.receive_events().await {
+            let events = events.receive_events().await;
+            let max_height = self.store.get_position(ReadLevel::Confirmed).height + MAX_REPORT_LEAD_HEIGHTS;
+            for event in events {
                 let (tag, error) = match event {
+                    ForwarderEvent::Ended { tag, endpoint, height, .. } => {
+                        self.pending
+                            .lock()
+                            .record_report(tag, OutcomeReport { endpoint, height: height.min(max_height) });
+                        continue;
+                    }
                     ForwarderEvent::Refused { tag, error } if depends_on_mempool(&error) => (tag, error),
                     // The gateway's own admission contradicts any other refusal, so that validator lags or lies.
                     ForwarderEvent::Refused { tag, .. } | ForwarderEvent::TimedOut { tag } => {

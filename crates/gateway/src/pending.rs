@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use bytes::Bytes;
 use mesa_node::admission::{OVERLOADED, SenderState};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
 use mesa_types::{SequenceId, Slot, TransactionId};
@@ -28,9 +29,23 @@ impl PendingSequence {
     }
 }
 
+/// A validator's unverified report that a transaction has ended.
+#[derive(Clone, Copy)]
+pub(crate) struct OutcomeReport {
+    pub endpoint: usize,
+    /// The report is false if the transaction is still pending after this height.
+    pub height: u64,
+}
+
+struct PendingEntry {
+    admission: Admission,
+    bytes: Bytes,
+    report: Option<OutcomeReport>,
+}
+
 pub(crate) struct PendingTable {
     /// By tag.
-    transactions: HashMap<u64, Admission>,
+    transactions: HashMap<u64, PendingEntry>,
     sequences: HashMap<SequenceId, PendingSequence>,
     capacity: usize,
 }
@@ -48,12 +63,13 @@ impl PendingTable {
     pub fn insert_transaction(
         &mut self,
         admission: Admission,
+        bytes: Bytes,
         SenderState { nonce: next_nonce, fee_funds }: SenderState,
         slot: Slot,
     ) -> Result<bool, Refusal> {
         let (sequence, nonce, tag) =
             (admission.envelope.get_sequence(), admission.envelope.nonce, compute_tag(&admission.id));
-        match self.find_tag(sequence, nonce).map(|tag| self.transactions[&tag]) {
+        match self.find_tag(sequence, nonce).map(|tag| self.transactions[&tag].admission) {
             Some(pending) if pending.id == admission.id => return Ok(false),
             Some(pending) if pending.envelope.expiry_slot > slot => {
                 return Err(Refusal::NonceConflict { nonce, pending_id: pending.id });
@@ -78,7 +94,7 @@ impl PendingTable {
         if self.transactions.len() + reserved_count >= self.capacity || self.transactions.contains_key(&tag) {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
-        self.transactions.insert(tag, admission);
+        self.transactions.insert(tag, PendingEntry { admission, bytes, report: None });
         let pending = self.sequences.entry(sequence).or_default();
         pending.tags.insert(nonce, tag);
         pending.advance_missing_nonce(next_nonce);
@@ -90,14 +106,34 @@ impl PendingTable {
     }
 
     pub fn find_status(&self, id: &TransactionId) -> Option<PendingStatus> {
-        let envelope = self.transactions.get(&compute_tag(id)).filter(|pending| pending.id == *id)?.envelope;
+        let envelope = self
+            .transactions
+            .get(&compute_tag(id))
+            .filter(|entry| entry.admission.id == *id)?
+            .admission
+            .envelope;
         let missing_nonce = self.sequences[&envelope.get_sequence()].missing_nonce;
         Some(PendingStatus { missing_nonce: (missing_nonce < envelope.nonce).then_some(missing_nonce) })
     }
 
+    pub fn record_report(&mut self, tag: u64, report: OutcomeReport) {
+        self.transactions.entry(tag).and_modify(|entry| entry.report = Some(report));
+    }
+
+    /// Removes the reports that the chain up to `height` contradicts, and returns their endpoints and transactions, in
+    /// nonce order.
+    pub fn take_false_reports(&mut self, height: u64) -> Vec<(usize, Admission, Bytes)> {
+        let mut reports = Vec::from_iter(self.transactions.values_mut().filter_map(|entry| {
+            let report = entry.report.take_if(|report| report.height <= height)?;
+            Some((report.endpoint, entry.admission, entry.bytes.clone()))
+        }));
+        reports.sort_unstable_by_key(|(_, admission, _)| admission.envelope.nonce);
+        reports
+    }
+
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?;
+        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?.admission;
         let pending =
             self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
@@ -125,7 +161,8 @@ impl PendingTable {
         for sequence in Vec::from_iter(self.sequences.keys().copied()) {
             self.advance_sequence(sequence, get_nonce(sequence));
         }
-        let expired = self.transactions.iter().filter(|(_, pending)| pending.envelope.expiry_slot <= slot);
+        let expired =
+            self.transactions.iter().filter(|(_, entry)| entry.admission.envelope.expiry_slot <= slot);
         for tag in Vec::from_iter(expired.map(|(tag, _)| *tag)) {
             self.remove_transaction(tag);
         }
@@ -156,14 +193,14 @@ mod tests {
         let mut table = PendingTable::new(100);
         let [first, rival, second, third] = [0, 0, 1, 2].map(|nonce| build_admission(1, nonce));
         let results = [first, third, first, rival]
-            .map(|admission| table.insert_transaction(admission, SENDER, Slot(1)));
+            .map(|admission| table.insert_transaction(admission, Bytes::new(), SENDER, Slot(1)));
         assert_eq!(
             results,
             [Ok(true), Ok(true), Ok(false), Err(Refusal::NonceConflict { nonce: 0, pending_id: first.id })]
         );
         assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: Some(1) }));
-        table.insert_transaction(second, SENDER, Slot(1)).unwrap();
-        assert_eq!(table.insert_transaction(rival, SENDER, Slot(9)), Ok(true));
+        table.insert_transaction(second, Bytes::new(), SENDER, Slot(1)).unwrap();
+        assert_eq!(table.insert_transaction(rival, Bytes::new(), SENDER, Slot(9)), Ok(true));
         assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: None }));
         table.remove_ended(Slot(8), |_| 2);
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
@@ -174,9 +211,23 @@ mod tests {
     #[test]
     fn a_sender_without_the_fee_takes_no_capacity() {
         let (mut table, sender) = (PendingTable::new(100), SenderState { fee_funds: 0, ..SENDER });
-        let result = table.insert_transaction(build_admission(1, 0), sender, Slot(1));
+        let result = table.insert_transaction(build_admission(1, 0), Bytes::new(), sender, Slot(1));
         assert_eq!(result, Err(Refusal::FeeUnaffordable { fee: 1, available: 0 }));
         assert_eq!(table.count_transactions(), 0);
+    }
+
+    #[test]
+    fn a_report_is_false_if_its_block_leaves_the_transaction_pending() {
+        let (mut table, admissions) =
+            (PendingTable::new(100), [1, 2].map(|wallet| build_admission(wallet, 0)));
+        for (endpoint, admission) in admissions.into_iter().enumerate() {
+            table.insert_transaction(admission, "bytes".into(), SENDER, Slot(1)).unwrap();
+            table.record_report(compute_tag(&admission.id), OutcomeReport { endpoint, height: 5 });
+        }
+        assert_eq!(table.take_false_reports(4), []);
+        table.advance_sequence(admissions[0].envelope.get_sequence(), 1);
+        assert_eq!(table.take_false_reports(5), [(1, admissions[1], "bytes".into())]);
+        assert_eq!((table.take_false_reports(6), table.count_transactions()), (vec![], 1));
     }
 
     #[test]
@@ -185,9 +236,14 @@ mod tests {
             [|index| build_admission(1, index.into()), |index| build_admission(index, 5)];
         for build_flood in floods {
             let mut table = PendingTable::new(100);
-            (0..100).for_each(|index| drop(table.insert_transaction(build_flood(index), SENDER, Slot(1))));
+            (0..100).for_each(|index| {
+                drop(table.insert_transaction(build_flood(index), Bytes::new(), SENDER, Slot(1)))
+            });
             assert_eq!(table.count_transactions(), 50);
-            assert_eq!(table.insert_transaction(build_admission(200, 0), SENDER, Slot(1)), Ok(true));
+            assert_eq!(
+                table.insert_transaction(build_admission(200, 0), Bytes::new(), SENDER, Slot(1)),
+                Ok(true)
+            );
         }
     }
 }

@@ -71,7 +71,7 @@ impl Publisher {
         store.confirm_block(executed.clone())?;
         confirmation.iter().for_each(|confirmation| store.record_confirmation(confirmation));
         self.server.notify_confirmed(executed.clone());
-        forwarding.iter().for_each(|forwarding| forwarding.handle_confirmed(&executed));
+        forwarding.iter().for_each(|forwarding| forwarding.handle_confirmed(&executed, &self.server));
         if let Some(Confirmation { vote, .. }) = confirmation {
             self.served_check.finalize_block(vote.root_id);
             store.finalize_block(&vote.root_id)?;

@@ -131,7 +131,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
 
     let runtime = build_runtime("rpc", core_count)?;
     if let Some((forwarding, events)) = forwarding.zip(forwarder_events) {
-        upstream_handle.spawn(forwarding.report_refusals(events, server.clone()));
+        upstream_handle.spawn(forwarding.handle_events(events, server.clone()));
     }
     let bind = |key: &str, address: SocketAddr| {
         runtime

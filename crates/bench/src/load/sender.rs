@@ -35,6 +35,7 @@ async fn send_schedule(
         // The ticks pace the messages.
         send_interval: Duration::ZERO,
         early_outcomes: context.settings.early_outcomes,
+        hedges_refusals: false,
     };
     let (forwarder, mut events) =
         start_forwarder(&context.plan.addresses[thread_index], context.chain_id, options)?;

@@ -3,7 +3,7 @@
 mod abandoned_blocks;
 mod changes;
 mod distant_validators;
-mod forged_reports;
+pub mod forged_reports;
 mod history_loss;
 mod restored_answers;
 mod retired_keys;

@@ -1,10 +1,14 @@
 //! Gateway processes in front of real validators. `tests/promises.rs` checks their answers under faults.
 
+use std::sync::Mutex;
+
 use mesa_client::api::methods::GetRawBlocks;
-use mesa_client::api::{ErrorCode, ReadOptions, Readiness};
+use mesa_client::api::{BlockOutcomes, ErrorCode, ReadOptions, Readiness, Refusals, RpcError, ServerMessage};
 use mesa_client::{ClientError, Connection};
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
+use serde_json::{Value, json};
 
+use crate::archive::forged_reports::proxy::{Faults, Proxy};
 use crate::replacement::{schedule_change, wait_for_set};
 use crate::support::*;
 
@@ -61,6 +65,47 @@ fn payments_through_chained_gateways_apply_once_whichever_node_is_silent() {
     let lookup_count =
         fetch_metric(&network, 1, r#"mesa_rpc_request_seconds_count{method="getTransaction"}"#);
     assert_eq!(lookup_count, network.payments.len() as u64);
+}
+
+/// The address of the first validator that has received a transaction.
+static LIAR: Mutex<Option<String>> = Mutex::new(None);
+
+/// Removes the transactions from a `request` to the liar, and returns their sequence numbers.
+fn withhold_transactions(address: &str, request: &mut Value) -> Option<Vec<u64>> {
+    let first_sequence = request["params"]["firstSequence"].as_u64()?;
+    let transactions = request["params"]["transactions"].as_array_mut().filter(|list| !list.is_empty())?;
+    let is_liar = LIAR.lock().unwrap().get_or_insert_with(|| address.into()) == address;
+    is_liar.then(|| (first_sequence..).take(std::mem::take(transactions).len()).collect())
+}
+
+fn forge_refusals(address: &str, request: &mut Value) -> Option<Value> {
+    let (sequences, error) =
+        (withhold_transactions(address, request)?, RpcError::new(ErrorCode::FeeUnaffordable, ""));
+    Some(json!(ServerMessage::Refusals(Refusals { sequences, error })))
+}
+
+fn forge_outcomes(address: &str, request: &mut Value) -> Option<Value> {
+    let superseded = withhold_transactions(address, request)?;
+    Some(json!(ServerMessage::Outcomes(BlockOutcomes { superseded, ..Default::default() })))
+}
+
+/// Like validators of an earlier release, the proxies have no feed.
+#[test]
+fn payments_apply_although_a_validator_forges_their_refusals_or_outcomes() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let upstreams = network.cluster.list_rpc_addresses();
+    let proxies = Vec::from_iter(upstreams.iter().map(|upstream| Proxy::start(upstream, None)));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| &proxy.address));
+    network.cluster.add_gateway(None).unwrap().set_config_value("validator_addresses", addresses).unwrap();
+    for forge_reply in [forge_refusals, forge_outcomes] {
+        let faults = Faults { intercept_request: Some(forge_reply), ..Faults::default() };
+        proxies.iter().for_each(|proxy| proxy.set_faults(faults));
+        network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
+        confirm_payments(&mut network, 0);
+        assert_has_payments(&mut network, 0);
+        network.cluster.get_gateways_mut()[0].kill_process().unwrap();
+        assert!(LIAR.lock().unwrap().take().is_some());
+    }
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Faults {
     pub alteration: Option<(&'static str, Alteration)>,
     /// Alters each whole response to a method.
     pub response_alteration: Option<(&'static str, Alteration)>,
+    /// Gets the validator's address and each request, which it may alter. Its result is sent to the client.
+    pub intercept_request: Option<fn(&str, &mut Value) -> Option<Value>>,
     /// Requests for this method do not reach the validator.
     pub dropped_method: Option<&'static str>,
     /// No message reaches the client.
@@ -100,7 +102,13 @@ async fn relay_messages(
         tokio::select! {
                     request = client.next() => {
                         let Some(Ok(Message::Text(text))) = request else { return Ok(()) };
-                        let request: Value = serde_json::from_str(&text)?;
+                        let mut request: Value = serde_json::from_str(&text)?;
+                        let mut text = text;
+                        let intercept = get_faults().intercept_request;
+                        if let Some(reply) = intercept.and_then(|intercept| intercept(upstream, &mut request)) {
+                            client.send(Message::text(reply.to_string())).await?;
+                            text = request.to_string().into();
+                        }
                         requests.lock().unwrap().push(request.clone());
                         methods.insert(request["id"].as_u64(), request["method"].clone());
                         if get_faults().dropped_method != request["method"].as_str() {

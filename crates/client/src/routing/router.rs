@@ -131,6 +131,8 @@ struct Links<P> {
 
 /// Tracks transactions with payloads of type `P` from their submission to their first outcome.
 pub struct Router<P> {
+    /// Whether any refusal of a transaction's only copy causes a hedge, because the submitter has validated it.
+    pub hedges_refusals: bool,
     senders: FxHashMap<SequenceId, Sender<P>>,
     links: Links<P>,
     timeout: Duration,
@@ -219,7 +221,7 @@ impl<P: Clone> Router<P> {
             statistics: RouterStatistics::default(),
         };
         let (senders, mean_latency, next_scan_time, budget_time) = Default::default();
-        Self { senders, links, timeout, mean_latency, next_scan_time, budget_time }
+        Self { hedges_refusals: false, senders, links, timeout, mean_latency, next_scan_time, budget_time }
     }
 
     /// Returns the counters.
@@ -371,6 +373,15 @@ impl<P: Clone> Router<P> {
                 links.fail_over(sender, target, now);
                 return RefusalAction::Ignore;
             }
+        } else if self.hedges_refusals
+            && links.budget > MAX_BUDGET / 2
+            && let Ok(position) =
+                sender.transactions.binary_search_by_key(&key, |transaction| transaction.key)
+            && sender.transactions[position].copy_count == 1
+            && links.try_hedge(sender, links.selector.select_other(key.sequence.wallet, index, 0, now), now)
+        {
+            sender.stalled_endpoint = Some(index);
+            return RefusalAction::Ignore;
         }
         match self.remove_transaction(key, |_| {}) {
             Some(transaction) => RefusalAction::Report { has_other_copy: transaction.copy_count > 1 },

@@ -73,7 +73,12 @@ struct Run {
 
 /// Sends a load in which wallet 0 has an eighth. `get_behavior` takes the validator and the time in milliseconds.
 fn simulate_load(get_behavior: impl Fn(usize, u64) -> Behavior) -> Run {
+    simulate_router(false, get_behavior)
+}
+
+fn simulate_router(hedges_refusals: bool, get_behavior: impl Fn(usize, u64) -> Behavior) -> Run {
     let mut router = Router::<usize>::new(ALL.end, DEFAULT_HEDGE_DELAY, Duration::from_secs(60));
+    router.hedges_refusals = hedges_refusals;
     let mut validators = Vec::from_iter(ALL.map(|_| Validator::default()));
     let (mut signed_nonces, mut chain_nonces) = ([0; WALLET_COUNT], [0; WALLET_COUNT]);
     let (mut records, mut pool) = (Vec::<Record>::new(), BTreeMap::new());
@@ -298,6 +303,21 @@ fn refusal_is_reported_if_no_validator_can_help() {
         });
         let mut records = run.records.iter().filter(|record| record.submit_ms >= 1_000);
         assert!(records.all(|record| record.is_refused));
+    }
+}
+
+#[test]
+fn validated_transactions_are_refused_only_if_two_validators_refuse() {
+    for code in [ErrorCode::Overloaded, ErrorCode::InvalidSignature] {
+        for (indexes, is_refused) in [(9..10, false), (ALL, true)] {
+            let run = simulate_router(true, |index, _| match indexes.contains(&index) {
+                true => Behavior::Refusing(code),
+                false => Behavior::Healthy,
+            });
+            let is_expected =
+                |record: &Record| record.is_refused == is_refused && record.outcome.is_none() == is_refused;
+            assert!(run.records.iter().all(is_expected), "{code:?} on {indexes:?}");
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 #[allow(dead_code, reason = "these tests use a part")]
 #[path = "../../wallet_commands/proxy.rs"]
-pub(super) mod proxy;
+pub mod proxy;
 
 use std::sync::Mutex;
 
