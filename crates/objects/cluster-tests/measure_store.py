@@ -1,4 +1,4 @@
-"""Fills a history store with `mesa bench`, and prints its size and the latencies of a gateway without a cache."""
+"""Fills a history store with `mesa bench`, and prints its size and the latencies of a gateway with a small cache."""
 
 import argparse
 import base64
@@ -7,8 +7,8 @@ import json
 import os
 import random
 import secrets
-import shutil
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,7 @@ from harness import Network, Node, create_network, wait_until
 
 SAMPLE_COUNT = 200
 PAGE_RECORDS = 100
+CACHE_BYTES = 32 << 20
 
 
 def list_files(directory: Path) -> list[Path]:
@@ -28,7 +29,7 @@ def evict_page_cache(paths: list[Path]) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def sample_records(gateway: Node, heights: list[int]) -> list[Any]:
+def sample_records(gateway: Node, heights: range) -> list[Any]:
     """Returns the first transaction of random blocks."""
     records: list[Any] = []
     while len(records) < SAMPLE_COUNT:
@@ -38,26 +39,33 @@ def sample_records(gateway: Node, heights: list[int]) -> list[Any]:
     return records
 
 
-def measure_lookups(network: Network, gateway: Node, heights: list[int]) -> None:
+def measure_lookups(network: Network, gateway: Node, heights: range) -> None:
     records, paths = sample_records(gateway, heights), list_files(network.directory / "store")
-    accounts = {event["account"] for record in records for event in record["receipt"]["events"] if "balance" in event}
-    pages = [{"account": account, "limit": PAGE_RECORDS} for account in accounts]
-    full_pages = [page for page in pages if len(gateway.read_value("getHistory", **page)["items"]) == PAGE_RECORDS]
+    # An account that occurs twice among the samples is busy enough to fill a page.
+    counts = Counter(record["receipt"]["events"][-1].get("account") for record in records if record["receipt"]["events"])
+    accounts = [account for account, count in counts.items() if account is not None and count > 1]
+    pages = [
+        {"account": random.choice(accounts), "limit": PAGE_RECORDS, "maxHeight": height}
+        for height in random.choices(heights[len(heights) // 4 :], k=SAMPLE_COUNT)
+    ]
     requests: dict[tuple[str, str], list[Any]] = {
         ("present id", "getTransaction"): [{"id": record["receipt"]["id"]} for record in records],
         ("absent id", "getTransaction"): [{"id": secrets.token_hex(32)} for _ in records],
         ("absent reference", "findTransactions"): [{"reference": secrets.token_hex(16)} for _ in records],
-        ("full page", "getHistory"): random.choices(full_pages, k=SAMPLE_COUNT),
+        ("page of a busy account", "getHistory"): pages,
+        ("page of a random payee", "getHistory"): [
+            {"account": account, "limit": PAGE_RECORDS} for account in counts if account is not None
+        ],
     }
     for (name, method), parameter_sets in requests.items():
         durations_ms = []
         for index, params in enumerate(parameter_sets):
-            if index % 10 == 0:
+            if index % 50 == 0:
                 evict_page_cache(paths)
             start_time = time.perf_counter()
             gateway.read_value(method, commitment="confirmed", **params)
             durations_ms.append(1000 * (time.perf_counter() - start_time))
-        p50, p99 = (sorted(durations_ms)[SAMPLE_COUNT * percent // 100 - 1] for percent in (50, 99))
+        p50, p99 = (sorted(durations_ms)[len(durations_ms) * percent // 100] for percent in (50, 99))
         print(f"  {name}: p50 {p50:.1f} ms, p99 {p99:.1f} ms", flush=True)
 
 
@@ -80,28 +88,19 @@ def measure_store(network: Network, arguments: argparse.Namespace) -> None:
     tuning = ["core_count=4", "snapshot_interval_blocks=500", "snapshot_min_interval_s=5"]
     tuning.append(f"history_retention_blocks={4 * arguments.volume_blocks}")
     [validator] = network.start_validators(1, 1, tuning, state)
-    heights: list[int] = []
-    transaction_count = 0
-    for duration_s in arguments.seconds:
-        first_height = int(validator.read_metric('height{level="confirmed"}'))
-        options = f"--rpc={validator.address} --rate={arguments.rate} --seconds={duration_s} --check=skip --output=json"
-        report = json.loads(network.run_command("bench", state, f"--workload={arguments.workload}", *options.split()))
-        transaction_count += report["confirmed"]
-        heights += range(first_height, int(validator.read_metric('height{level="confirmed"}')))
-        wait_until("all is pruned", lambda: validator.read_metric("history_missing_blocks") > heights[-1])
-        gateway = network.start_gateway([validator], 400, 0)
-        volume_count = validator.read_metric('height{level="finalized"}') // arguments.volume_blocks
-        print(f"{transaction_count} transactions, at least {volume_count:.0f} volumes")
-        measure_lookups(network, gateway, heights)
-        for name in ("history_store_segments", "history_store_failures_total", "process_open_fds"):
-            print(f"  {name}: validator {validator.read_metric(name):.0f}, gateway {gateway.read_metric(name):.0f}")
-        gateway.kill_process()
-        shutil.rmtree(gateway.config_path.parent)
-    wait_until(
-        "replaced indexes of transactions are removed",
-        lambda: count_overlaps(network, heights[-1]) == 0,
-    )
-    print_costs(network, validator, transaction_count)
+    first_height = int(validator.read_metric('height{level="confirmed"}'))
+    options = f"--rpc={validator.address} --rate={arguments.rate} --seconds={arguments.seconds} --check=skip"
+    report = json.loads(network.run_command("bench", state, "--output=json", *options.split()))
+    heights = range(first_height, int(validator.read_metric('height{level="confirmed"}')))
+    print(f"{report['confirmed']} transactions in {len(heights) // arguments.volume_blocks} volumes")
+    wait_until("all is pruned", lambda: validator.read_metric("history_missing_blocks") > heights[-1])
+    gateway = network.start_gateway([validator], 2 * arguments.volume_blocks + 400, CACHE_BYTES)
+    measure_lookups(network, gateway, heights)
+    for name in ("history_store_segments", "history_store_failures_total", "process_open_fds"):
+        print(f"  {name}: validator {validator.read_metric(name):.0f}, gateway {gateway.read_metric(name):.0f}")
+    if arguments.costs:
+        wait_until("the replaced indexes are removed", lambda: count_overlaps(network, heights[-1]) == 0)
+        print_costs(network, validator, report["confirmed"])
 
 
 def count_overlaps(network: Network, last_height: int) -> int:
@@ -113,9 +112,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--s3", action="store_true")
     parser.add_argument("--accounts", type=int, default=2_000_000)
-    parser.add_argument("--workload", default="reference")
+    parser.add_argument("--costs", action="store_true", help="also prints bytes and CPU time per transaction")
     parser.add_argument("--rate", type=int, default=50_000)
     parser.add_argument("--volume-blocks", type=int, default=500)
-    parser.add_argument("seconds", type=int, nargs="+", help="the duration of the load before each measurement")
+    parser.add_argument("seconds", type=int, help="the duration of the load")
     with create_network() as measured_network:
         measure_store(measured_network, parser.parse_args())

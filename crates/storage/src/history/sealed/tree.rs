@@ -123,8 +123,16 @@ pub(super) struct PageStore {
 impl PageStore {
     pub fn new(config: HistoryStoreConfig) -> Self {
         let page_count = (config.cache_bytes as usize / config.page_bytes).max(1);
+        // A request reads a new page several times, so half of the cache is for pages that are not popular.
+        let options = quick_cache::OptionsBuilder::new()
+            .estimated_items_capacity(page_count)
+            .weight_capacity(config.cache_bytes)
+            .hot_allocation(0.5)
+            .shards(4)
+            .build()
+            .expect("the options are valid");
         Self {
-            cache: Cache::with_weighter(page_count, config.cache_bytes, PageWeighter),
+            cache: Cache::with_options(options, PageWeighter, Default::default(), Default::default()),
             suspect_index: Mutex::default(),
             next_nonce: config.first_nonce.into(),
             config,
