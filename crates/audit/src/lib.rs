@@ -6,11 +6,13 @@
 #![forbid(unsafe_code)]
 
 mod answers;
+mod ranges;
 mod replay;
 mod sets;
 mod source;
 
 pub use answers::{audit_validator, require_compared_answers};
 pub use mesa_served_check::Clock;
+pub use ranges::audit_ranges;
 pub use replay::{EncodedBlock, Finding, Replay, Report, StartError};
 pub use source::{AuditError, Progress, audit_history};

@@ -73,8 +73,19 @@ pub struct Report {
     pub unanswered_count: u64,
 }
 
+/// The last block of a range, and the totals up to it.
+#[derive(Clone, Copy)]
+pub(crate) struct Boundary {
+    pub result_hash: Hash,
+    entry_count: u64,
+    confirmation_count: u64,
+}
+
 /// The state of an audit.
 pub struct Replay {
+    /// The height at which `boundary` is recorded.
+    pub(crate) boundary_height: u64,
+    pub(crate) boundary: Option<Boundary>,
     genesis: Genesis,
     clock: Clock,
     auditor: Auditor,
@@ -112,6 +123,8 @@ impl Replay {
         }
         let report = Report { start_height: head.height, ..Report::default() };
         Ok(Self {
+            boundary_height: u64::MAX,
+            boundary: None,
             genesis,
             clock,
             auditor,
@@ -131,6 +144,17 @@ impl Replay {
     }
 
     /// Whether [`Self::set_last_result`] was called.
+    pub(crate) fn compute_result_hash(&self) -> Hash {
+        self.auditor.get_head().compute_result_hash()
+    }
+
+    /// Counts one of the ranges that lead from the genesis to the first state.
+    pub(crate) fn add_earlier_range(&mut self, boundary: &Boundary) {
+        self.report.start_height = 0;
+        self.report.confirmation_count += boundary.confirmation_count;
+        self.replayed_entry_count += boundary.entry_count;
+    }
+
     pub(crate) fn has_last_result(&self) -> bool {
         self.last_result.is_some()
     }
@@ -204,10 +228,17 @@ impl Replay {
                 self.accept_vote(&vote).map_err(build_finding)?;
             }
             if let Some((_, expected)) = self.last_result.filter(|last| last.0 == height) {
-                let actual = self.auditor.get_head().compute_result_hash();
+                let actual = self.compute_result_hash();
                 compare_hashes("the last result_hash", &actual, &expected).map_err(build_finding)?;
                 self.report.finalized_height = Some(height);
                 self.mark_head_verified();
+            }
+            if height == self.boundary_height {
+                self.boundary = Some(Boundary {
+                    result_hash: self.compute_result_hash(),
+                    entry_count: self.replayed_entry_count,
+                    confirmation_count: self.report.confirmation_count,
+                });
             }
         }
         self.update_answer_counts();

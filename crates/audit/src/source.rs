@@ -46,6 +46,8 @@ pub enum AuditError {
     Unconfirmed(u64),
     #[error("0 API answers were compared, expected at least 1; {0} requests were unanswered")]
     NothingCompared(u64),
+    #[error("the history store's snapshot at height {0} is not the state that the served blocks yield")]
+    WrongSnapshot(u64),
 }
 
 /// What [`audit_history`] reports while it runs.
@@ -176,6 +178,10 @@ pub async fn audit_history(
         let height = replay.get_height();
         if blocks.is_empty() && height < context.height {
             return Err(AuditError::MissingBlock { height: height + 1, confirmed_height: context.height });
+        }
+        // The next range cannot compare its first header with the parent's.
+        if height > replay.boundary_height {
+            return Ok(());
         }
         if !follow {
             if height >= *target_height.get_or_insert(context.height) && replay.is_verified() {

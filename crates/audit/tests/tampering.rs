@@ -88,7 +88,7 @@ impl History {
             .map(|seed| json!({"stake": 1, "key": hex::encode(derive_key(seed)), "bls": null}));
         let genesis_json = json!({
             "version": 1, "name": "test", "state_hash": hex::encode(&snapshot[124..156]), "scheme": "ed25519",
-            "slot_duration_ms": 20, "window_timeout_ms": 400, "epoch_length_windows": 64, "max_block_bytes": 1000,
+            "slot_duration_ms": 20, "window_timeout_ms": 400, "epoch_length_windows": 64, "max_block_bytes": 16384,
             "validators": validators,
         })
         .to_string();
@@ -362,4 +362,42 @@ fn replay_verifies_with_the_library() {
 fn an_audit_that_compared_no_answer_fails() {
     let outcome = mesa_audit::require_compared_answers(&mut History::build_chain().start_replay(0).unwrap());
     assert!(matches!(outcome, Err(AuditError::NothingCompared(0))), "{outcome:?}");
+}
+
+#[test]
+fn parallel_ranges_find_a_wrong_block_and_a_snapshot_that_does_not_follow_from_the_genesis() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let audit_in_ranges = |history: History| {
+        let history = std::sync::Arc::new(history);
+        let served = history.clone();
+        let address = runtime.block_on(start_rpc_server(move |request| {
+            Some(match request["params"]["firstHeight"].as_u64() {
+                Some(first_height) => served.build_page(first_height, BLOCK_COUNT),
+                None if request["method"] == "getStatus" => build_status(served.heads[0].chain_id),
+                // There is no later validator set.
+                None => served.build_page(BLOCK_COUNT + 1, BLOCK_COUNT),
+            })
+        }));
+        let start_replay = |height| Ok::<_, AuditError>(history.start_replay(height as _).unwrap());
+        let genesis_json = history.genesis_json.as_bytes();
+        let mut replay =
+            mesa_audit::audit_ranges(&runtime, genesis_json, &address, &[2, 5, 7], 2, start_replay)?;
+        runtime
+            .block_on(audit_history(&mut replay, &address, false, |_| ()))
+            .map(|()| replay.get_report().clone())
+    };
+    let report = audit_in_ranges(History::build_chain()).unwrap();
+    let expected = runtime.block_on(History::build_chain().audit_once(0)).1;
+    assert_eq!(json!(report), json!(expected));
+
+    let mut history = History::build_chain();
+    flip_bit(&mut history.blocks[4].receipts, 50);
+    let outcome = audit_in_ranges(history);
+    assert!(matches!(&outcome, Err(AuditError::Finding(finding)) if finding.height == 5), "{outcome:?}");
+
+    let mut history = History::build_chain();
+    history.snapshots[7][216] ^= 1;
+    seal_snapshot(&mut history.snapshots[7]);
+    let outcome = audit_in_ranges(history);
+    assert!(matches!(outcome, Err(AuditError::WrongSnapshot(7))), "{outcome:?}");
 }

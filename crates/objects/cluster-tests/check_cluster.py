@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from harness import Network, Node, create_network, wait_until
+from harness import MESA, Network, Node, create_network, wait_until
 
 RETENTION_BLOCKS = 200
 TUNING = [
@@ -47,7 +47,9 @@ def wait_for_pruning(validators: list[Node], height: float) -> None:
     )
 
 
-def check_outage(network: Network, validators: list[Node], gateway: Node, set_available: Callable[[bool], object]) -> None:
+def check_outage(
+    network: Network, validators: list[Node], gateway: Node, set_available: Callable[[bool], object]
+) -> None:
     """Payments continue, no unsealed block is pruned, and no lookup reports an absence."""
     nodes = [*validators, gateway]
     counts = {node: node.read_metric("history_store_failures_total") for node in nodes}
@@ -81,6 +83,16 @@ def check_disk_reserve(network: Network, validators: list[Node]) -> None:
     wait_for_pruning(validators, validators[2].read_metric('height{level="confirmed"}'))
 
 
+def check_audit(network: Network, gateway: Node) -> None:
+    """The gateway serves the whole chain, which is audited in ranges from the stored snapshots."""
+    options = ["--genesis=mesa-data/genesis.json", f"--rpc={gateway.address}", "--output=json", *network.audit_options]
+    exit_status = network.spawn_child("audit", [MESA, "audit", *options]).wait()
+    output = (network.directory / "audit.log").read_text()
+    assert exit_status == 0 and output.count("loaded the state") >= 3, output
+    report = json.loads(output.splitlines()[-1])
+    assert (report["block_count"], report["start_height"]) == (report["confirmed_height"], 0), report
+
+
 def check_store(network: Network, kind: str) -> None:
     server = network.start_s3_server() if kind == "s3" else None
     store_path, moved_path = network.directory / "store", network.directory / "unmounted"
@@ -101,11 +113,14 @@ def check_store(network: Network, kind: str) -> None:
     wait_for_blocks(validators[0], 100)
     expected = read_answers(validators[0], payment["id"])
     statement = ["statement", "alice", "--from=2020-01-01", "--rpc"]
-    expected_rows = [row for row in network.run_command(*statement, validators[0].address).splitlines() if ",old," in row]
+    expected_rows = [
+        row for row in network.run_command(*statement, validators[0].address).splitlines() if ",old," in row
+    ]
     assert len(expected_rows) >= len(validators), expected_rows
     for node in validators[:2]:
         node.kill_process()
-        node.config_path.write_text(node.config_path.read_text().replace("is_writer = false", "is_writer = true"))
+        options = "is_writer = true\nsnapshot_interval_blocks = 500"
+        node.config_path.write_text(node.config_path.read_text().replace("is_writer = false", options))
         node.start_process()
         node.wait_for_state("ready")
     wait_for_pruning(validators, expected[0]["height"] + 500)
@@ -117,7 +132,7 @@ def check_store(network: Network, kind: str) -> None:
     check_disk_reserve(network, validators)
     wait_until("the gateway reaches the store", lambda: gateway.read_metric("history_store_lag_blocks") < 500)
     assert read_answers(gateway, payment["id"]) == expected
-    print(network.run_command("audit", "--genesis=mesa-data/genesis.json", f"--rpc={gateway.address}"))
+    check_audit(network, gateway)
 
 
 if __name__ == "__main__":

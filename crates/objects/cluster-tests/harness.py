@@ -82,6 +82,7 @@ class Network:
         self.children: list[subprocess.Popen[bytes]] = []
         self.environment = {"MESA_S3_ACCESS_KEY_ID": "test", "MESA_S3_SECRET_ACCESS_KEY": secrets.token_hex()}
         self.store_options = 'location = "../../store"'
+        self.audit_options = ["--history-store=store"]
 
     def spawn_child(self, name: str, arguments: list[str]) -> subprocess.Popen[bytes]:
         with open(self.directory / f"{name}.log", "ab") as log:
@@ -110,13 +111,16 @@ class Network:
         wait_until("the S3 server answers", lambda: HTTP.open(f"http://127.0.0.1:{port}/status", timeout=5))
         HTTP.open(urllib.request.Request(f"http://127.0.0.1:{port + 6}/buckets/mesa/", method="POST"), timeout=30)
         self.store_options = f'location = "s3://mesa/history"\nendpoint = "http://127.0.0.1:{port}"'
+        self.audit_options = ["--history-store=s3://mesa/history", f"--s3-endpoint=http://127.0.0.1:{port}"]
         return server
 
     def start_validators(self, count: int, writer_count: int, tuning: list[str], *arguments: str) -> list[Node]:
         options = [f"--base-port={self.base_port}", *(f"--tuning={value}" for value in tuning), *arguments]
         self.run_command("genesis", f"--validators-per-host={count}", *options)
         ports = range(self.base_port, self.base_port + count)
-        nodes = [Node(self, "validator", f"validator-{index}", port, port + 2 * count) for index, port in enumerate(ports)]
+        nodes = [
+            Node(self, "validator", f"validator-{index}", port, port + 2 * count) for index, port in enumerate(ports)
+        ]
         for index, node in enumerate(nodes):
             table = f"[tuning.history_store]\n{self.store_options}\nis_writer = {json.dumps(index < writer_count)}\n"
             node.config_path.write_text(f"{node.config_path.read_text()}\n{table}")

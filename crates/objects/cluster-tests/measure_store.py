@@ -3,6 +3,7 @@
 import argparse
 import base64
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -42,7 +43,9 @@ def sample_records(gateway: Node, heights: range) -> list[Any]:
 def measure_lookups(network: Network, gateway: Node, heights: range) -> None:
     records, paths = sample_records(gateway, heights), list_files(network.directory / "store")
     # An account that occurs twice among the samples is busy enough to fill a page.
-    counts = Counter(record["receipt"]["events"][-1].get("account") for record in records if record["receipt"]["events"])
+    counts = Counter(
+        record["receipt"]["events"][-1].get("account") for record in records if record["receipt"]["events"]
+    )
     accounts = [account for account, count in counts.items() if account is not None and count > 1]
     pages = [
         {"account": random.choice(accounts), "limit": PAGE_RECORDS, "maxHeight": height}
@@ -105,7 +108,7 @@ def measure_store(network: Network, arguments: argparse.Namespace) -> None:
 
 def count_overlaps(network: Network, last_height: int) -> int:
     names = sorted(path.name.split("-") for path in network.directory.glob("store/*/index/*"))
-    return sum(last_height > int(right[0]) < int(left[1]) for left, right in zip(names, names[1:]))
+    return sum(last_height > int(right[0]) < int(left[1]) for left, right in itertools.pairwise(names))
 
 
 if __name__ == "__main__":

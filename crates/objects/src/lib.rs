@@ -33,6 +33,8 @@ pub struct HistoryStoreOptions {
     pub is_writer: bool,
     /// The memory for recently read pages.
     pub cache_bytes: u64,
+    /// A writer stores a snapshot for `mesa audit` after this many blocks.
+    pub snapshot_interval_blocks: u64,
 }
 
 impl Default for HistoryStoreOptions {
@@ -43,6 +45,7 @@ impl Default for HistoryStoreOptions {
             region: "us-east-1".into(),
             is_writer: false,
             cache_bytes: HistoryStoreConfig::DEFAULT_CACHE_BYTES,
+            snapshot_interval_blocks: HistoryStoreConfig::DEFAULT_SNAPSHOT_INTERVAL_BLOCKS,
         }
     }
 }
@@ -58,8 +61,13 @@ impl HistoryStoreOptions {
     /// Returns the settings for the objects of `chain_id`. It makes no request, so an absent store prevents no start.
     pub fn build_config(&self, chain_id: ChainId) -> anyhow::Result<HistoryStoreConfig> {
         let client = BlockingClient::new(self.build_opener(chain_id).context("in [tuning.history_store]")?)?;
-        let Self { is_writer, cache_bytes, .. } = *self;
-        Ok(HistoryStoreConfig { is_writer, cache_bytes, ..HistoryStoreConfig::new(Arc::new(client)) })
+        let Self { is_writer, cache_bytes, snapshot_interval_blocks, .. } = *self;
+        Ok(HistoryStoreConfig {
+            is_writer,
+            cache_bytes,
+            snapshot_interval_blocks,
+            ..HistoryStoreConfig::new(Arc::new(client))
+        })
     }
 
     fn build_opener(&self, chain_id: ChainId) -> anyhow::Result<StoreOpener> {

@@ -42,6 +42,7 @@ pub use history::height_set::HeightSet;
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::receipt_groups::ReceiptGroup;
 pub use history::sealed::objects::{HistoryStoreConfig, HistoryStoreStatus, ObjectStore};
+pub use history::sealed::snapshots::SealedSnapshots;
 pub use history_reader::HistoryReader;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};
 pub use mesa_types::block_time::BlockTimeRule;

@@ -91,6 +91,10 @@ impl ChainStore {
         if !store.get_config().is_writer {
             return Ok(());
         }
+        self.spawn_thread("storage-upload", |shared| {
+            let (store, mut next_height) = (shared.history_store.as_ref().expect("it is configured"), 0);
+            store.run_steps(&shared.stop, || store.store_snapshot(shared, &mut next_height).map(|()| false))
+        })?;
         self.spawn_thread("storage-merge", |shared| {
             let store = shared.history_store.as_ref().expect("it is configured");
             let mut merger = IndexMerger::new(store, &shared.stop);

@@ -1,11 +1,17 @@
 //! `mesa audit`: verifies a validator's history with the auditor alone.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use mesa_audit::{AuditError, Finding, Progress, Replay, Report, audit_validator, require_compared_answers};
-use mesa_auditor::Genesis;
+use mesa_audit::{
+    AuditError, Finding, Progress, Replay, Report, audit_ranges, audit_validator, require_compared_answers,
+};
+use mesa_auditor::{Auditor, Genesis};
+use mesa_objects::HistoryStoreOptions;
+use mesa_storage::SealedSnapshots;
+use tokio::runtime::Runtime;
 
 use crate::output::OutputFormat;
 
@@ -28,6 +34,18 @@ pub struct Arguments {
     /// Keep auditing new blocks until interrupted.
     #[arg(long)]
     follow: bool,
+    /// Replays ranges in parallel, from the snapshots in this directory or s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "LOCATION", conflicts_with = "snapshot")]
+    history_store: Option<String>,
+    /// The URL of the history store's S3 server [default: AWS].
+    #[arg(long, value_name = "URL", requires = "history_store")]
+    s3_endpoint: Option<String>,
+    /// The region of the history store's bucket.
+    #[arg(long, value_name = "NAME", default_value_t = HistoryStoreOptions::default().region)]
+    s3_region: String,
+    /// The ranges that are replayed at once. Each holds a whole state in memory.
+    #[arg(long, value_name = "COUNT", default_value = "2", requires = "history_store")]
+    jobs: NonZeroUsize,
 }
 
 #[derive(serde::Serialize)]
@@ -42,12 +60,11 @@ struct Summary<'a> {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let path = &arguments.genesis;
     let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut replay = start_replay(&arguments, &genesis_json)?;
-    if let Some(path) = &arguments.successor_genesis {
-        let tip = mesa_node::read_genesis(path)?.get_predecessor_tip();
-        let tip = tip.context("--successor-genesis continues no chain")?;
-        replay.set_last_result(tip.height, tip.result_hash.0);
-    }
+    let runtime = Runtime::new()?;
+    let mut replay = match &arguments.history_store {
+        Some(location) => audit_stored_ranges(&arguments, &genesis_json, location, &runtime)?,
+        None => load_snapshot_file(&arguments, &genesis_json)?,
+    };
     let mut last_print = Instant::now();
     let print_progress = |progress: Progress| match progress {
         Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {
@@ -58,7 +75,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         Progress::Replayed { .. } => {}
         Progress::Retrying(error) => eprintln!("retrying: {error}"),
     };
-    let outcome = tokio::runtime::Runtime::new()?.block_on(async {
+    let outcome = runtime.block_on(async {
         tokio::select! {
             outcome = audit_validator(&mut replay, &genesis_json, &arguments.rpc, arguments.follow, print_progress) => outcome,
             Ok(()) = tokio::signal::ctrl_c(), if arguments.follow => Ok(()),
@@ -76,14 +93,67 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     Ok(outcome?)
 }
 
-fn start_replay(Arguments { genesis, snapshot, .. }: &Arguments, json: &[u8]) -> anyhow::Result<Replay> {
-    let snapshot_path = snapshot.clone().unwrap_or_else(|| genesis.with_file_name("genesis.snapshot"));
-    let genesis = Genesis::parse_json(json).with_context(|| format!("cannot use {}", genesis.display()))?;
-    let describe_snapshot = || format!("cannot start from {}", snapshot_path.display());
-    let auditor = mesa_guard::load_auditor(&snapshot_path, mesa_storage::open_diff_snapshot)
-        .with_context(describe_snapshot)?;
+/// Returns the height and the result hash at which a successor has ended the chain.
+fn read_last_result(arguments: &Arguments) -> anyhow::Result<Option<(u64, [u8; 32])>> {
+    let Some(path) = &arguments.successor_genesis else { return Ok(None) };
+    let tip = mesa_node::read_genesis(path)?
+        .get_predecessor_tip()
+        .context("--successor-genesis continues no chain")?;
+    Ok(Some((tip.height, tip.result_hash.0)))
+}
+
+fn start_replay(
+    arguments: &Arguments,
+    json: &[u8],
+    source: &str,
+    load_auditor: impl FnOnce() -> anyhow::Result<Auditor>,
+) -> anyhow::Result<Replay> {
+    let genesis =
+        Genesis::parse_json(json).with_context(|| format!("cannot use {}", arguments.genesis.display()))?;
+    let describe_snapshot = || format!("cannot start from {source}");
+    let auditor = load_auditor().with_context(describe_snapshot)?;
     eprintln!("loaded the state at height {}", auditor.get_head().height);
-    Replay::new(genesis, mesa_audit::Clock::from_genesis_json(json)?, auditor).with_context(describe_snapshot)
+    let mut replay = Replay::new(genesis, mesa_audit::Clock::from_genesis_json(json)?, auditor)
+        .with_context(describe_snapshot)?;
+    if let Some((height, result_hash)) = read_last_result(arguments)? {
+        replay.set_last_result(height, result_hash);
+    }
+    Ok(replay)
+}
+
+fn load_snapshot_file(arguments: &Arguments, json: &[u8]) -> anyhow::Result<Replay> {
+    let path =
+        arguments.snapshot.clone().unwrap_or_else(|| arguments.genesis.with_file_name("genesis.snapshot"));
+    start_replay(arguments, json, &path.to_string_lossy(), || {
+        Ok(mesa_guard::load_auditor(&path, mesa_storage::open_diff_snapshot)?)
+    })
+}
+
+/// Returns the replay at the last snapshot in `location`, after it has verified all earlier blocks.
+fn audit_stored_ranges(
+    arguments: &Arguments,
+    json: &[u8],
+    location: &str,
+    runtime: &Runtime,
+) -> anyhow::Result<Replay> {
+    let (location, endpoint, region) =
+        (location.into(), arguments.s3_endpoint.clone(), arguments.s3_region.clone());
+    let options = HistoryStoreOptions { location, endpoint, region, ..HistoryStoreOptions::default() };
+    let snapshots = SealedSnapshots::new(
+        options.build_config(mesa_node::read_genesis(&arguments.genesis)?.compute_chain_id())?,
+    );
+    let mut heights = snapshots.list_heights().context("cannot read --history-store")?;
+    let last_result = read_last_result(arguments)?;
+    heights.retain(|height| last_result.is_none_or(|(last_height, _)| *height < last_height));
+    eprintln!("the history store has {} snapshots of this chain", heights.len());
+    audit_ranges(runtime, json, &arguments.rpc, &heights, arguments.jobs.get(), |height| match height {
+        0 => load_snapshot_file(arguments, json),
+        _ => {
+            start_replay(arguments, json, &format!("the history store's snapshot at height {height}"), || {
+                Ok(Auditor::load_snapshot(snapshots.open_snapshot(height)?)?)
+            })
+        }
+    })
 }
 
 fn format_report(report: &Report) -> String {

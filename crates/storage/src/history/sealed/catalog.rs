@@ -85,15 +85,10 @@ impl HistoryStore {
     }
 
     fn find_newest_catalog(&self) -> Result<Catalog> {
-        let list_numbers = |prefix: &str| {
-            let names =
-                self.get_config().objects.list_names(prefix).add_context("list", Path::new(prefix))?;
-            let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.parse::<u64>().ok()));
-            numbers.sort_unstable();
-            Ok(numbers.into_iter().rev())
-        };
-        for prefix_number in list_numbers(CATALOG_PREFIX)? {
-            if let Some(number) = list_numbers(&format!("{CATALOG_PREFIX}/{prefix_number:09}"))?.next() {
+        for prefix_number in self.pages.list_numbers(CATALOG_PREFIX)?.into_iter().rev() {
+            if let Some(number) =
+                self.pages.list_numbers(&format!("{CATALOG_PREFIX}/{prefix_number:09}"))?.pop()
+            {
                 let catalog = self.read_catalog(number)?.ok_or(ErrorKind::NotFound.into());
                 return catalog.add_context("read", Path::new(&format_catalog_name(number)));
             }

@@ -9,6 +9,7 @@ pub(crate) mod merge;
 pub(crate) mod objects;
 pub(crate) mod reader;
 mod sealing;
+pub(crate) mod snapshots;
 mod tree;
 pub(crate) mod verification;
 

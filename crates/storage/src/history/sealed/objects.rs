@@ -35,6 +35,8 @@ pub struct HistoryStoreConfig {
     pub volume_blocks: u64,
     /// A volume also ends at this many index entries, each of which takes 16 bytes of memory.
     pub volume_index_entries: usize,
+    /// A writer stores a snapshot after this many blocks.
+    pub snapshot_interval_blocks: u64,
     /// The uncompressed length at which a page ends.
     pub page_bytes: usize,
     /// The length at which an object ends.
@@ -50,6 +52,8 @@ pub struct HistoryStoreConfig {
 impl HistoryStoreConfig {
     /// The default of `cache_bytes`.
     pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
+    /// A day at 10 ms slots.
+    pub const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 8_640_000;
 
     /// Returns the settings of a node that only serves reads from `objects`.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
@@ -60,6 +64,7 @@ impl HistoryStoreConfig {
             limits_pruning: false,
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,
+            snapshot_interval_blocks: Self::DEFAULT_SNAPSHOT_INTERVAL_BLOCKS,
             page_bytes: 32 << 10,
             pack_bytes: 4 << 20,
             cache_bytes: Self::DEFAULT_CACHE_BYTES,

@@ -165,6 +165,14 @@ impl PageStore {
         result.is_err_and(|error| error.is_damage()).then_some(root)
     }
 
+    /// Returns the names directly below `prefix` that are numbers, ascending.
+    pub fn list_numbers(&self, prefix: &str) -> Result<Vec<u64>> {
+        let names = self.config.objects.list_names(prefix).add_context("list", Path::new(prefix))?;
+        let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok()));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
     /// No catalog may refer to those packs.
     pub fn remove_packs(&self, prefix: &PackPrefix) -> Result<()> {
         let name = prefix.format_name();
