@@ -44,6 +44,11 @@ These are p50 / p99 in ms from `mesa-simulator predict --sites docs/sites.json -
 The simulator's BBR has no PROBE_RTT, which probably explains part of its optimism for `ff3b092f`. It does match restarted BBR: at 38 ms and 0.5%, [it gives 67 / 71](wide-area-measurement.md#packet-loss) and the kernel 68 / 78.
 What remains is mostly a batch that is lost on its way to the leader, which cannot know that it lacks one.
 
+## On real machines
+
+With 40 validators on machines of 8 vCPUs with AVX-512 in five sites, one run of 20 s at 100,000 tx/s and 0.1% loss had a p50 / p99 of **78 / 110**. Two runs without loss had 67 / 93 and 74 / 104.
+A validator requested 23 batches per 100 blocks in its site and 0.4 from the leader, and 3.5% of its blocks waited over 5 ms. The restart of BBR was not measured alone there.
+
 ## What failed
 
 `measure_cluster.py` runs 10 real validators through the same device. On the shared development machine it measured mostly that machine.

@@ -52,6 +52,7 @@ Those messages are meant to leave with a batch. Counting the writes showed three
 
 No interval wins on both kinds of machines, so the default stays between them, and the tuning key `broadcast_interval_ms` overrides it.
 We had already chosen a longer default from the busy model when the real machines turned out to use only 1.8 of 8 cores.
+On those machines, one run with half the interval had 72 / 109, against 67 / 93 and 74 / 104 for the default. Its lane stage fell by 2.6 ms, which the hosts' noise exceeds.
 
 ## Timers and orders that lost
 
@@ -67,3 +68,12 @@ We had already chosen a longer default from the busy model when the real machine
 | A proposal goes to the distant peers first (`FAR`), on busy machines | p50 89 against 88 |
 
 Alignment can save at most half a slot minus its margin. A batch that misses its slot loses a whole one, and a distant origin sends most of a window's batches before it has seen that leader's first block.
+
+## The first second of a load
+
+On the real machines, the first second had a p99 of 106 to 131 ms in four runs at 100,000 tx/s with the default tuning. The metrics after that second show two causes.
+
+- Of the traced transactions that took over 128 ms, 61 to 94% had waited in the outbox, and their mean wait was 60 to 72 ms, which is one confirmation. Most were on the same few busy origins in every run.
+  That fits the limit of 16 unconfirmed entries per paid fee: on a new network, the busiest wallets start with 16, and have 272 after one confirmation. We kept the limit, because it bounds unpaid block space.
+  Each paid fee raises it by 16, so it does not apply to a burst on top of a running load.
+- At 300,000 tx/s, a missing batch caused another 19%. Congestion windows that grow from idle would explain that; we did not isolate it.
