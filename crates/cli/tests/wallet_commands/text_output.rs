@@ -102,6 +102,6 @@ fn orders_and_markets_are_printed_under_their_labels() {
     assert_output(
         &shell,
         "market list",
-        "ID MARKET LOT TICK\n0 ACME/USD 1 ACME 0.01 USD\n1 GOLD/USD 0.1000 GOLD 0.05 USD",
+        "ID MARKET LOT TICK STATUS\n0 ACME/USD 1 ACME 0.01 USD active\n1 GOLD/USD 0.1000 GOLD 0.05 USD active",
     );
 }
