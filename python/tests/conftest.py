@@ -7,7 +7,7 @@ import random
 import signal
 import socket
 import subprocess
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -54,10 +54,13 @@ def reserve_ports() -> Iterator[int]:
 
 
 @contextlib.contextmanager
-def run_cluster(directory: Path, validator_count: int, *chain_settings: str) -> Iterator[Cluster]:
+def run_cluster(
+    directory: Path, validator_count: int, *chain_settings: str, tuning: Sequence[str] = ()
+) -> Iterator[Cluster]:
     with reserve_ports() as base_port:
         arguments = [f"--data-dir={directory}", f"--validators={validator_count}", f"--base-port={base_port}"]
         arguments += ["--tuning=core_count=2", *(f"--chain={setting}" for setting in chain_settings)]
+        arguments += [f"--tuning={setting}" for setting in tuning]
         with subprocess.Popen(
             [PROGRAM, "cluster", "--output=json", *arguments], stdout=subprocess.PIPE
         ) as process:

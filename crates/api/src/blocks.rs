@@ -34,6 +34,9 @@ define_objects! {
         pub confirmation: Option<EncodedConfirmation>,
     }
 
+    /// A block header in the encoding of the specification.
+    pub struct EncodedHeader(#[serde(with = "Canonical")] pub BlockHeader);
+
     /// A confirmation in the encoding of the specification.
     pub struct EncodedConfirmation(#[serde(with = "Canonical")] pub Confirmation);
 }

@@ -75,6 +75,10 @@ define_error_codes! {
     SlowConsumer = 3002,
     /// The chain has ended, and `actual` is the chain id of its successor.
     ChainEnded = 3003,
+    /// The node is private, and an access token is missing, invalid or expired.
+    Unauthorized = 3004,
+    /// The node is private, and the connection's tokens do not cover the request.
+    Forbidden = 3005,
 }
 
 const RETRYABLE_NUMBERS: std::ops::Range<i32> = 2000..3000;

@@ -29,6 +29,9 @@ define_objects! {
         /// The balance after the change.
         #[serde(with = "Decimal")]
         pub balance: u64,
+        /// Whether a private node has replaced `balance` with 0.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_hidden: bool,
     }
 
     /// Lots of one resting order.
@@ -181,7 +184,7 @@ impl From<ReceiptView<'_>> for Receipt {
 
 impl From<BalanceChange> for BalanceEvent {
     fn from(BalanceChange { account, amount, balance }: BalanceChange) -> Self {
-        Self { account, amount, balance }
+        Self { account, amount, balance, is_hidden: false }
     }
 }
 

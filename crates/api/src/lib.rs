@@ -36,6 +36,7 @@ mod signed_height;
 mod state;
 mod status;
 mod succession;
+mod token;
 mod transactions;
 
 pub use address::{AddressError, InheritedAddresses, WalletAddress, WalletName, parse_predecessor};
@@ -54,6 +55,7 @@ pub use signed_height::*;
 pub use state::*;
 pub use status::*;
 pub use succession::*;
+pub use token::*;
 pub use transactions::*;
 
 /// The address on which the first validator of a local cluster serves the API.

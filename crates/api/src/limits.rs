@@ -18,6 +18,10 @@ pub const RAW_BLOCKS_TARGET_BYTES: usize = 4 << 20;
 pub const RESPONSE_EVENT_TARGET: usize = 50_000;
 /// The maximum number of subscriptions on one connection.
 pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 64;
+/// The maximum number of access tokens in one call.
+pub const MAX_CALL_TOKENS: usize = 256;
+/// The maximum number of keys for which one connection holds a token.
+pub const MAX_CONNECTION_TOKENS: usize = 4096;
 /// The default wait of `submitAndWait`.
 pub const DEFAULT_WAIT_MS: u64 = 30_000;
 /// The maximum wait of `submitAndWait`.

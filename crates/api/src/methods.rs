@@ -69,6 +69,15 @@ define_methods! {
     /// Returns the chain id, the stake table and the minimum fee.
     "getGenesis": GetGenesis {} -> GenesisInfo;
 
+    /// Returns the claims that a key signs to obtain an access token.
+    "getChallenge": GetChallenge {} -> crate::Challenge;
+
+    /// Adds access tokens to the connection, and removes its expired ones. Over HTTP, use the Authorization header.
+    "authenticate": Authenticate {
+        /// JSON Web Tokens.
+        pub tokens: Vec<String>,
+    } -> ();
+
     /// Returns the encoded proofs of consecutive validator sets. The list ends at the latest set or after 256 KiB.
     "getSetProofs": GetSetProofs {
         /// The number of the first set. The set after the genesis has number 1.
@@ -334,6 +343,20 @@ define_read_methods! {
         #[serde(default)]
         pub omit_receipts: bool,
     } -> Vec<RawBlock>;
+
+    /// Returns consecutive encoded block headers. The list ends at the latest block or at `limit`.
+    "getHeaders": GetHeaders {
+        /// The height of the first block, from 1.
+        pub first_height: u64,
+        /// The maximum number of headers. The default is 100 and the maximum 1,000.
+        pub limit: Option<u32>,
+    } -> Vec<crate::EncodedHeader>;
+
+    /// Returns the parts of an account proof that hold no balance. They lead to the block's `stateHash`.
+    "getStateProof": GetStateProof {
+        /// An account of the wallet to prove. The proof for account 0 has the catalog.
+        pub account: AccountId,
+    } -> crate::StateProofInfo;
 
     /// Returns an account with a proof that links it to a confirmation.
     "getAccountProof": GetAccountProof {

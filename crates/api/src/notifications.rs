@@ -168,6 +168,11 @@ define_unions! {
     }
 }
 
+impl Trade {
+    /// A private node gives both wallets of other clients' trade this id, and zeroes the other ids.
+    pub const HIDDEN_WALLET: WalletId = WalletId(u32::MAX);
+}
+
 impl Topic {
     /// Whether a subscription without `afterHeight` starts with a snapshot.
     pub fn has_snapshot(&self) -> bool {

@@ -49,6 +49,16 @@ define_objects! {
         pub trade_sequence: Option<EncodedTradeSequence>,
     }
 
+    /// The fields of an account proof that link the global record, a wallet and the catalog to `state_hash`.
+    #[allow(missing_docs, reason = "`AccountProofInfo` describes each field")]
+    pub struct StateProofInfo {
+        pub state: Base64,
+        pub owner: Option<OwnerProofInfo>,
+        pub policy: Option<PolicyProofInfo>,
+        pub catalog: Option<EncodedCatalog>,
+        pub trade_sequence: Option<EncodedTradeSequence>,
+    }
+
     /// A wallet record with its path in the wallet table.
     pub struct OwnerProofInfo {
         /// The 80-byte wallet record.
@@ -128,6 +138,14 @@ define_objects! {
         pub current: SetInfo,
         /// The set that is scheduled to follow it, or null.
         pub next: Option<SetInfo>,
+    }
+}
+
+impl From<AccountProofInfo> for StateProofInfo {
+    fn from(
+        AccountProofInfo { state, owner, policy, catalog, trade_sequence, .. }: AccountProofInfo,
+    ) -> Self {
+        Self { state, owner, policy, catalog, trade_sequence }
     }
 }
 

@@ -20,6 +20,9 @@ define_objects! {
         pub held: u64,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub is_frozen: bool,
+        /// Whether a private node has replaced `balance` and `held` with 0.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_hidden: bool,
     }
 
     /// An account's balance at a past height, which is 0 if it was opened later.
@@ -175,7 +178,7 @@ impl<T> Page<T> {
 impl AccountInfo {
     pub fn new(id: AccountId, record: &Account) -> Self {
         let Account { wallet, asset, balance, held, .. } = *record;
-        Self { id, wallet, asset, balance, held, is_frozen: record.is_frozen() }
+        Self { id, wallet, asset, balance, held, is_frozen: record.is_frozen(), is_hidden: false }
     }
 }
 

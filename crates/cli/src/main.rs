@@ -32,6 +32,9 @@ struct CommandLine {
     /// Format of the result on stdout.
     #[arg(long, global = true, value_enum, default_value = "text")]
     output: OutputFormat,
+    /// A further key file with which to read on private nodes, such as a guardian's or a participant's.
+    #[arg(long, global = true, env = "MESA_ACCESS_KEY", value_name = "FILE")]
+    access_key: Option<std::path::PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -66,6 +69,8 @@ enum Command {
     // Wallets
     /// Create a key file.
     Keygen(commands::keygen::Arguments),
+    /// Print an access token for private nodes.
+    Token(commands::token::Arguments),
     /// Show a validator's slots, readiness and auditor state.
     Status(commands::status::Arguments),
     /// Show a wallet's balances.
@@ -130,6 +135,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Admin(arguments) => commands::admin::run_command(arguments, output),
         // Wallets
         Command::Keygen(arguments) => commands::keygen::run_command(arguments, output),
+        Command::Token(arguments) => commands::token::run_command(arguments, output),
         Command::Status(arguments) => commands::status::run_command(arguments, output),
         Command::Balance(arguments) => commands::balance::run_command(arguments, output),
         Command::Balances(arguments) => commands::balances::run_command(arguments, output),
@@ -157,8 +163,13 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { output, command } = CommandLine::parse();
-    match run_command(command, output) {
+    let CommandLine { output, access_key, command } = CommandLine::parse();
+    match access_key
+        .as_deref()
+        .map(user::keys::read_access_key)
+        .transpose()
+        .and_then(|_| run_command(command, output))
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}{}", user::network::get_option_hint(&error));

@@ -14,6 +14,7 @@ use mesa_types::{ChainId, Hash, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::access::Keyring;
 use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
@@ -43,6 +44,9 @@ pub struct ClientOptions {
     /// Whether one listed node suffices for an answer that has no proof. Otherwise such an answer needs validators
     /// with over 1/3 of the stake.
     pub trusts_node: bool,
+    /// Whether a call fails with `forbidden` if a private node withholds a proof. Otherwise its answer counts as one
+    /// that has no proof.
+    pub requires_proofs: bool,
     /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
     /// that long, so reads wait longer by the difference. A request to an unresponsive validator is also sent to
     /// the next one much sooner.
@@ -70,6 +74,7 @@ impl Default for ClientOptions {
             allows_ended_chain: false,
             trusted_set: None,
             trusts_node: false,
+            requires_proofs: false,
             request_timeout: Duration::from_secs(8),
             retry_timeout: Duration::from_secs(15),
             outcome_timeout: Duration::from_secs(120),
@@ -116,7 +121,7 @@ impl Client {
     /// Connects to the first of `addresses` that answers and serves the chain of [`ClientOptions::chain_id`].
     pub async fn connect(addresses: &[impl AsRef<str>], options: ClientOptions) -> Result<Self, ClientError> {
         let chain = options.chain_id.map(|chain_id| SelectedChain { chain_id, tip: None });
-        Self::connect_to_chain(addresses, options, chain).await
+        Self::connect_to_chain(addresses, options, chain, Arc::default()).await
     }
 
     /// Like [`Self::connect`], with `chain` instead of the chain id in `options`.
@@ -124,8 +129,9 @@ impl Client {
         addresses: &[impl AsRef<str>],
         options: ClientOptions,
         chain: Option<SelectedChain>,
+        keyring: Arc<Keyring>,
     ) -> Result<Self, ClientError> {
-        let endpoints = Endpoints::new(addresses, options.request_timeout)?;
+        let endpoints = Endpoints::new(addresses, options.request_timeout, keyring)?;
         let (chain, answers) = match chain {
             Some(chain) => (chain, Answers::new()),
             None => endpoints.select_chain(&options).await?,

@@ -67,7 +67,18 @@ impl Client {
         subject: &str,
         confirm: impl AsyncFn(Connection) -> Result<bool, ClientError>,
     ) -> Result<(), ClientError> {
-        let (required_count, mut validators) = (self.count_required_validators().await?, BTreeSet::new());
+        self.count_required_validators().await?;
+        self.collect_verdicts(subject, |connection| confirm(connection)).await
+    }
+
+    /// Like [`Self::confirm_by_stake`], with the latest set that the client has.
+    pub(crate) async fn collect_verdicts<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        subject: &str,
+        confirm: impl Fn(Connection) -> F,
+    ) -> Result<(), ClientError> {
+        let stakes = self.get_set_history().get_latest().get_stakes().to_vec();
+        let (required_count, mut validators) = (count_required_validators(stakes), BTreeSet::new());
         let confirm = &confirm;
         let ask_node = |connection: Connection| async move {
             Ok((self.identify_validator(&connection).await.unwrap_or(None), confirm(connection).await?))

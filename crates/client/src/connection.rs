@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
+use crate::access::{Authenticator, Keyring, Transport};
 use crate::routing::ProbeReply;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
@@ -54,6 +55,7 @@ pub struct Connection {
     probe_timeout: Duration,
     /// The `minContextSlot` of a read that has none.
     default_min_slot: Option<Slot>,
+    authenticator: Arc<Authenticator>,
 }
 
 #[derive(Serialize)]
@@ -163,12 +165,17 @@ impl Connection {
             liveness,
             probe_timeout,
             default_min_slot: None,
+            authenticator: Arc::default(),
         })
     }
 
     /// Sets the longest wait for a response. The default exceeds the server's longest wait.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub(crate) fn with_keyring(self, keyring: Arc<Keyring>) -> Self {
+        Self { authenticator: Authenticator::new(keyring).into(), ..self }
     }
 
     pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {
@@ -253,7 +260,17 @@ impl Connection {
     async fn send_request(
         &self,
         method: &'static str,
-        params: impl Serialize,
+        params: impl Serialize + Sync,
+    ) -> Result<Utf8Bytes, ClientError> {
+        self.authenticator.send_request(&mut &*self, method, &params).await
+    }
+}
+
+impl Transport for &Connection {
+    async fn exchange_messages(
+        &mut self,
+        method: &'static str,
+        params: &(impl Serialize + Sync),
     ) -> Result<Utf8Bytes, ClientError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let request = Request::encode(id, method, params);

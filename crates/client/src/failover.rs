@@ -1,5 +1,6 @@
 //! Selects among the validators of one chain: retries after an error, and hedges while one is unresponsive.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use mesa_types::Slot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::access::Keyring;
 use crate::chain_selection::{GenesisAnswer, SelectedChain};
 use crate::prober::{Prober, Route};
 use crate::{ClientError, Connection};
@@ -28,6 +30,7 @@ const MIN_CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The connections to a list of validators, of which one is active.
 pub(crate) struct Endpoints {
+    pub keyring: Arc<Keyring>,
     endpoints: Vec<Endpoint>,
     active_index: AtomicUsize,
     /// The highest block in an answer to a submission.
@@ -70,7 +73,11 @@ fn rank_error(error: &ClientError) -> [bool; 8] {
 }
 
 impl Endpoints {
-    pub(crate) fn new(addresses: &[impl AsRef<str>], request_timeout: Duration) -> Result<Self, ClientError> {
+    pub(crate) fn new(
+        addresses: &[impl AsRef<str>],
+        request_timeout: Duration,
+        keyring: Arc<Keyring>,
+    ) -> Result<Self, ClientError> {
         if addresses.is_empty() {
             return Err(ClientError::InvalidInput("addresses is empty, expected at least one".into()));
         }
@@ -80,6 +87,7 @@ impl Endpoints {
             connect_lock: ().into(),
         });
         Ok(Self {
+            keyring,
             endpoints: endpoints.collect(),
             active_index: 0.into(),
             outcome_height: 0.into(),
@@ -151,8 +159,8 @@ impl Endpoints {
 
     /// Opens a new connection to the node at `index`, and returns it with the node's unchecked genesis.
     pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<GenesisAnswer, ClientError> {
-        let connection =
-            Connection::connect(self.get_address(index)).await?.with_timeout(self.request_timeout);
+        let connection = Connection::connect(self.get_address(index)).await?;
+        let connection = connection.with_timeout(self.request_timeout).with_keyring(self.keyring.clone());
         let ServedResponse { value: info, stale, .. } =
             connection.call_with_staleness(&GetGenesis {}).await?;
         Ok(GenesisAnswer { connection, info, is_stale: stale.is_some() })

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use mesa_api::methods::GetRawBlocks;
-use mesa_api::{ReadOptions, ResultProof};
+use mesa_api::methods::{GetHeaders, GetRawBlocks};
+use mesa_api::{ErrorCode, ReadOptions, ResultProof};
 use mesa_types::BlockHeader;
 
 use crate::proof::require_condition;
@@ -15,12 +15,52 @@ const MAX_DESCENDANT_COUNT: u64 = 4096;
 /// The page size for those blocks.
 const DESCENDANT_PAGE_ITEMS: u64 = 4;
 
+impl Connection {
+    /// Returns the header at `height`, without a proof. It fails with `history_unavailable` if the block is pruned.
+    pub async fn read_header(
+        &self,
+        height: u64,
+        options: ReadOptions,
+    ) -> Result<Option<BlockHeader>, ClientError> {
+        // A node of an earlier release has only this method.
+        let (first_height, limit) = (height, Some(1));
+        match self.read(&GetRawBlocks { first_height, limit, omit_receipts: true }, options).await {
+            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => Ok(self
+                .read(&GetHeaders { first_height, limit }, options)
+                .await?
+                .value
+                .pop()
+                .map(|header| header.0)),
+            response => Ok(response?.value.pop().map(|block| block.header)),
+        }
+    }
+}
+
 impl Client {
+    /// Like [`Connection::read_header`]. Each node is asked at most once.
+    pub async fn read_header(
+        &self,
+        height: u64,
+        options: ReadOptions,
+    ) -> Result<Option<BlockHeader>, ClientError> {
+        Ok(self
+            .race_calls(|connection| async move { connection.read_header(height, options).await })
+            .await?
+            .1)
+    }
+
     /// Returns the headers at `heights`, which a quorum's signatures prove. This downloads the blocks.
     pub async fn get_verified_headers(&self, heights: Range<u64>) -> Result<Vec<BlockHeader>, ClientError> {
         let heights = &heights;
-        self.retry_call(|connection| async move { self.read_proven_headers(&connection, heights).await })
-            .await
+        self.retry_call(|connection| async move {
+            match self.read_proven_headers(&connection, heights).await {
+                Err(error) if self.is_withheld(&error) => {
+                    self.read_confirmed_headers(&connection, heights).await
+                }
+                result => result,
+            }
+        })
+        .await
     }
 
     async fn read_proven_headers(

@@ -12,6 +12,7 @@
 //!
 //! `examples/` holds a wallet and a market maker.
 
+mod access;
 mod book;
 mod catalog;
 mod chain_selection;
@@ -49,7 +50,9 @@ mod validator_change;
 mod validator_sets;
 mod wallet;
 mod wallet_keys;
+mod withheld_proofs;
 
+pub use access::{add_process_key, sign_challenge};
 pub use book::LocalBook;
 pub use catalog::VerifiedCatalog;
 pub use client::{Client, ClientOptions};

@@ -57,8 +57,12 @@ impl Client {
                 trusts_node: true,
                 ..*self.get_options()
             };
-            let client =
-                Self::connect_to_chain(&addresses, options, Some(SelectedChain { chain_id, tip: Some(tip) }));
+            let client = Self::connect_to_chain(
+                &addresses,
+                options,
+                Some(SelectedChain { chain_id, tip: Some(tip) }),
+                self.get_endpoints().keyring.clone(),
+            );
             let client = client.await.map_err(|error| format!("no listed one is available ({error})"))?;
             client.set_old_archives(&addresses);
             Ok(client)

@@ -1,23 +1,26 @@
 //! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
 
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
-    TransactionRecord,
+    StateProofInfo, TransactionRecord,
 };
 use mesa_types::merkle::compute_root;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, AssetId, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
 
-use crate::checks::peek_transaction;
+use crate::checks::{peek_transaction, require};
 use crate::result_proof::verify_result;
 use crate::{Client, ClientError, Connection, ProofRoot};
+
+const CONCURRENT_PROOFS: usize = 256;
 
 pub(crate) fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
 }
 
-fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
+pub(crate) fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
     let (global, tables) = bytes.split_at_checked(size_of::<Global>())?;
     let [wallets, accounts, assets, holds, markets] =
         bytemuck::try_pod_read_unaligned::<[TableCommitment; 5]>(tables).ok()?;
@@ -104,12 +107,17 @@ impl Client {
         connection: &Connection,
         account: AccountId,
         options: ReadOptions,
-    ) -> Result<(Context, AccountProofInfo, StateCommitment), ClientError> {
-        let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+    ) -> Result<(Context, StateProofInfo, StateCommitment), ClientError> {
+        let proof = match connection.read(&GetAccountProof { account }, options).await {
+            Err(error) if self.is_withheld(&error) => {
+                return Box::pin(self.read_confirmed_state(connection, account, options)).await;
+            }
+            response => response?.value,
+        };
         let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
         let context = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.context;
         let commitment = decode_state_commitment(&proof.state.0).expect("verify_account_proof decoded it");
-        Ok((context, proof, commitment))
+        Ok((context, proof.into(), commitment))
     }
 
     /// Reads an account and checks its proof. A validator that sends an invalid proof is skipped.
@@ -119,7 +127,12 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<AccountInfo>, ClientError> {
         self.retry_call(|connection| async move {
-            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+            let proof = match connection.read(&GetAccountProof { account }, options).await {
+                Err(error) if self.is_withheld(&error) => {
+                    return Box::pin(self.read_confirmed_balance(&connection, account, options)).await;
+                }
+                response => response?.value,
+            };
             let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
             let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?;
             self.check_final_state(proven.context).map(|()| proven)
@@ -137,11 +150,16 @@ impl Client {
         self.retry_call(|connection| async move {
             let Response { context, value } =
                 connection.read(&GetWallet { wallet }, ReadOptions::FINALIZED).await?;
-            let account = value.find_account(asset).map(|account| account.id).ok_or_else(|| {
+            let info @ AccountInfo { id: account, .. } = *value.find_account(asset).ok_or_else(|| {
                 ClientError::InvalidInput(format!("wallet {wallet} has no account in asset {asset}"))
             })?;
             let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
-            let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+            let proof = match connection.read(&GetAccountProof { account }, options).await {
+                Err(error) if self.is_withheld(&error) => {
+                    return Box::pin(self.confirm_owners(&[(account, wallet, asset)])).await.map(|()| info);
+                }
+                response => response?.value,
+            };
             let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
             let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.value;
             require_condition(
@@ -151,6 +169,34 @@ impl Client {
             Ok(proven)
         })
         .await
+    }
+
+    /// Proves that each of `accounts` has the wallet and the asset that are given with it, which never change.
+    pub async fn verify_owners(
+        &self,
+        accounts: &[(AccountId, WalletId, AssetId)],
+    ) -> Result<(), ClientError> {
+        let verify_owner = |index: usize| async move {
+            let ((account, wallet, asset), options) = (accounts[index], ReadOptions::CONFIRMED);
+            let prove_account = |connection: Connection| async move {
+                let proof = connection.read(&GetAccountProof { account }, options).await?.value;
+                let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
+                self.get_known_sets().verify_proof(&connection, &proof.block, verify).await
+            };
+            let proven = self.retry_call(prove_account).await?.value;
+            require!(
+                (proven.wallet, proven.asset) == (wallet, asset),
+                "account {account} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
+                proven.wallet,
+                proven.asset
+            );
+            Ok(())
+        };
+        let proofs = futures_util::stream::iter(0..accounts.len()).map(verify_owner);
+        match proofs.buffer_unordered(CONCURRENT_PROOFS).try_collect().await {
+            Err(error) if self.is_withheld(&error) => self.confirm_owners(accounts).await,
+            result => result,
+        }
     }
 
     /// Returns the next nonce of `sequence`, whose wallet owns `account`, and checks its proof.
@@ -204,8 +250,12 @@ impl Client {
         records: &[&TransactionRecord],
     ) -> Result<(), ClientError> {
         let options = ReadOptions::CONFIRMED.with_min_slot(records[0].slot);
-        let proof =
-            connection.read(&GetReceiptProof { id: records[0].receipt.id }, options).await?.value.block;
+        let proof = match connection.read(&GetReceiptProof { id: records[0].receipt.id }, options).await {
+            Err(error) if self.is_withheld(&error) => {
+                return Box::pin(self.confirm_records(records, options)).await;
+            }
+            response => response?.value.block,
+        };
         let verify = |root: ProofRoot<'_>| verify_result(root, &proof, options);
         let (result, context) = self.get_known_sets().verify_proof(connection, &proof, verify).await?;
         let method = GetRawBlocks { first_height: context.height, limit: Some(1), omit_receipts: false };
@@ -263,7 +313,12 @@ impl Client {
         id: TransactionId,
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
-        let proof = connection.read(&GetReceiptProof { id }, options).await?.value;
+        let proof = match connection.read(&GetReceiptProof { id }, options).await {
+            Err(error) if self.is_withheld(&error) => {
+                return Box::pin(self.read_confirmed_receipt(connection, id, options)).await;
+            }
+            response => response?.value,
+        };
         let verify = |root: ProofRoot<'_>| verify_receipt_proof(root, id, &proof, options.commitment);
         self.get_known_sets().verify_proof(connection, &proof.block, verify).await
     }

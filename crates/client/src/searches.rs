@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::methods::{FindWallets, GetBalance, GetSlot, GetTransactionByNonce};
+use mesa_api::methods::{FindWallets, GetBalances, GetSlot, GetTransactionByNonce};
 use mesa_api::{HoldInfo, ReadOptions, Response};
 use mesa_types::{Instruction, PublicKey, Transaction, WalletId};
 
@@ -33,7 +33,13 @@ impl Client {
         if responsive_addresses.is_empty() || responsive_addresses.len() == addresses.len() {
             return Ok(self.clone());
         }
-        Self::connect_to_chain(&responsive_addresses, *self.get_options(), Some(self.get_chain())).await
+        Self::connect_to_chain(
+            &responsive_addresses,
+            *self.get_options(),
+            Some(self.get_chain()),
+            self.get_endpoints().keyring.clone(),
+        )
+        .await
     }
 
     /// Returns the wallets whose key is `key`. Anyone can give a wallet any key, and remain its guardian.
@@ -56,8 +62,10 @@ impl Client {
     /// Builds the capture of `amount` from `hold`, with the proven reference of the transaction that placed it.
     pub async fn build_capture(&self, hold: &HoldInfo, amount: u64) -> Result<Instruction, ClientError> {
         let HoldInfo { from, to, hold_id, .. } = *hold;
-        let payer = self.read(&GetBalance { account: from }, ReadOptions::CONFIRMED).await?;
-        let method = GetTransactionByNonce { wallet: payer.value.wallet, nonce: hold_id };
+        let payer = self.read(&GetBalances { accounts: vec![from] }, ReadOptions::CONFIRMED).await?;
+        let account = payer.value[0]
+            .ok_or_else(|| ClientError::InvalidInput(format!("account {from} does not exist")))?;
+        let method = GetTransactionByNonce { wallet: account.wallet, nonce: hold_id };
         let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
         let (client, options) = self.find_nonce_chain(method.wallet, hold_id, options).await?;
         let record = client.read_stored(&method, options).await?.value;

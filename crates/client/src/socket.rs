@@ -13,6 +13,7 @@ use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 
 use crate::ClientError;
+use crate::access::fetch_process_token;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long one address of a name is tried before the next one is too, as in RFC 8305.
@@ -58,8 +59,15 @@ async fn connect_first(addresses: impl IntoIterator<Item = SocketAddr>) -> std::
     }
 }
 
-/// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
+/// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. The handshake has a token of
+/// the first key from [`crate::add_process_key`], if any. Nothing renews it.
 pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
+    // The query may select another protocol than JSON-RPC.
+    let token = fetch_process_token(address.split_once('?').map_or(address, |parts| parts.0)).await?;
+    open_websocket(address, token).await
+}
+
+async fn open_websocket(address: &str, token: Option<String>) -> Result<Socket, ClientError> {
     let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
     let (scheme, connector) = match scheme {
         "http" | "ws" => ("ws", Connector::Plain),
@@ -77,7 +85,10 @@ pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
         .max_message_size(Some(MAX_RESPONSE_BYTES))
         .max_frame_size(Some(MAX_RESPONSE_BYTES));
     let handshake = async {
-        let request = format!("{scheme}://{location}").into_client_request()?;
+        let mut request = format!("{scheme}://{location}").into_client_request()?;
+        if let Some(token) = token {
+            request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
+        }
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let port = request.uri().port_u16().unwrap_or(if scheme == "wss" { 443 } else { 80 });
         let addresses = Vec::from_iter(tokio::net::lookup_host((host, port)).await?);
@@ -95,8 +106,12 @@ pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
 }
 
 pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
-    let (writer, messages) = connect_websocket(address).await?.split();
-    Ok((writer, SocketReader { address: address.to_owned(), messages }))
+    Ok(split_socket(address, open_websocket(address, None).await?))
+}
+
+pub(crate) fn split_socket(address: &str, socket: Socket) -> (SocketWriter, SocketReader) {
+    let (writer, messages) = socket.split();
+    (writer, SocketReader { address: address.to_owned(), messages })
 }
 
 impl SocketReader {

@@ -203,8 +203,11 @@ impl NotificationReceiver {
         let (address, info) = (self.client.get_endpoints().get_address(index), self.client.get_genesis());
         let deadline = compute_deadline(self.client.get_options().request_timeout);
         let convert_timeout = |error| ClientError::from_transport(address, error);
-        let open_channel =
-            self.client.get_subscription_sockets().open_channel(address, self.client.get_chain());
+        let open_channel = self.client.get_subscription_sockets().open_channel(
+            address,
+            self.client.get_chain(),
+            &self.client.get_endpoints().keyring,
+        );
         let mut channel = timeout_at(deadline, open_channel).await.map_err(convert_timeout)??;
         let request = Subscribe {
             subscription: 0,

@@ -93,6 +93,7 @@ impl Drop for OpenSubmissions<'_> {
 impl Wallet {
     /// Reads the wallet's nonce and checks that `key` is its key or its trade key. A granted trade key signs trade nonces.
     pub async fn open(client: Client, id: WalletId, key: impl Signer + 'static) -> Result<Self, ClientError> {
+        key.get_local_key().inspect(|key| client.add_access_key(key, Some(id)));
         let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
         let public_key = key.get_public_key();
         if public_key != info.key && Some(public_key) != info.trade_key {

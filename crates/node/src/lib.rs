@@ -17,6 +17,7 @@ pub mod threads;
 pub mod trusted_set;
 mod tuning;
 
+pub use mesa_rpc::Access;
 pub use restart::RestartRequired;
 pub use settings::{NodeSettings, read_genesis, read_json};
 pub use tuning::Tuning;

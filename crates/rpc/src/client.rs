@@ -11,8 +11,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mesa_api::{ErrorCode, RpcError};
+use mesa_types::PublicKey;
+use parking_lot::RwLock;
 use tokio::sync::{Semaphore, SetOnce};
 
+use crate::access::Credentials;
 use crate::admission::INITIAL_SLICE_SIZE;
 use crate::backend::{RETRY_AFTER_MS, RpcResult};
 use crate::client_table::ClientTable;
@@ -66,9 +69,16 @@ impl Resource {
 /// An amount of each [`Resource`].
 pub(crate) type Usage = [AtomicUsize; Resource::ALL.len()];
 
-/// What the connections from one address have in common, closed ones included.
+/// Whose limits a connection shares: those of its first token's key, or else those of its address.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum SourceId {
+    Address(IpAddr),
+    Key(PublicKey),
+}
+
+/// What the connections with one [`SourceId`] have in common, closed ones included.
 pub(crate) struct Source {
-    pub address: Option<IpAddr>,
+    pub id: Option<SourceId>,
     usage: Usage,
     pub service_times: [ServiceTimes; QUEUE_COUNT],
     pub proof_permits: Semaphore,
@@ -78,9 +88,9 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    pub fn new(address: Option<IpAddr>) -> Arc<Self> {
+    pub fn new(id: Option<SourceId>) -> Arc<Self> {
         Arc::new(Self {
-            address,
+            id,
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
@@ -95,6 +105,11 @@ pub(crate) struct ClientConnection {
     socket_source: Arc<Source>,
     /// Set by the first request, before the client holds anything.
     pub client_source: OnceLock<Arc<Source>>,
+    /// Set by the first token of a wallet or a participant.
+    key_source: OnceLock<Arc<Source>>,
+    /// Locked for writing while the client's amounts move to `key_source`, and for reading while one changes.
+    source_lock: RwLock<()>,
+    pub credentials: RwLock<Credentials>,
     usage: Usage,
     /// The client's virtual time in each fair queue.
     pub virtual_times: [AtomicU64; QUEUE_COUNT],
@@ -131,6 +146,9 @@ impl ClientConnection {
             table: table.clone(),
             socket_source: source,
             client_source: OnceLock::new(),
+            key_source: OnceLock::new(),
+            source_lock: RwLock::default(),
+            credentials: RwLock::default(),
             usage: Usage::default(),
             virtual_times: Default::default(),
             slice_size: INITIAL_SLICE_SIZE.into(),
@@ -144,7 +162,32 @@ impl ClientConnection {
     }
 
     pub fn get_source(&self) -> &Arc<Source> {
-        self.client_source.get().unwrap_or(&self.socket_source)
+        self.key_source.get().or(self.client_source.get()).unwrap_or(&self.socket_source)
+    }
+
+    /// Moves the client, with what it holds, from the limits of its address to those of `key`. Only the first call counts.
+    pub fn assign_to_key(&self, key: PublicKey) {
+        let (source, _guard) =
+            (self.table.find_or_create_source(SourceId::Key(key)), self.source_lock.write());
+        let previous = self.get_source();
+        self.key_source.get_or_init(|| {
+            let move_amount = |own: &AtomicUsize, from: &AtomicUsize, to: &AtomicUsize| {
+                from.fetch_sub(own.load(Relaxed), Relaxed);
+                to.fetch_add(own.load(Relaxed), Relaxed);
+            };
+            move_amount(&self.message_bytes, &previous.message_bytes, &source.message_bytes);
+            for (index, own) in self.usage.iter().enumerate() {
+                move_amount(own, &previous.usage[index], &source.usage[index]);
+            }
+            source
+        });
+    }
+
+    /// Applies `change` to the message bytes of the client and of its source.
+    pub fn change_message_bytes(&self, change: impl Fn(&AtomicUsize) -> usize) {
+        let _guard = self.source_lock.read();
+        change(&self.message_bytes);
+        change(&self.get_source().message_bytes);
     }
 
     pub fn get_usage(&self, resource: Resource) -> usize {
@@ -187,10 +230,12 @@ impl ClientConnection {
     }
 
     pub fn acquire_amount(&self, resource: Resource, amount: usize) {
+        let _guard = self.source_lock.read();
         self.list_counters(resource).iter().for_each(|counter| _ = counter.fetch_add(amount, Relaxed));
     }
 
     pub fn release_amount(&self, resource: Resource, amount: usize) {
+        let _guard = self.source_lock.read();
         self.list_counters(resource).iter().for_each(|counter| _ = counter.fetch_sub(amount, Relaxed));
     }
 

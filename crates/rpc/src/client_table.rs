@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use crate::RpcConfig;
 use crate::backend::RETRY_AFTER_MS;
-use crate::client::{ClientConnection, Resource, Source, Usage};
+use crate::client::{ClientConnection, Resource, Source, SourceId, Usage};
 
 /// In the choice of a connection to evict, one that awaits something counts as idle for at most this long.
 const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub(crate) struct ClientTable {
     origin: Instant,
     clients: Mutex<Vec<Arc<ClientConnection>>>,
     /// A source lasts while any of its connections is open or holds a charge.
-    sources: Mutex<HashMap<IpAddr, Weak<Source>>>,
+    sources: Mutex<HashMap<SourceId, Weak<Source>>>,
 }
 
 /// Keeps a client in its table until its socket is closed.
@@ -98,31 +98,31 @@ impl ClientTable {
         self.usage[resource as usize].load(Relaxed) >= self.capacities[resource as usize]
     }
 
-    fn find_or_create_source(&self, address: IpAddr) -> Arc<Source> {
-        let (address, mut sources) = (get_source_address(address), self.sources.lock());
-        sources.get(&address).and_then(Weak::upgrade).unwrap_or_else(|| {
+    pub fn find_or_create_source(&self, id: SourceId) -> Arc<Source> {
+        let mut sources = self.sources.lock();
+        sources.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
             if sources.len() == sources.capacity() {
                 sources.retain(|_, source| source.strong_count() > 0);
                 let live_count = sources.len();
                 sources.reserve(live_count);
             }
-            let source = Source::new(Some(address));
-            sources.insert(address, Arc::downgrade(&source));
+            let source = Source::new(Some(id));
+            sources.insert(id, Arc::downgrade(&source));
             source
         })
     }
 
     /// Adds a connection from `address`. At the limit, it evicts the longest idle one of the address that has the most.
     pub fn register_client(self: &Arc<Self>, address: IpAddr) -> Registration {
-        let source = self.find_or_create_source(address);
+        let source = self.find_or_create_source(SourceId::Address(get_source_address(address)));
         let mut clients = self.clients.lock();
         let open_clients = || clients.iter().filter(|client| !client.eviction.initialized());
         if clients.len() >= self.max_connections && open_clients().count() >= self.max_connections {
-            let mut counts = FxHashMap::from_iter([(source.address, 1)]);
-            open_clients().for_each(|client| *counts.entry(client.get_source().address).or_default() += 1);
+            let mut counts = FxHashMap::from_iter([(source.id, 1)]);
+            open_clients().for_each(|client| *counts.entry(client.get_source().id).or_default() += 1);
             let get_rank = |client: &&Arc<ClientConnection>| {
                 let max_idle_time = if client.has_work() { MAX_IDLE_TIME_WITH_WORK } else { Duration::MAX };
-                (counts[&client.get_source().address], client.get_idle_time().min(max_idle_time))
+                (counts[&client.get_source().id], client.get_idle_time().min(max_idle_time))
             };
             // The reversal makes the oldest connection win a tie.
             if let Some(client) = open_clients().rev().max_by_key(get_rank) {
@@ -144,7 +144,7 @@ impl ClientTable {
     ) {
         client.client_source.get_or_init(|| match forwarded_address {
             Some(address) if self.trusted_proxies.contains(&socket_address.to_canonical()) => {
-                self.find_or_create_source(address)
+                self.find_or_create_source(SourceId::Address(get_source_address(address)))
             }
             _ => client.get_source().clone(),
         });

@@ -3,7 +3,11 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
+use mesa_api::MAX_TOKEN_LIFETIME_SECONDS;
+use mesa_types::PublicKey;
 use serde::{Deserialize, Serialize};
+
+use crate::Access;
 
 /// The table `[tuning.rpc]` of a validator's configuration, and the values that the validator derives.
 ///
@@ -32,6 +36,12 @@ pub struct RpcConfig {
     pub allowed_origins: Vec<String>,
     /// A connection from one of these addresses belongs to the client in its first request's `X-Real-IP` header.
     pub trusted_proxies: Vec<IpAddr>,
+    /// Which requests may read everything without a token (`docs/access.md`).
+    pub access: Access,
+    /// The keys, besides the validators', whose tokens may read everything.
+    pub participant_keys: Vec<PublicKey>,
+    /// The time from a challenge to the expiry of its token.
+    pub token_lifetime_seconds: u64,
     /// The threads that call [`Node::submit`](crate::Node::submit).
     #[serde(skip)]
     pub submission_threads: usize,
@@ -59,6 +69,9 @@ impl Default for RpcConfig {
             idle_timeout_ms: 300_000,
             allowed_origins: Vec::new(),
             trusted_proxies: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
+            access: Access::Local,
+            participant_keys: Vec::new(),
+            token_lifetime_seconds: 3600,
             submission_threads: 2,
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
             stall_timeout: Duration::from_secs(2),
@@ -87,6 +100,11 @@ impl RpcConfig {
         ];
         if let Some((key, _)) = limits.into_iter().find(|(_, value)| *value == 0) {
             return Err(format!("{key} is 0, expected at least 1"));
+        }
+        // The other half of the accepted lifetime allows for differences between the nodes' clocks.
+        let (lifetime, max_lifetime) = (self.token_lifetime_seconds, MAX_TOKEN_LIFETIME_SECONDS / 2);
+        if !(2..=max_lifetime).contains(&lifetime) {
+            return Err(format!("token_lifetime_seconds is {lifetime}, expected 2 to {max_lifetime}"));
         }
         let is_valid = |origin: &str| {
             let host = origin.split_once("://").map(|(_, host)| host);

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, Response, RpcError};
 
+use crate::access::rules::find_audience;
 use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
 use crate::finalized_reads::ReadResponder;
@@ -89,11 +90,16 @@ pub(crate) fn start_small_read(
     ) -> Option<SmallRead> {
         let params = Some(call.get_params()).filter(|params| params.len() <= MAX_INLINE_PARAMS_BYTES)?;
         let (method, options) = parse_read_params::<M>(params).ok()?;
+        client.check_audience(M::NAME, find_audience(M::NAME)?).ok()?;
         let responder = call.id.map(|_| Responder::from_call(client, call))?;
         let is_readable = backend.is_readable(method.is_immutable(), options);
         let respond = move |backend: &Backend, barrier: RpcResult<()>| {
             let barrier = backend.check_chain_end(&method, options).and(barrier);
-            let read = || barrier.and_then(|()| read_state(backend, method, options.commitment));
+            let read = || {
+                barrier?;
+                backend.apply_rule(&responder.client, |viewer| method.check_request(viewer))?;
+                read_state(backend, method, options.commitment)
+            };
             responder.encode_read::<M>(backend, None, read)
         };
         match is_readable {
@@ -130,6 +136,7 @@ impl Route<'_> {
         };
         self.backend.check_chain_end(&method, options)?;
         self.backend.wait_until_readable(M::is_immutable(&method), options).await?;
+        self.backend.apply_rule(&self.responder.client, |viewer| method.check_request(viewer))?;
         if let Some((height, _)) = self.backend.parse_cursor(method.get_history_cursor())? {
             let height = height.min(method.get_max_height().unwrap_or(u64::MAX));
             self.backend.wait_for_cursor(options.commitment, height).await?;
@@ -181,6 +188,8 @@ impl Route<'_> {
                         job_method.read_chain(backend, context).map(|value| Response { context, value }),
                     ),
                 };
+                let result = result
+                    .and_then(|response| responder.restrict_response::<FindTransactions>(backend, response));
                 Ok(match result {
                     Ok(Response { context, value })
                         if value.items.is_empty() && value.next_cursor.is_some() =>
@@ -236,7 +245,26 @@ impl Route<'_> {
     async fn answer_call(&self) -> RpcResult<Bytes> {
         let Self { backend, responder, call } = *self;
         let client = &responder.client;
+        let build_missing_error = || {
+            let name: String = call.method.chars().take(MAX_MESSAGE_CHARACTERS).collect();
+            RpcError::new(ErrorCode::MethodNotFound, format!("method {name:?} does not exist"))
+        };
+        client.check_audience(&call.method, find_audience(&call.method).ok_or_else(build_missing_error)?)?;
         match &*call.method {
+            GetChallenge::NAME => call.parse_params().map(|GetChallenge {}| {
+                let (context, value) =
+                    (backend.get_context(Commitment::Confirmed), backend.build_challenge());
+                responder.encode_response(Ok(Response { context, value }), None)
+            }),
+            Authenticate::NAME => {
+                let Authenticate { tokens } = call.parse_params()?;
+                let add_tokens = move |backend: &Backend, responder: &Responder| {
+                    backend.add_tokens(&responder.client, &tokens)?;
+                    let context = backend.get_context(Commitment::Confirmed);
+                    Ok(responder.encode_response(Ok(Response { context, value: () }), None))
+                };
+                self.run_step(false, add_tokens).await
+            }
             GetStatus::NAME => call.parse_params().map(|GetStatus {}| {
                 responder.encode_response(Ok(state::get_status(backend)), backend.get_staleness())
             }),
@@ -306,6 +334,16 @@ impl Route<'_> {
             GetRawBlocks::NAME => self.read_on_thread::<GetRawBlocks>(read_history).await,
             GetReceiptProof::NAME => self.read_on_thread::<GetReceiptProof>(read_history).await,
             GetValidators::NAME => self.read_on_thread::<GetValidators>(read_state).await,
+            GetHeaders::NAME => self.read_on_thread::<GetHeaders>(read_history).await,
+            GetStateProof::NAME => {
+                let (GetStateProof { account }, commitment) = self.prepare_read().await?;
+                let proof =
+                    Box::pin(proofs::prove_account(backend, client, GetAccountProof { account }, commitment))
+                        .await;
+                let proof =
+                    proof.map(|Response { context, value }| Response { context, value: value.into() });
+                Ok(responder.encode_read::<GetStateProof>(backend, None, || proof))
+            }
             GetAccountProof::NAME => {
                 let (method, commitment) = self.prepare_read().await?;
                 let proof = Box::pin(proofs::prove_account(backend, client, method, commitment)).await;
@@ -315,10 +353,7 @@ impl Route<'_> {
                 ErrorCode::MethodNotFound,
                 format!("{name} needs a WebSocket and cannot be part of a batch"),
             )),
-            name => {
-                let name: String = name.chars().take(MAX_MESSAGE_CHARACTERS).collect();
-                Err(RpcError::new(ErrorCode::MethodNotFound, format!("method {name:?} does not exist")))
-            }
+            _ => Err(build_missing_error()),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
-use crate::client::ClientConnection;
+use crate::client::{ClientConnection, Source};
 
 #[derive(Clone, Copy)]
 pub(crate) enum QueueId {
@@ -38,6 +38,8 @@ pub(crate) struct ServiceTimes {
 /// A client that has queued or running jobs. Each job holds a charge that bounds their number.
 struct Flow<T> {
     client: Arc<ClientConnection>,
+    /// That of the client when the flow began. A token can change the client's.
+    source: Arc<Source>,
     jobs: VecDeque<T>,
     turn_count: usize,
     is_paused: bool,
@@ -132,12 +134,12 @@ impl<T> FairQueue<T> {
         let output = change(flow);
         state.sequence_number += 1;
         let build_key = |time: &AtomicU64| (time.load(Relaxed), state.sequence_number);
-        let source_identity = get_identity(flow.client.get_source());
+        let source_identity = get_identity(&flow.source);
         let source = state.sources.get_mut(&source_identity).expect("a source lasts while it has a flow");
         let is_ready = !flow.jobs.is_empty() && flow.turn_count < self.max_turns && !flow.is_paused;
         let flow_key = is_ready.then(|| build_key(&flow.client.virtual_times[self.index]));
         update_order(&mut source.ready_flows, identity, &mut flow.ready_key, flow_key);
-        let source_time = &flow.client.get_source().service_times[self.index].own;
+        let source_time = &flow.source.service_times[self.index].own;
         let source_key = (!source.ready_flows.is_empty()).then(|| build_key(source_time));
         update_order(&mut state.ready_sources, source_identity, &mut source.ready_key, source_key);
         if flow.jobs.is_empty() && flow.turn_count == 0 && !flow.is_paused {
@@ -154,13 +156,15 @@ impl<T> FairQueue<T> {
         let mut guard = self.state.lock();
         let state = &mut *guard;
         state.flows.entry(get_identity(client)).or_insert_with(|| {
-            let source = &client.get_source().service_times[self.index];
-            source.own.fetch_max(state.source_mean.saturating_sub(MAX_LAG_US), Relaxed);
-            let earliest_time = source.connection_mean.load(Relaxed).saturating_sub(MAX_LAG_US);
+            let source = client.get_source().clone();
+            let times = &source.service_times[self.index];
+            times.own.fetch_max(state.source_mean.saturating_sub(MAX_LAG_US), Relaxed);
+            let earliest_time = times.connection_mean.load(Relaxed).saturating_sub(MAX_LAG_US);
             client.virtual_times[self.index].fetch_max(earliest_time, Relaxed);
-            state.sources.entry(get_identity(client.get_source())).or_default().flow_count += 1;
+            state.sources.entry(get_identity(&source)).or_default().flow_count += 1;
             Flow {
                 client: client.clone(),
+                source,
                 jobs: VecDeque::new(),
                 turn_count: 0,
                 is_paused: false,
@@ -243,8 +247,9 @@ impl<T> FairQueue<T> {
     ) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let source = &client.get_source().service_times[self.index];
-        let sibling_count = state.sources[&get_identity(client.get_source())].flow_count;
+        let source = state.flows[&get_identity(client)].source.clone();
+        let (sibling_count, source) =
+            (state.sources[&get_identity(&source)].flow_count, &source.service_times[self.index]);
         let connection_mean = source.connection_mean.load(Relaxed);
         let next_mean =
             advance_times(&client.virtual_times[self.index], connection_mean, sibling_count, cost_us);

@@ -13,6 +13,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
+use crate::access::Audience;
 use crate::backend::Backend;
 use crate::client::{ClientConnection, Resource};
 
@@ -20,6 +21,7 @@ use crate::client::{ClientConnection, Resource};
 pub const FOLLOWER_QUERY: &str = "follow";
 /// Bounds the library's write buffer, which never shrinks.
 const FRAGMENT_BYTES: usize = 256 << 10;
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A connection that counts against the server's limits like a subscription.
 pub struct FollowerSocket {
@@ -65,7 +67,13 @@ pub(crate) async fn serve_follower(
     let Ok(_charge) = client.try_charge(Resource::Subscriptions, 1) else { return };
     let socket =
         FollowerSocket { socket, client: client.clone(), write_timeout: backend.config.write_timeout };
+    let wait_for_expiry = async {
+        while client.check_audience("following it", Audience::Participants).is_ok() {
+            tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
+        }
+    };
     tokio::select! {
+        () = wait_for_expiry => {}
         () = backend.node.serve_follower(socket) => {}
         _ = client.eviction.wait() => {}
     }

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 #[cfg(all(test, target_os = "linux"))]
 use self::tests::clock_gettime;
 use crate::Unavailable;
+use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RpcResult};
 
 /// The pause between two attempts of a verification.
@@ -89,7 +90,7 @@ impl StallDetector {
 }
 
 /// What a method's answer means on a stale validator.
-pub(crate) trait ReadSemantics: ReadMethod {
+pub(crate) trait ReadSemantics: ReadMethod + AccessRule {
     /// Whether a later block cannot outdate an answer that is not [`Self::is_absent`].
     fn is_immutable(&self) -> bool {
         false
@@ -184,14 +185,14 @@ macro_rules! define_semantics {
 define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
     GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
-    GetValidators: immutable false;
+    GetValidators, GetStateProof: immutable false;
     GetOrders: immutable false, absent Option::is_none;
     GetHold: immutable false, absent |state| state.hold.is_none() && state.ending.is_none();
     FindWallets: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;
     // An open status says only that the transaction has not ended at the context.
     GetTransactionStatuses, LookUpTransaction: immutable true;
-    GetRawBlocks, GetReceiptProof, GetGenesisBalance: immutable true;
+    GetRawBlocks, GetHeaders, GetReceiptProof, GetGenesisBalance: immutable true;
 }
 
 impl Backend {

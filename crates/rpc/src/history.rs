@@ -4,8 +4,8 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
 use mesa_api::methods::{
-    FindHeight, FindTransactions, GetBalance, GetBlock, GetGenesisBalance, GetHistory, GetRawBlocks,
-    GetTransaction, GetTransactionByNonce,
+    FindHeight, FindTransactions, GetBalance, GetBlock, GetGenesisBalance, GetHeaders, GetHistory,
+    GetRawBlocks, GetTransaction, GetTransactionByNonce,
 };
 use mesa_api::{
     Amount, BlockSummary, Commitment, Context, EncodedConfirmation, ErrorCode, Page, RawBlock, ReadMethod,
@@ -249,6 +249,18 @@ impl HistoryRead for FindHeight {
         ));
         error.data.actual = Some(height.to_string());
         Err(error)
+    }
+}
+
+impl HistoryRead for GetHeaders {
+    fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
+        if self.first_height == 0 {
+            return Err(RpcError::from_values(ErrorCode::InvalidParams, "firstHeight", 0, "at least", 1));
+        }
+        let heights = (self.first_height..=context.height).take(resolve_page_size("limit", self.limit)?);
+        let summaries = heights.map_while(|height| backend.store.read_summary(height).transpose());
+        let headers = summaries.map(|summary| Ok(mesa_api::EncodedHeader(summary?.header)));
+        headers.collect::<Result<_, _>>().map_err(|error| backend.convert_storage_error(error))
     }
 }
 

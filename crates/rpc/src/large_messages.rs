@@ -40,8 +40,7 @@ pub(crate) struct LargeMessage {
 impl LargeMessage {
     /// Counts a request of any length, because concurrent requests cost as much as one of their total length.
     pub fn register_part(client: &Arc<ClientConnection>, byte_count: usize) -> Self {
-        client.message_bytes.fetch_add(byte_count, Relaxed);
-        client.get_source().message_bytes.fetch_add(byte_count, Relaxed);
+        client.change_message_bytes(|counter| counter.fetch_add(byte_count, Relaxed));
         Self { client: client.clone(), byte_count }
     }
 
@@ -60,8 +59,7 @@ impl LargeMessage {
 
 impl Drop for LargeMessage {
     fn drop(&mut self) {
-        self.client.message_bytes.fetch_sub(self.byte_count, Relaxed);
-        self.client.get_source().message_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.client.change_message_bytes(|counter| counter.fetch_sub(self.byte_count, Relaxed));
     }
 }
 

@@ -3,6 +3,7 @@
 //! Reads come from the [`ChainStore`](mesa_storage::ChainStore), and everything else from the [`Node`]. The server
 //! keeps no record of a transaction beyond who waits for it: every outcome is read off the confirmed chain.
 
+mod access;
 mod admission;
 mod backend;
 mod block_time;
@@ -47,6 +48,7 @@ mod topics;
 mod tracker;
 mod websocket;
 
+pub use access::{Access, RequestOrigin};
 pub use client::Resource;
 pub use config::RpcConfig;
 pub use follower::{FOLLOWER_QUERY, FollowerSocket};

@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -21,6 +22,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::RpcConfig;
+use crate::access::{Audience, RequestOrigin};
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
@@ -43,6 +45,7 @@ pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
     let origin_check = axum::middleware::from_fn_with_state(backend.clone(), check_origin);
     Router::new()
         .route("/", get(upgrade_to_websocket).post(answer_post))
+        .layer(axum::middleware::from_fn_with_state(backend.clone(), check_token))
         .layer(origin_check)
         .with_state(backend)
 }
@@ -65,13 +68,14 @@ pub(crate) async fn accept_connections(
     clients: &Arc<ClientTable>,
     backend: Option<&Arc<Backend>>,
 ) -> ! {
+    let listen_address = listener.local_addr().expect("the listener is bound").ip();
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
                 let registration = clients.register_client(address.ip()).into();
                 tokio::spawn(serve_connection(
                     socket,
-                    address.ip(),
+                    (address.ip(), listen_address),
                     router.clone(),
                     registration,
                     backend.cloned(),
@@ -99,7 +103,7 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
 
 async fn serve_connection(
     socket: TcpStream,
-    address: IpAddr,
+    (address, listen_address): (IpAddr, IpAddr),
     router: Router,
     registration: Arc<Registration>,
     backend: Option<Arc<Backend>>,
@@ -113,6 +117,8 @@ async fn serve_connection(
             request.headers().get("x-real-ip").and_then(|value| value.to_str().ok()?.parse().ok());
         registration.0.table.identify_client(&registration.0, address, forwarded_address);
         registration.0.record_activity();
+        let origin = RequestOrigin::new(listen_address, request.headers());
+        request.extensions_mut().insert(origin);
         request.extensions_mut().insert(registration.clone());
         router.call(request)
     });
@@ -133,6 +139,23 @@ async fn serve_connection(
     }
 }
 
+/// Gives the connection the credentials of `request`, or refuses an invalid token.
+async fn check_token(
+    State(backend): State<Arc<Backend>>,
+    Extension(registration): Extension<Arc<Registration>>,
+    Extension(origin): Extension<RequestOrigin>,
+    request: Request,
+    next: Next,
+) -> Response {
+    wait_for_runtime_turn(&registration.0).await;
+    let Err(error) = backend.authenticate_request(&registration.0, origin, request.headers()) else {
+        return next.run(request).await;
+    };
+    let headers = [(header::CONTENT_TYPE, "application/json"), (header::WWW_AUTHENTICATE, "Bearer")];
+    (StatusCode::UNAUTHORIZED, headers, Responder::new(&registration.0, None).encode_error(error))
+        .into_response()
+}
+
 async fn upgrade_to_websocket(
     State(backend): State<Arc<Backend>>,
     Extension(registration): Extension<Arc<Registration>>,
@@ -140,6 +163,9 @@ async fn upgrade_to_websocket(
 ) -> Response {
     let is_follower =
         request.uri().query().is_some_and(|query| query.split('&').any(|part| part == crate::FOLLOWER_QUERY));
+    if is_follower && let Err(error) = registration.0.check_audience("following it", Audience::Participants) {
+        return (StatusCode::FORBIDDEN, error.message).into_response();
+    }
     accept_websocket(request, move |socket| async move {
         if is_follower {
             return crate::follower::serve_follower(&backend, &registration.0, socket).await;
@@ -157,7 +183,6 @@ async fn answer_post(
     body: Body,
 ) -> Response {
     let client = &registration.0;
-    wait_for_runtime_turn(client).await;
     let read_body = async {
         let length = headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
         check_limit("the request length", length.unwrap_or(0), MAX_REQUEST_BYTES)?;

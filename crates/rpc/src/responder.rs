@@ -7,6 +7,7 @@ use mesa_api::{Notification, Response, RpcError, ServedResponse, ServerMessage, 
 use serde::Serialize;
 use serde_json::value::RawValue;
 
+use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RpcResult};
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::freshness::ReadSemantics;
@@ -126,9 +127,20 @@ impl Responder {
         staleness: Option<Staleness>,
         result: RpcResult<Response<M::Output>>,
     ) -> Bytes {
+        let result = result.and_then(|response| self.restrict_response::<M>(backend, response));
         let result = backend.check_absence::<M>(result, staleness, max_height);
         let staleness = staleness.or_else(|| backend.get_end_staleness());
         self.encode_response(backend.check_available(M::NAME).and(result), staleness)
+    }
+
+    /// Removes from `response` what the client may not see.
+    pub fn restrict_response<M: AccessRule>(
+        &self,
+        backend: &Backend,
+        mut response: Response<M::Output>,
+    ) -> RpcResult<Response<M::Output>> {
+        backend.apply_rule(&self.client, |viewer| M::restrict_output(&mut response.value, viewer))?;
+        Ok(response)
     }
 
     pub fn encode_error(&self, error: RpcError) -> Bytes {

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_api::Watermark;
 use mesa_api::methods::{GetGenesis, GetStatus, Method};
+use mesa_api::{ErrorCode, RpcError, Watermark};
 use mesa_served_check::Reference;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
@@ -27,7 +27,7 @@ use crate::read_pool::ReadPool;
 use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics};
+use crate::{Access, Admission, InternalSession, Node, RequestOrigin, RpcConfig, RpcStatistics};
 
 /// Receives each response or notification, also of a batch over HTTP, before it is written to a client.
 /// It must not block.
@@ -102,6 +102,16 @@ impl RpcServer {
                 .await?
                 .into_message(&self.local_client),
         )
+    }
+
+    /// Fails unless a request to the monitoring port may use [`Self::handle_message`], which checks no token.
+    pub fn check_lookup(&self, origin: RequestOrigin) -> Result<(), RpcError> {
+        if origin.is_local() || self.backend.config.access == Access::Public {
+            return Ok(());
+        }
+        let message =
+            "this node is private, so lookups need a monitoring_listen on loopback, without a proxy";
+        Err(RpcError::new(ErrorCode::Forbidden, message))
     }
 
     /// Opens a session for the validator's own checks, on the current runtime. It is never evicted or closed as idle.

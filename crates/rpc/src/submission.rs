@@ -19,6 +19,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outdated};
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::records::EventBudget;
@@ -321,7 +322,7 @@ impl ResponseBuilder {
     ///
     /// An ended transaction for which the response has no room is `pending`, so its client submits it again. A refusal
     /// would tell the client that this validator does not have it.
-    fn build_slice(&mut self, backend: &Backend) {
+    fn build_slice(&mut self, backend: &Backend, client: &ClientConnection) -> RpcResult<()> {
         let (context, first_index) = (self.context, self.results.len());
         let (mut results, mut record_count) = (Vec::new(), 0);
         while record_count < LOOKUP_BATCH_SIZE
@@ -338,9 +339,11 @@ impl ResponseBuilder {
             let build_refusal = |error| UncheckedResult::from_error(Some(audit.0.get_key().id), error);
             results[get_index(audit)] = result.unwrap_or_else(build_refusal);
         }
-        let checked = backend.check_results(Response { context, value: results }).value;
+        let mut checked = backend.check_results(Response { context, value: results }).value;
+        backend.apply_rule(client, |viewer| SubmitAndWait::restrict_output(&mut checked, viewer))?;
         self.results
             .extend(checked.iter().map(|result| to_raw_value(result).expect("API types are valid JSON")));
+        Ok(())
     }
 
     /// Returns the result of `state` without the history, which is `pending` if it has ended there.
@@ -379,7 +382,7 @@ impl ResponseBuilder {
         client: &Arc<ClientConnection>,
     ) -> RpcResult<ControlFlow<Response<Vec<Box<RawValue>>>, Self>> {
         let first_index = self.results.len();
-        self.build_slice(backend);
+        self.build_slice(backend, client)?;
         if self.transactions.is_empty() {
             return Ok(ControlFlow::Break(Response { context: self.context, value: self.results }));
         }

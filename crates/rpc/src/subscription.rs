@@ -18,6 +18,7 @@ use mesa_types::{BlockId, ChainId, Slot};
 use tokio::time::Instant;
 
 use self::account_replay::{AccountReplay, ReplayStep};
+use crate::access::rules::{check_topic, restrict_update};
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_context, to_level};
 use crate::client::ClientConnection;
 use crate::responder::encode_update;
@@ -76,6 +77,7 @@ impl Subscription {
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
         }
+        check_topic(backend, client, &request.topic)?;
         check_cursor(backend, request.after_height.unwrap_or(0), request.after_chain_id).await?;
         let commitment = request.commitment;
         let level = to_level(commitment);
@@ -288,7 +290,7 @@ impl Cursor {
         }
         let Some(ChainPosition { slot, block_id, .. }) = position else { return Ok(None) };
         self.height = height;
-        self.encode_notification(slot, block_id, Update::Transactions { transactions }).map(Some)
+        self.encode_notification(backend, slot, block_id, Update::Transactions { transactions }).map(Some)
     }
 
     /// Returns the notification for `block`, if it has an update or a heartbeat is due.
@@ -299,10 +301,19 @@ impl Cursor {
             header.height == self.start_height || self.notification_time.elapsed() >= HEARTBEAT_INTERVAL;
         let heartbeat = is_due.then_some(Update::Slot);
         let update = block.build_update(backend, &self.request.topic, self.request.commitment)?.or(heartbeat);
-        update.map(|update| self.encode_notification(header.slot, block.get_id(), update)).transpose()
+        update
+            .map(|update| self.encode_notification(backend, header.slot, block.get_id(), update))
+            .transpose()
     }
 
-    fn encode_notification(&self, slot: Slot, block_id: BlockId, update: Update) -> RpcResult<Bytes> {
+    fn encode_notification(
+        &self,
+        backend: &Backend,
+        slot: Slot,
+        block_id: BlockId,
+        mut update: Update,
+    ) -> RpcResult<Bytes> {
+        restrict_update(backend, &self.client, &self.request.topic, &mut update)?;
         let Self { request: Subscribe { subscription, commitment, .. }, height, previous_height, .. } = *self;
         let (context, block_id) = (Context { slot, height, commitment }, Some(block_id));
         encode_update(&self.client, Notification { subscription, context, block_id, previous_height, update })

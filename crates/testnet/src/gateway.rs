@@ -100,6 +100,10 @@ impl LocalGateway {
         if self.child.is_none() {
             let mut command = Command::new(&self.program);
             command.args(["gateway", "--config"]).arg(self.directory.join("config.toml"));
+            // Its validators are then private too.
+            if self.config.tuning.rpc.access == mesa_node::Access::Private {
+                command.arg("--access-key").arg(self.directory.join("../validator-0/key.json"));
+            }
             self.child = Some(spawn_logged_child(command, &self.get_log_path())?);
         }
         Ok(())

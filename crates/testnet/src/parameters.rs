@@ -84,16 +84,20 @@ pub fn parse_tuning(settings: &[String]) -> anyhow::Result<Tuning> {
     parse_settings(settings).context("a tuning setting is invalid")
 }
 
-/// A value that is not a TOML value is taken as a string, so strings need no quotes.
+/// A value that is not a TOML value is taken as a string, so strings need no quotes. A key may be `TABLE.KEY`.
 fn parse_settings<T: DeserializeOwned>(settings: &[String]) -> anyhow::Result<T> {
     let mut table = toml::Table::new();
     for setting in settings {
         let (key, value) =
             setting.split_once('=').with_context(|| format!("setting is {setting:?}, expected KEY=VALUE"))?;
-        table.insert(
-            key.trim().replace('-', "_"),
-            value.trim().parse().unwrap_or_else(|_| value.trim().into()),
-        );
+        let key = key.trim().replace('-', "_");
+        let (parent, key) = match key.split_once('.') {
+            Some((name, key)) => (table.entry(name).or_insert(toml::Table::new().into()).as_table_mut(), key),
+            None => (Some(&mut table), &*key),
+        };
+        parent
+            .with_context(|| format!("setting is {setting:?}, but its table has another value"))?
+            .insert(key.into(), value.trim().parse().unwrap_or_else(|_| value.trim().into()));
     }
     Ok(table.try_into()?)
 }
@@ -108,6 +112,8 @@ mod tests {
             ChainParameters::parse(&["scheme=bls".into(), "slot-duration-ms = 40".into()]).unwrap();
         assert_eq!((parameters.scheme, parameters.slot_duration_ms), (Some(SignatureScheme::Bls), Some(40)));
         assert_eq!(parse_tuning(&["core_count=2".into()]).unwrap().core_count, Some(2));
+        let rpc = parse_tuning(&["rpc.access=public".into(), "rpc.read_threads=7".into()]).unwrap().rpc;
+        assert_eq!((rpc.access, rpc.read_threads), (mesa_node::Access::Public, 7));
         let error = format!("{:#}", parse_tuning(&["cores=2".into()]).unwrap_err());
         assert!(error.contains("unknown field `cores`"), "{error}");
     }

@@ -3,7 +3,7 @@
 import struct
 
 from .errors import InvalidProofError
-from .models import AccountProof, Asset, Catalog, Market
+from .models import AccountProof, Asset, Catalog, Market, StateProof
 from .validator_sets import hash_bytes, require_proof
 
 _ZERO = bytes(32)
@@ -29,7 +29,7 @@ def _split_table(data: bytes, count: int, record_size: int) -> tuple[list[bytes]
     return [data[start : start + record_size] for start in range(4, end, record_size)], data[end:]
 
 
-def verify_catalog(proof: AccountProof) -> Catalog:
+def verify_catalog(proof: AccountProof | StateProof) -> Catalog:
     """Returns the assets and markets of a `proof` that `verify_account_proof` has accepted."""
     if proof.catalog is None:
         raise InvalidProofError("proof is invalid: catalog is missing")

@@ -4,25 +4,24 @@ import asyncio
 import math
 import time
 import weakref
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import instructions, models
+from .access import MAX_KEYS
 from .addresses import encode_address, parse_wallet
 from .catalog import verify_catalog
 from .chain_selection import SelectedChain
 from .checks import RunningBalance, check_response
-from .connection import Socket
+from .connection import Connection, Socket
 from .errors import AbandonedCursorError, ArchiveRequiredError, InvalidProofError, MesaError, RpcError
 from .failover import ClientOptions, Endpoints, split_addresses
+from .keys import SigningKey
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import (
-    Committee,
     get_state_wallet_count,
-    verify_account_proof,
     verify_owner_proof,
-    verify_receipt_proof,
     verify_trade_sequence_proof,
     verify_wallet_proof,
 )
@@ -117,7 +116,7 @@ class Client:
             socket = sockets.pop(index, None) or await endpoints.open_socket(index)
             connection = endpoints.add_connection(index, socket)
             # A node's sets are kept only if they reach the trusted one. Retired keys can forge others.
-            verifier = Verifier(socket.genesis, trusted_set, chain.tip)
+            verifier = Verifier(socket.genesis, trusted_set, chain.tip, endpoints.options.trusts_node)
             if not verifier.committee.has_trusted_set():
                 await verifier.fetch_set_proofs(connection)
             if not verifier.committee.has_trusted_set():
@@ -152,6 +151,7 @@ class Client:
             if not self._predecessor or self._predecessor.endpoints.is_closed:
                 endpoints = Endpoints(split_addresses(options.old_archives), options)
                 endpoints.chain = SelectedChain(tip.chain_id, tip)
+                endpoints.access_keys = self.endpoints.access_keys
                 try:
                     self._predecessor = await self._connect_endpoints(endpoints)
                 except MesaError as error:
@@ -182,25 +182,47 @@ class Client:
             return wallet
         return parse_wallet(self.genesis.chain_id, wallet, self.genesis.genesis.list_inherited_wallets())
 
-    async def _call_and_check(
-        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[Committee, T], U]
-    ) -> U:
+    def add_access_key(self, key: SigningKey) -> None:
+        """Lets this client read on private nodes what `key` may see. `Wallet` adds its keys itself.
+
+        Only the first 2,048 keys are used, so with more wallets, add a guardian's or a participant's first.
+        """
+        if len(self.endpoints.access_keys) < MAX_KEYS:
+            self.endpoints.access_keys.setdefault(key.public_key, key)
+
+    async def _retry_read(
+        self, params: Mapping[str, Any], read: Callable[[Connection, Mapping[str, Any]], Awaitable[T]]
+    ) -> T:
         # An ended chain refuses a read of the current state.
         if self._committee.tip and params.get("minContextSlot", 0) is None:
             params = {**params, "minContextSlot": 0}
 
-        async def attempt(index: int) -> U:
-            connection = await self.endpoints.get_connection(index)
+        async def attempt(index: int) -> T:
+            return await read(await self.endpoints.get_connection(index), params)
+
+        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+
+    async def _call_and_check(
+        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
+    ) -> U:
+        async def read_result(connection: Connection, params: Mapping[str, Any]) -> U:
             result = await connection.call_method(method, params, result_type, self._extra_timeout)
             if isinstance(result, Response):
                 check_response(self.genesis.chain_id, method, params, result)
-            if method in ("getAccountProof", "getReceiptProof"):
-                return await self.verifier.verify_proof(
-                    connection, lambda committee: check(committee, result)
-                )
-            return check(self._committee, result)
+            return check(result)
 
-        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+        return await self._retry_read(params, read_result)
+
+    async def _read_state(
+        self,
+        account: int,
+        options: ReadOptions,
+        decode: Callable[[models.AccountProof | models.StateProof], T],
+    ) -> Response[T]:
+        return await self._retry_read(
+            _add_options({"account": account}, options),
+            lambda connection, params: self.verifier.read_state(connection, params, decode),
+        )
 
     async def _fetch_set_proofs(self, index: int) -> None:
         await self.verifier.fetch_set_proofs(await self.endpoints.get_connection(index))
@@ -257,7 +279,7 @@ class Client:
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
-        return await self._call_and_check(method, params, result_type, lambda _, result: result)
+        return await self._call_and_check(method, params, result_type, lambda result: result)
 
     async def _read(self, method: str, result_type: type[T], options: ReadOptions, **params: Any) -> T:
         return await self.call_method(method, _add_options(params, options), result_type)
@@ -413,12 +435,14 @@ class Client:
 
     async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
         """Builds the capture of `amount`, with the reference of the transaction that placed `hold`."""
-        payer = await self.get_balance(hold.from_account, commitment="confirmed")
+        payer = await self.get_balances([hold.from_account], commitment="confirmed")
+        if not (account := payer.value[0]):
+            raise LookupError(f"account {hold.from_account} does not exist")
         response = await self._read(
             "getTransactionByNonce",
             Response[TransactionRecord | None],
             {"commitment": "confirmed", "min_context_slot": payer.context.slot},
-            wallet=payer.value.wallet,
+            wallet=account.wallet,
             nonce=hold.hold_id,
         )
         if response.value is None:
@@ -497,19 +521,18 @@ class Client:
         self, account: int, **options: Unpack[ReadOptions]
     ) -> Response[models.Account]:
         """Reads an account and checks its proof. A validator that sends an invalid proof is skipped."""
-        return await self._call_and_check(
-            "getAccountProof",
-            _add_options({"account": account}, options),
-            Response[models.AccountProof],
-            lambda committee, response: verify_account_proof(committee, account, response.value, **options),
+        proven = await self._retry_read(
+            _add_options({"account": account}, options), self.verifier.read_account
         )
+        return proven or await self.get_balance(account, **options)
 
     async def get_verified_account(self, wallet: int | str, asset: int) -> models.Account:
         """Returns the account of `wallet` in `asset`, with a proof that it is theirs. Use it for a payee."""
         state = await self.get_wallet(wallet)
-        response = await self.get_verified_balance(
-            state.value.get_account(asset).id, commitment="confirmed", min_context_slot=state.context.slot
-        )
+        account = state.value.get_account(asset)
+        params = {"account": account.id, "commitment": "confirmed", "minContextSlot": state.context.slot}
+        proven = await self._retry_read(params, self.verifier.read_account)
+        response = proven or Response(state.context, account)
         if (response.value.wallet, response.value.asset) != (self.parse_wallet(wallet), asset):
             raise InvalidProofError(
                 f"account {response.value.id} is not that of wallet {wallet} in asset {asset}"
@@ -523,60 +546,30 @@ class Client:
             raise InvalidProofError(f"the validator lists no account of wallet {wallet}")
         account = state.value.accounts[0].id
         options = ReadOptions(commitment="confirmed", min_context_slot=state.context.slot)
-
-        def verify(committee: Committee, response: Response[models.AccountProof]) -> models.WalletInfo:
-            verify_account_proof(committee, account, response.value, **options)
-            verify_wallet_proof(state.value, response.value)
-            return state.value
-
-        params = _add_options({"account": account}, options)
-        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+        await self._read_state(account, options, lambda proof: verify_wallet_proof(state.value, proof))
+        return state.value
 
     async def get_verified_catalog(self, **options: Unpack[ReadOptions]) -> Response[models.Catalog]:
         """Reads the assets and markets, and checks their proof. Take decimals and lot sizes from here."""
-
-        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[models.Catalog]:
-            context = verify_account_proof(committee, 0, response.value, **options).context
-            return Response(context, verify_catalog(response.value))
-
-        params = _add_options({"account": 0}, options)
-        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+        return await self._read_state(0, options, verify_catalog)
 
     async def get_verified_wallet_count(self, **options: Unpack[ReadOptions]) -> Response[int]:
         """Reads the number of wallets, and checks its proof."""
-
-        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[int]:
-            context = verify_account_proof(committee, 0, response.value, **options).context
-            return Response(context, get_state_wallet_count(response.value.state))
-
-        params = _add_options({"account": 0}, options)
-        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+        return await self._read_state(0, options, lambda proof: get_state_wallet_count(proof.state))
 
     async def get_verified_nonce(
         self, wallet: int, account: int, is_trade: bool = False, **options: Unpack[ReadOptions]
     ) -> Response[int]:
         """Reads the next nonce or trade nonce of `wallet`, which owns `account`, and checks its proof."""
-
-        def verify(committee: Committee, response: Response[models.AccountProof]) -> Response[int]:
-            context = verify_account_proof(committee, account, response.value, **options).context
-            verify_nonce = verify_trade_sequence_proof if is_trade else verify_owner_proof
-            return Response(context, verify_nonce(wallet, response.value))
-
-        params = _add_options({"account": account}, options)
-        return await self._call_and_check("getAccountProof", params, Response[models.AccountProof], verify)
+        verify_nonce = verify_trade_sequence_proof if is_trade else verify_owner_proof
+        return await self._read_state(account, options, lambda proof: verify_nonce(wallet, proof))
 
     async def get_verified_receipt(
         self, transaction_id: str, **options: Unpack[ReadOptions]
     ) -> Response[models.Receipt]:
         """Reads a receipt and checks its proof. A validator that sends an invalid proof is skipped."""
-        commitment = options.get("commitment", "finalized")
-        return await self._call_and_check(
-            "getReceiptProof",
-            _add_options({"id": transaction_id}, options),
-            Response[models.ReceiptProof],
-            lambda committee, response: verify_receipt_proof(
-                committee, transaction_id, response.value, commitment
-            ),
+        return await self._retry_read(
+            _add_options({"id": transaction_id}, options), self.verifier.read_receipt
         )
 
     async def get_verified_nonce_receipt(
@@ -585,7 +578,7 @@ class Client:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
         wallet = self.parse_wallet(wallet)
 
-        def compute_id(_: Committee, response: Response[TransactionRecord | None]) -> str:
+        def compute_id(response: Response[TransactionRecord | None]) -> str:
             return compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)

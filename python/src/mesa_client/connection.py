@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import time
@@ -12,6 +13,7 @@ import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
 
+from .access import Authenticator
 from .chain_selection import SelectedChain
 from .errors import InvalidResponseError, MesaError, RpcError, TransportError
 from .models import ErrorObject, Event, GenesisInfo, Response
@@ -95,6 +97,7 @@ class Socket:
     def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
         self.address = address
         self.handshake_seconds = handshake_seconds
+        self.authenticator = Authenticator({})
         self._websocket = websocket
 
     @classmethod
@@ -206,6 +209,12 @@ class Connection:
 
     async def call_method(
         self, method: str, params: Mapping[str, Any], result_type: type[T], extra_timeout: float = 0
+    ) -> T:
+        transport = functools.partial(self._exchange_messages, extra_timeout=extra_timeout)
+        return await self._socket.authenticator.call_method(transport, method, params, result_type)
+
+    async def _exchange_messages(
+        self, method: str, params: Mapping[str, Any], result_type: type[T], extra_timeout: float
     ) -> T:
         request_id = next(self._request_ids)
         response: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()

@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from .access import Authenticator
 from .chain_selection import SelectedChain, find_majority, list_candidates
 from .connection import Connection, Socket, convert_transport_errors
 from .errors import (
@@ -18,6 +19,7 @@ from .errors import (
     TransportError,
 )
 from .item_limit import ItemLimit
+from .keys import SigningKey
 from .models import Response, Status
 from .prober import Prober
 
@@ -62,6 +64,8 @@ class ClientOptions:
     hedge_delay: float | None = 0.01
     """A client that submits regularly uses the nearest healthy validator, and also another one once a probe's
     reply is at least this late. With `None`, it measures nothing and keeps the order of the list."""
+    trusts_node: bool = False
+    """Whether a private node's answer replaces a proof that it shows only to participants."""
 
 
 def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
@@ -103,6 +107,7 @@ class Endpoints:
         self.chain = SelectedChain(options.chain_id.lower()) if options.chain_id else None
         self.reported_end: ChainEndedError | None = None
         """The latest report of any node that the chain has ended."""
+        self.access_keys: dict[str, SigningKey] = {}
         self.active_index = 0
         self.addresses = addresses
         self._connections: dict[int, Connection] = {}
@@ -119,10 +124,12 @@ class Endpoints:
         if self.is_closed:
             raise RuntimeError("the client is closed")
         try:
-            return await Socket.open(self.addresses[index], self.chain, self.options.request_timeout)
+            socket = await Socket.open(self.addresses[index], self.chain, self.options.request_timeout)
         except ChainEndedError as error:
             self.reported_end = error
             raise
+        socket.authenticator = Authenticator(self.access_keys)
+        return socket
 
     async def select_chain(self, sockets: dict[int, Socket]) -> SelectedChain:
         """Asks every node for its chain, and adds each that answers to `sockets`."""

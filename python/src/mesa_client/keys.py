@@ -1,5 +1,6 @@
 """Ed25519 keys, and the key files that `mesa keygen` writes."""
 
+import base64
 import json
 import os
 from collections.abc import Sequence
@@ -18,6 +19,10 @@ VOTE_DOMAIN = 3
 def build_signed_message(domain: int, digest: bytes) -> bytes:
     """Returns the 38 bytes that a key signs."""
     return b"\x04mesa" + bytes([domain]) + digest
+
+
+def _encode_token_part(data: bytes) -> bytes:
+    return base64.urlsafe_b64encode(data).rstrip(b"=")
 
 
 class SigningKey:
@@ -81,6 +86,13 @@ class SigningKey:
     async def sign_messages(self, messages: Sequence[bytes]) -> list[bytes]:
         """Implements `Signer`."""
         return [crypto_sign(message, self._secret_key)[:64] for message in messages]
+
+    def sign_token(self, chain_id: str, expiry_time: int) -> str:
+        """Returns the JSON Web Token with which private nodes show what this key may see."""
+        claims = {"iss": self.public_key, "wallet": self.wallet, "aud": chain_id, "exp": expiry_time}
+        parts = [_encode_token_part(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims)]
+        signature = crypto_sign(b".".join(parts), self._secret_key)[:64]
+        return b".".join([*parts, _encode_token_part(signature)]).decode()
 
     def __repr__(self) -> str:
         return f"SigningKey(public_key={self.public_key}, wallet={self.wallet})"

@@ -192,6 +192,8 @@ class Account(_Model):
     balance: int
     held: int
     is_frozen: bool = False
+    is_hidden: bool = False
+    """Whether a private node has replaced `balance` and `held` with 0."""
 
 
 class AccountBalance(_Model):
@@ -324,6 +326,8 @@ class BalanceChange(_TypedModel):
     account: int
     amount: int
     balance: int
+    is_hidden: bool = False
+    """Whether a private node has replaced `balance` with 0."""
 
 
 class Fee(BalanceChange, tag="fee"):
@@ -580,6 +584,23 @@ class AccountProof(_Model):
     catalog: bytes | None = None
     policy: PolicyProof | None = None
     trade_sequence: bytes | None = None
+
+
+class StateProof(_Model):
+    """The fields of an `AccountProof` that hold no balance."""
+
+    state: bytes
+    owner: OwnerProof | None = None
+    catalog: bytes | None = None
+    policy: PolicyProof | None = None
+    trade_sequence: bytes | None = None
+
+
+class Challenge(_Model):
+    """The chain id and the expiry time of an access token."""
+
+    aud: str
+    exp: int
 
 
 class ReceiptProof(_Model):

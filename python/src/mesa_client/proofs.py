@@ -20,6 +20,7 @@ from .models import (
     ReceiptProof,
     Response,
     ResultProof,
+    StateProof,
     WalletInfo,
 )
 from .receipts import decode_receipt
@@ -231,12 +232,12 @@ def verify_account_proof(
     return Response(context, Account(account, wallet, asset, balance, held, is_frozen=status == 2))
 
 
-def verify_owner_proof(wallet: int, proof: AccountProof) -> int:
+def verify_owner_proof(wallet: int, proof: AccountProof | StateProof) -> int:
     """Returns the next nonce of `wallet` from a `proof` that `verify_account_proof` has accepted."""
     return int(_WALLET.unpack(_verify_owner_record(wallet, proof))[0])
 
 
-def _verify_owner_record(wallet: int, proof: AccountProof) -> bytes:
+def _verify_owner_record(wallet: int, proof: AccountProof | StateProof) -> bytes:
     if proof.owner is None or len(proof.owner.record) != _WALLET.size:
         raise InvalidProofError("proof is invalid: owner is missing or has the wrong length")
     root = _compute_root(proof.owner.path, wallet, hash_bytes(proof.owner.record.ljust(128, b"\0")))
@@ -244,7 +245,7 @@ def _verify_owner_record(wallet: int, proof: AccountProof) -> bytes:
     return proof.owner.record
 
 
-def _verify_policy_proof(index: int, proof: AccountProof) -> Policy | None:
+def _verify_policy_proof(index: int, proof: AccountProof | StateProof) -> Policy | None:
     policy = proof.policy
     if policy is None:
         raise InvalidProofError("proof is invalid: policy is missing; list a validator of this release")
@@ -258,7 +259,7 @@ def _verify_policy_proof(index: int, proof: AccountProof) -> Policy | None:
     return Policy(guardians[:guardian_count], threshold, requires_approval) if threshold else None
 
 
-def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof) -> None:
+def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof | StateProof) -> None:
     """Checks the keys and guardians of `wallet` against a `proof` that `verify_account_proof` accepted."""
     key, trade_key, policy_number = _WALLET_CONTROL.unpack_from(_verify_owner_record(wallet.id, proof))
     policy = _verify_policy_proof(policy_number - 1, proof) if policy_number else None
@@ -268,7 +269,7 @@ def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof) -> None:
     )
 
 
-def verify_trade_sequence_proof(wallet: int, proof: AccountProof) -> int:
+def verify_trade_sequence_proof(wallet: int, proof: AccountProof | StateProof) -> int:
     """Like `verify_owner_proof` for the next trade nonce. No proof shows that a trade sequence is absent."""
     if proof.trade_sequence is None or len(proof.trade_sequence) != _TRADE_SEQUENCE_PROOF.size:
         raise InvalidProofError("proof is invalid: tradeSequence is missing or has the wrong length")

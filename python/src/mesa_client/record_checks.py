@@ -37,6 +37,9 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
     """Checks that `record` describes its own `transaction`, and that its events are a possible result."""
     require(_has_continuous_balances(record.receipt.events), "a receipt's balances contradict its amounts")
     if not record.transaction:
+        # A private node omits the bytes of another wallet's batch.
+        if any(isinstance(event, models.Fee) and event.is_hidden for event in record.receipt.events):
+            return require_equal("the code of a batch", record.receipt.code, "applied")
         return require_equal("the block receipt's sender", record.wallet, None)
     try:
         _check_transaction_record(SignedTransaction.decode(chain_id, record.transaction), record)
@@ -131,7 +134,7 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
 def _has_continuous_balances(events: Sequence[Event]) -> bool:
     balances: dict[int, int] = {}
     for event in events:
-        if isinstance(event, models.BalanceChange):
+        if isinstance(event, models.BalanceChange) and not event.is_hidden:
             before = event.balance + (-event.amount if isinstance(event, Credit) else event.amount)
             if before < 0 or balances.get(event.account, before) != before:
                 return False

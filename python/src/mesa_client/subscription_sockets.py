@@ -9,7 +9,7 @@ import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -18,6 +18,7 @@ from .errors import MesaError, RpcError
 from .failover import Endpoints
 from .models import Context, Notification, Response
 
+T = TypeVar("T")
 _MAX_SOCKET_SUBSCRIPTIONS = 64
 _MAX_BUFFERED_BYTES = 4 << 20
 """A subscription takes no further message while it has this many unread bytes."""
@@ -95,14 +96,18 @@ class Channel:
         # The server counts a subscription until its `unsubscribe`.
         if self._shared.unsubscribe_tasks:
             await asyncio.wait(self._shared.unsubscribe_tasks, timeout=timeout)
-        await self._shared.socket.send_request(
-            self._number, "subscribe", {"subscription": self._number, **params}
+
+        async def exchange_messages(method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
+            await self._shared.socket.send_request(self._number, method, params)
+            return (await self._receive_message(timeout) or Message()).decode_result(result_type)
+
+        response = await self._shared.socket.authenticator.call_method(
+            exchange_messages, "subscribe", {"subscription": self._number, **params}, Response[None]
         )
-        response = await self._receive_message(timeout) or Message()
-        return response.decode_result(Response[None]).context
+        return response.context
 
     async def receive_notification(self, timeout: float) -> Notification | None:
-        """Returns `None` after the last notification that the buffer had room for."""
+        """Returns `None` after the last notification that the buffer had room for, or a token's expiry."""
         message = await self._receive_message(timeout)
         return decode_json(message.params, Notification) if message else None
 
@@ -116,7 +121,9 @@ class Channel:
             if message and message.error:
                 raise RpcError(message.error)
             if message and message.method == "termination":
-                raise RpcError(decode_json(message.params, Termination).error)
+                if (cause := RpcError(decode_json(message.params, Termination).error)).name == "unauthorized":
+                    return None
+                raise cause
         except MesaError as error:
             # A new socket has its own share of the server, and a load balancer may select another node.
             self._shared.accepts_channels &= not error.is_retryable

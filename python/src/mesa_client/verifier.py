@@ -2,15 +2,18 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
 
 from .checks import check_records, check_response
 from .connection import Connection
 from .errors import InvalidProofError, RpcError
 from .models import (
+    Account,
     AccountProof,
+    Commitment,
     Context,
+    ErrorObject,
     Executed,
     Expired,
     GenesisInfo,
@@ -18,6 +21,7 @@ from .models import (
     Receipt,
     ReceiptProof,
     Response,
+    StateProof,
     Superseded,
     TransactionRecord,
     TransactionStatus,
@@ -34,6 +38,7 @@ from .transactions import SignedTransaction
 
 T = TypeVar("T")
 _CONCURRENT_PROOFS = 64
+_FORBIDDEN_CODE = 3005
 
 
 def compute_record_id(chain_id: str, wallet: int, nonce: int, record: TransactionRecord | None) -> str:
@@ -49,8 +54,13 @@ class Verifier:
     """The verified validator sets of one chain, and the checks that need them."""
 
     def __init__(
-        self, genesis: GenesisInfo, trusted_set: str | None, tip: PredecessorTip | None = None
+        self,
+        genesis: GenesisInfo,
+        trusted_set: str | None,
+        tip: PredecessorTip | None = None,
+        trusts_node: bool = False,
     ) -> None:
+        self._trusts_node = trusts_node
         self.genesis = genesis
         self.committee = Committee(genesis.genesis, trusted_set, tip)
         # A validator holds a read for up to 5 s or 96 slots, whichever is longer.
@@ -82,31 +92,81 @@ class Verifier:
         self.committee.adopt_sets(candidate)
         return value
 
+    async def _fetch_proof(
+        self, connection: Connection, method: str, params: Mapping[str, Any], result_type: type[Response[T]]
+    ) -> T | None:
+        """Returns `None` if the node withholds the proof and is trusted."""
+        try:
+            return (await self._read_answer(connection, method, params, result_type)).value
+        except RpcError as error:
+            if error.name != "forbidden":
+                raise
+            if not self._trusts_node:
+                message = f"the node shows {method} only to participants; if you trust it, set trusts_node"
+                raise RpcError(
+                    ErrorObject(code=_FORBIDDEN_CODE, message=message, data=error.details)
+                ) from None
+        return None
+
+    async def _read_answer(
+        self, connection: Connection, method: str, params: Mapping[str, Any], result_type: type[Response[T]]
+    ) -> Response[T]:
+        response = await connection.call_method(method, params, result_type, self.extra_timeout)
+        check_response(self.genesis.chain_id, method, params, response)
+        return response
+
+    async def _verify_account(
+        self, connection: Connection, params: Mapping[str, Any], proof: AccountProof
+    ) -> Response[Account]:
+        commitment: Commitment = params["commitment"] or "finalized"
+        min_slot = params["minContextSlot"] or 0
+        return await self.verify_proof(
+            connection,
+            lambda committee: verify_account_proof(committee, params["account"], proof, commitment, min_slot),
+        )
+
+    async def read_account(
+        self, connection: Connection, params: Mapping[str, Any]
+    ) -> Response[Account] | None:
+        """Returns the proven account for the `params` of `getAccountProof`, unless the proof is withheld."""
+        proof = await self._fetch_proof(connection, "getAccountProof", params, Response[AccountProof])
+        return await self._verify_account(connection, params, proof) if proof else None
+
+    async def read_state(
+        self,
+        connection: Connection,
+        params: Mapping[str, Any],
+        decode: Callable[[AccountProof | StateProof], T],
+    ) -> Response[T]:
+        """Calls `decode` with the proof for the `params` of `getAccountProof`, after checking its `state`."""
+        if proof := await self._fetch_proof(connection, "getAccountProof", params, Response[AccountProof]):
+            return Response((await self._verify_account(connection, params, proof)).context, decode(proof))
+        response = await self._read_answer(connection, "getStateProof", params, Response[StateProof])
+        return Response(response.context, decode(response.value))
+
     async def read_min_fee(self, connection: Connection, min_slot: int | None = None) -> Response[int]:
         """Returns the minimum fee of a proven state at `min_slot` or later."""
         # Every chain has an account, and each account proof holds the global record.
         params = {"account": 0, "commitment": "confirmed", "minContextSlot": min_slot}
-        response = await connection.call_method(
-            "getAccountProof", params, Response[AccountProof], self.extra_timeout
+        return await self.read_state(connection, params, lambda proof: get_state_min_fee(proof.state))
+
+    async def read_receipt(self, connection: Connection, params: Mapping[str, Any]) -> Response[Receipt]:
+        """Returns the proven receipt for the `params` of `getReceiptProof`."""
+        commitment: Commitment = params["commitment"] or "finalized"
+        if proof := await self._fetch_proof(connection, "getReceiptProof", params, Response[ReceiptProof]):
+            return await self.verify_proof(
+                connection, lambda committee: verify_receipt_proof(committee, params["id"], proof, commitment)
+            )
+        response = await self._read_answer(
+            connection, "getTransaction", params, Response[TransactionRecord | None]
         )
-        account = await self.verify_proof(
-            connection,
-            lambda committee: verify_account_proof(committee, 0, response.value, "confirmed", min_slot or 0),
-        )
-        return Response(account.context, get_state_min_fee(response.value.state))
+        if not (record := response.value):
+            raise InvalidProofError(f"the node has no receipt of transaction {params['id']}")
+        return Response(Context(record.slot, record.height, record.commitment), record.receipt)
 
     async def _read_receipt(self, connection: Connection, transaction_id: str, context: Context) -> Receipt:
         params = {"id": transaction_id, "commitment": context.commitment, "minContextSlot": context.slot}
-        response = await connection.call_method(
-            "getReceiptProof", params, Response[ReceiptProof], self.extra_timeout
-        )
-        proven = await self.verify_proof(
-            connection,
-            lambda committee: verify_receipt_proof(
-                committee, transaction_id, response.value, context.commitment
-            ),
-        )
-        return proven.value
+        return (await self.read_receipt(connection, params)).value
 
     async def verify_statuses(
         self,

@@ -99,6 +99,7 @@ class Wallet:
         """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
+        client.add_access_key(key)
         info = (await client.get_wallet(key.wallet, commitment="confirmed")).value
         if key.public_key not in (info.key, info.trade_key):
             raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
@@ -140,6 +141,7 @@ class Wallet:
         if signer.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
         self._keys[signer.wallet] = signer
+        self.client.add_access_key(signer)
         return signer.wallet
 
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:

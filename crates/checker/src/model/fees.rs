@@ -21,7 +21,7 @@ impl State {
         let account = self.get_account(body.envelope.fee_account).map_err(|_| Code::InvalidFeeAccount)?;
         let amount = body.envelope.fee.min(account.balance - account.held);
         account.balance -= amount;
-        let event = BalanceEvent { account: account.id, amount, balance: account.balance };
+        let event = BalanceEvent { account: account.id, amount, balance: account.balance, is_hidden: false };
         self.events.extend((amount > 0).then_some(EventInfo::Fee(event)));
         require_condition(amount == body.envelope.fee || self.is_exit(body), Code::InsufficientFeeFunds)
     }

@@ -20,7 +20,7 @@ impl State {
         require_condition(account.balance - account.held >= amount, Code::InsufficientFunds)?;
         account.balance -= amount;
         let balance = account.balance;
-        self.events.push(EventInfo::Debit(BalanceEvent { account: id, amount, balance }));
+        self.events.push(EventInfo::Debit(BalanceEvent { account: id, amount, balance, is_hidden: false }));
         Ok(())
     }
 
@@ -28,7 +28,7 @@ impl State {
         let account = self.get_account(id)?;
         account.balance += amount;
         let balance = account.balance;
-        self.events.push(EventInfo::Credit(BalanceEvent { account: id, amount, balance }));
+        self.events.push(EventInfo::Credit(BalanceEvent { account: id, amount, balance, is_hidden: false }));
         Ok(())
     }
 

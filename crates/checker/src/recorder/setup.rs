@@ -161,6 +161,7 @@ fn append_accounts(wallets: &mut [WalletInfo], events: &[EventInfo], balance: u6
                     balance,
                     held: 0,
                     is_frozen: false,
+                    is_hidden: false,
                 })
             });
         }

@@ -70,6 +70,10 @@ async fn show_balances(arguments: Arguments, output: OutputFormat) -> anyhow::Re
     let wallet = arguments.owner.resolve_wallet(&client).await?;
     let options = ReadOptions::from(Commitment::from(arguments.commitment));
     let Response { context, value: mut info } = client.read(&GetWallet { wallet }, options).await?;
+    ensure!(
+        !info.accounts.iter().any(|account| account.is_hidden),
+        "the node is private; for the balances of wallet {wallet}, pass --access-key with its key, a guardian's or a participant's"
+    );
     let catalog = if arguments.verify {
         Catalog::read_verified(&client).await?
     } else {

@@ -111,6 +111,7 @@ impl Progress {
 
 fn open_output(path: Option<&Path>) -> anyhow::Result<File> {
     let Some(path) = path else { return Ok(std::io::stdout().as_fd().try_clone_to_owned()?.into()) };
+    crate::user::pending_file::check_output_path(path)?;
     let open_file = || {
         let file = File::options().append(true).create(true).open(path)?;
         mesa_files::sync_parent(path).map(|()| file)

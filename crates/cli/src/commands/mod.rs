@@ -29,6 +29,7 @@ pub mod resolve;
 pub mod settle;
 pub mod statement;
 pub mod status;
+pub mod token;
 pub mod transaction;
 pub mod transfer;
 pub mod transfer_batch;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::StreamExt;
-use mesa_api::methods::{FindHeight, GetRawBlocks, GetSlot};
+use mesa_api::methods::{FindHeight, GetSlot};
 use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{TransactionId, ValidatorId};
@@ -131,8 +131,7 @@ async fn search_node(
         first_height = first_height.max(response.value.unwrap_or(0).saturating_sub(MAX_LAG_BLOCKS));
     }
     // Pruned history does not return, so a retry would only wait for its timeout.
-    let probe = GetRawBlocks { first_height, limit: Some(1), omit_receipts: true };
-    let error = client.read_once(&probe, options).await.err();
+    let error = client.read_header(first_height, options).await.err();
     if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
         return Ok(None);
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{Stream, StreamExt};
-use mesa_api::methods::{GetRawBlocks, GetTransactionByNonce};
+use mesa_api::methods::GetTransactionByNonce;
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::{Connection, SignedTransaction};
 use mesa_types::{AccountId, Code, Slot};
@@ -164,8 +164,7 @@ async fn verify_boundary(
     let first_height = search.first_height;
     let confirm_boundary = async |connection: Connection| {
         // Without this block, the validator may have pruned the transaction although the search includes it.
-        let method = GetRawBlocks { first_height, limit: Some(1), omit_receipts: true };
-        connection.read(&method, ReadOptions::CONFIRMED).await?;
+        connection.read_header(first_height, ReadOptions::CONFIRMED).await?;
         match connection.read(&GetTransactionByNonce { wallet, nonce }, search.options).await {
             Ok(response) => Ok(response.value.is_some_and(|record| record.height < first_height)),
             Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(true),

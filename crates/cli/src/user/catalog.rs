@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt};
+use anyhow::{Context, bail};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{GetAssets, GetBalances, GetHolds, GetMarkets, GetWallet};
 use mesa_api::{
@@ -14,8 +13,6 @@ use mesa_client::Client;
 use mesa_types::{AccountId, AssetId, ChainId, Slot, WalletId};
 
 use super::amount::{format_amount, parse_amount};
-
-const CONCURRENT_PROOFS: usize = 256;
 
 /// The chain's assets and markets.
 pub struct Catalog {
@@ -195,19 +192,8 @@ pub async fn verify_owners(
     client: &Client,
     accounts: impl IntoIterator<Item = (AccountId, WalletId, AssetId)>,
 ) -> anyhow::Result<()> {
-    let verify_owner = async |(id, wallet, asset)| {
-        let proven = client.get_verified_balance(id, ReadOptions::CONFIRMED).await;
-        let proven = proven.with_context(|| format!("no validator proves the owner of account {id}"))?.value;
-        ensure!(
-            (proven.wallet, proven.asset) == (wallet, asset),
-            "account {id} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
-            proven.wallet,
-            proven.asset
-        );
-        Ok(())
-    };
-    let accounts = futures_util::stream::iter(BTreeSet::from_iter(accounts));
-    accounts.map(verify_owner).buffer_unordered(CONCURRENT_PROOFS).try_collect().await
+    let accounts = Vec::from_iter(BTreeSet::from_iter(accounts));
+    client.verify_owners(&accounts).await.context("no validator proves the owner of an account")
 }
 
 /// Like [`read_accounts`], with a proof of each account's wallet and asset.

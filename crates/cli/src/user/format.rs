@@ -79,7 +79,12 @@ pub fn escape_for_display_in_spreadsheet(text: &str) -> String {
 /// Returns the specification's name of the record's instruction, `end_of_block` for a block receipt, or `unknown`.
 pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
     let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
-        return if record.wallet.is_none() { "end_of_block" } else { "unknown" };
+        return match record.wallet {
+            None => "end_of_block",
+            // A private node omits the bytes of another wallet's batch.
+            Some(_) if record.transaction.0.is_empty() => "batch",
+            Some(_) => "unknown",
+        };
     };
     get_tag_name(&transaction.body.instruction)
 }
@@ -148,10 +153,8 @@ pub async fn format_events(
     let format_change = |verb: &str, change: mesa_api::BalanceEvent| {
         let (amount, balance) =
             (format_funds(change.account, change.amount), format_funds(change.account, change.balance));
-        format!(
-            "{verb} {amount}: wallet {} now has {balance}",
-            catalog.format_wallet(accounts[&change.account].wallet)
-        )
+        let suffix = if change.is_hidden { String::new() } else { format!(" now has {balance}") };
+        format!("{verb} {amount}: wallet {}{suffix}", catalog.format_wallet(accounts[&change.account].wallet))
     };
     let format_order = |OrderEvent { market, wallet, client_order_id, side, price, quantity }| {
         let quote_asset = catalog.markets.get(market.to_index()).map(|market| market.quote_asset);

@@ -59,6 +59,12 @@ impl IdPolicy {
     }
 }
 
+/// Reads a key file. The command then reads on private nodes what that key may see.
+pub fn read_access_key(name: &Path) -> anyhow::Result<KeyFile> {
+    Ok(KeyFile::read(&resolve_key_path(name))
+        .inspect(|file| mesa_client::add_process_key(&file.key, file.wallet))?)
+}
+
 /// Reads a key that is linked to a wallet.
 pub fn read_wallet_key(name: &Path) -> anyhow::Result<(WalletId, WalletKey)> {
     let path = resolve_key_path(name);
@@ -171,6 +177,8 @@ impl OwnerArguments {
 
     pub fn get_wallet(&self) -> anyhow::Result<WalletArgument> {
         let read_key = || read_wallet_argument(self.key.as_deref().context("expected a WALLET or --key")?);
+        // It may be a guardian's key.
+        self.key.as_deref().filter(|_| self.wallet.is_some()).map(read_access_key).transpose()?;
         Ok(match self.wallet.map_or_else(read_key, Ok)? {
             WalletArgument::KeyFile(wallet, key) => WalletArgument::ReaderKeyFile(wallet, key),
             argument => argument,

@@ -9,7 +9,7 @@ pub mod journal;
 pub mod keys;
 mod local_cluster;
 pub mod network;
-mod pending_file;
+pub mod pending_file;
 pub mod postings;
 pub mod predecessors;
 pub mod stored_reads;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 pub use mesa_api::parse_predecessor;
-use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS};
+use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS, ErrorCode};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis, Hash};
 
@@ -86,6 +86,9 @@ pub fn get_option_hint(error: &anyhow::Error) -> &'static str {
         Some(ClientError::ArchiveRequired { .. }) => "; pass --old-archive HOST:PORT for each earlier chain",
         Some(ClientError::AmbiguousChain(_) | ClientError::ChainEnded { .. }) => " (--chain-id and --rpc)",
         Some(ClientError::AbandonedCursor { .. }) => "; for a height of this chain, pass --after-chain",
+        Some(error) if matches!(error.get_code(), Some(ErrorCode::Unauthorized | ErrorCode::Forbidden)) => {
+            "; pass --access-key FILE"
+        }
         _ => "",
     }
 }
@@ -132,10 +135,11 @@ impl NetworkArguments {
                 "--verify needs --chain-id or --genesis, because a proof is checked against that chain's validators",
             )
         };
-        self.connect_to_chain(
-            Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?),
-            self.trust_node,
-        )
+        let chain_id = Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?);
+        self.connect_with_options(ClientOptions {
+            requires_proofs: true,
+            ..self.build_options(chain_id, self.trust_node)
+        })
         .await
     }
 
@@ -170,10 +174,11 @@ impl NetworkArguments {
     }
 
     async fn connect_with_options(&self, options: ClientOptions) -> anyhow::Result<Client> {
-        match Client::connect(&self.rpc, options)
-            .await
-            .inspect(|client| client.set_old_archives(&self.old_archive))
-        {
+        match Client::connect(&self.rpc, options).await.inspect(|client| {
+            client.set_old_archives(&self.old_archive);
+            // On a private node, even the catalog and a wallet's account ids need the token of some key.
+            client.add_access_key(&mesa_crypto::SigningKey::generate(), None);
+        }) {
             Err(error @ ClientError::Transport { .. }) => {
                 Err(anyhow::Error::new(error)
                     .context("no validator answers; start `mesa cluster` or set --rpc"))

@@ -17,6 +17,16 @@ fn is_key_file(path: &Path) -> std::io::Result<bool> {
         .is_ok_and(|fields| fields.get("seed").or(fields.get("public_key")).is_some()))
 }
 
+/// Fails if writing to `path` would damage a key file.
+pub fn check_output_path(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !path.is_file() || !is_key_file(path).with_context(|| format!("cannot write {}", path.display()))?,
+        "{} is a key file, which is never overwritten",
+        path.display()
+    );
+    Ok(())
+}
+
 /// A temporary file that becomes `path` on commit and is deleted otherwise.
 pub struct PendingFile {
     path: PathBuf,
@@ -26,11 +36,7 @@ pub struct PendingFile {
 impl PendingFile {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let context = || format!("cannot write {}", path.display());
-        anyhow::ensure!(
-            !path.is_file() || !is_key_file(path).with_context(context)?,
-            "{} is a key file, which is never overwritten",
-            path.display()
-        );
+        check_output_path(path)?;
         Ok(Self { path: path.to_owned(), file: mesa_files::PendingFile::create(path).with_context(context)? })
     }
 

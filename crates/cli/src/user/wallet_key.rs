@@ -41,6 +41,8 @@ impl WalletKey {
             }
             file => file.map(|KeyFile { key, wallet }| (key.get_public_key(), wallet, Some(key)))?,
         };
+        // Private nodes then show what this key may see.
+        secret_key.iter().for_each(|key| mesa_client::add_process_key(key, wallet));
         Ok(Self { path: path.into(), public_key, wallet, secret_key })
     }
 

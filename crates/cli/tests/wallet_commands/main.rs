@@ -13,6 +13,7 @@ mod later_versions;
 mod payees;
 mod payouts;
 mod postings;
+mod private_nodes;
 mod proxy;
 mod shell;
 mod text_output;

@@ -39,5 +39,6 @@ fn killed_export_continues_without_a_gap_or_a_repeated_row() {
     shell.write_file("other", &rows);
     shell.assert_failure(&format!("{EXPORT} --out other"), "the output was replaced");
     shell.assert_failure(&format!("{EXPORT} --out rows --guardian bob"), "another --guardian");
+    shell.assert_failure("export postings --out mesa-data/wallets/bob.json", "is a key file");
     shell.assert_failure(EXPORT, "--cursor-file needs --out");
 }

@@ -15,7 +15,7 @@ fn encode_receipt(receipt: &Receipt) -> Vec<u8> {
     }
     macro_rules! append_change {
         ($tag:literal, $change:expr) => {{
-            let BalanceEvent { account, amount, balance } = $change;
+            let BalanceEvent { account, amount, balance, .. } = $change;
             append!($tag, account.0, amount, balance)
         }};
     }

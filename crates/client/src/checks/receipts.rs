@@ -19,6 +19,10 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     let (id, code, events) = (record.receipt.id, record.receipt.code, &record.receipt.events[..]);
     require!(has_continuous_balances(events), "the balances in the receipt of {id} contradict its amounts");
     if record.transaction.0.is_empty() {
+        // A private node omits the bytes of another wallet's batch.
+        if matches!(events, [EventInfo::Fee(fee), ..] if fee.is_hidden) {
+            return require_equal("the code of a batch", code, Code::Applied);
+        }
         return require_equal(
             "the block receipt's sender and code",
             (record.wallet, code),
@@ -105,7 +109,7 @@ fn has_continuous_balances(events: &[EventInfo]) -> bool {
             _ => return true,
         };
         let previous = balances.insert(change.account, change.balance);
-        balance_before.is_some() && (previous.is_none() || previous == balance_before)
+        change.is_hidden || balance_before.is_some() && (previous.is_none() || previous == balance_before)
     })
 }
 

@@ -242,7 +242,10 @@ pub(crate) fn check_notification(
                     _ => false,
                 };
                 require!(
-                    is_requested && trade.quantity > 0 && trade.maker_wallet != trade.taker_wallet,
+                    is_requested
+                        && trade.quantity > 0
+                        && (trade.maker_wallet != trade.taker_wallet
+                            || trade.maker_wallet == mesa_api::Trade::HIDDEN_WALLET),
                     "{trade:?} is not a trade of {topic:?}"
                 );
                 Ok(())

@@ -11,12 +11,13 @@ use mesa_api::limits::MAX_CONNECTION_SUBSCRIPTIONS;
 use mesa_api::methods::{GetGenesis, Subscribe, Unsubscribe};
 use mesa_api::{Context, ErrorCode, GenesisInfo, Method, Notification, ServerMessage};
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 use crate::ClientError;
+use crate::access::{Authenticator, Keyring, Transport};
 use crate::chain_selection::SelectedChain;
 use crate::connection::{Request, check_request_length, decode_response, find_response_id, write_requests};
 use crate::socket::{SocketReader, open_socket};
@@ -41,6 +42,7 @@ struct SharedSocket {
     next_number: AtomicU64,
     /// One permit per subscription. It is closed once the socket takes no new ones.
     capacity: Arc<Semaphore>,
+    authenticator: Authenticator,
     task: AbortHandle,
 }
 
@@ -97,7 +99,11 @@ async fn route_messages(
 
 impl SharedSocket {
     /// Connects to `address`, which must serve `chain`.
-    async fn connect(address: &str, chain: SelectedChain) -> Result<Arc<Self>, ClientError> {
+    async fn connect(
+        address: &str,
+        chain: SelectedChain,
+        keyring: Arc<Keyring>,
+    ) -> Result<Arc<Self>, ClientError> {
         let (writer, reader) = open_socket(address).await?;
         let (requests, request_queue) = mpsc::channel(QUEUED_REQUEST_LIMIT);
         let routes = Arc::new(Mutex::new(Ok(HashMap::new())));
@@ -111,8 +117,14 @@ impl SharedSocket {
             *task_routes.lock() = Err(error);
         });
         let capacity = Arc::new(Semaphore::new(MAX_CONNECTION_SUBSCRIPTIONS));
-        let socket =
-            Arc::new(Self { requests, routes, next_number: 0.into(), capacity, task: task.abort_handle() });
+        let socket = Arc::new(Self {
+            requests,
+            routes,
+            next_number: 0.into(),
+            capacity,
+            authenticator: Authenticator::new(keyring),
+            task: task.abort_handle(),
+        });
         let mut channel = socket.open_channel().expect("a new socket has capacity");
         let info: GenesisInfo = channel.call_method(&GetGenesis {}).await?.value;
         // That was no subscription, so it needs no `unsubscribe` and its number is free.
@@ -148,6 +160,20 @@ impl Drop for Channel {
     }
 }
 
+impl Transport for Channel {
+    async fn exchange_messages(
+        &mut self,
+        method: &'static str,
+        params: &(impl Serialize + Sync),
+    ) -> Result<Utf8Bytes, ClientError> {
+        let request = Request::encode(self.number, method, params);
+        check_request_length(method, &request)?;
+        // The read reports a failed socket.
+        self.socket.requests.send(request).await.ok();
+        Ok(self.read_text().await?.unwrap_or_default())
+    }
+}
+
 impl Channel {
     async fn read_text(&mut self) -> Result<Option<Utf8Bytes>, ClientError> {
         let Some(text) = self.messages.recv().await else {
@@ -161,11 +187,7 @@ impl Channel {
         &mut self,
         method: &M,
     ) -> Result<mesa_api::Response<M::Output>, ClientError> {
-        let request = Request::encode(self.number, M::NAME, method);
-        check_request_length(M::NAME, &request)?;
-        // The read reports a failed socket.
-        self.socket.requests.send(request).await.ok();
-        decode_response(&self.read_text().await?.unwrap_or_default())
+        decode_response(&self.socket.clone().authenticator.send_request(self, M::NAME, method).await?)
     }
 
     /// Sends `request` under this channel's number, and returns the validator's latest block.
@@ -173,11 +195,16 @@ impl Channel {
         Ok(self.call_method(&Subscribe { subscription: self.number, ..request }).await?.context)
     }
 
-    /// Returns `None` after the last notification that the buffer had room for. It is safe to cancel.
+    /// Returns `None` after the last notification that the buffer had room for, or when a token expires. It is safe to cancel.
     pub async fn read_notification(&mut self) -> Result<Option<Notification>, ClientError> {
         let Some(text) = self.read_text().await? else { return Ok(None) };
         match serde_json::from_str(&text)? {
             ServerMessage::Subscription(notification) => Ok(Some(*notification)),
+            ServerMessage::Termination(termination)
+                if termination.error.get_name() == ErrorCode::Unauthorized =>
+            {
+                Ok(None)
+            }
             ServerMessage::Termination(termination) => Err(termination.error.into()),
             _ => Err(ClientError::InvalidResponse("a subscription received a stream message".into())),
         }
@@ -205,6 +232,7 @@ impl SocketPool {
         &self,
         address: &str,
         chain: SelectedChain,
+        keyring: &Arc<Keyring>,
     ) -> Result<Channel, ClientError> {
         let sockets = self.0.lock().entry(address.into()).or_default().clone();
         let mut sockets = sockets.lock().await;
@@ -212,7 +240,7 @@ impl SocketPool {
         if let Some(channel) = sockets.iter().find_map(|socket| socket.upgrade()?.open_channel()) {
             return Ok(channel);
         }
-        let socket = SharedSocket::connect(address, chain).await?;
+        let socket = SharedSocket::connect(address, chain, keyring.clone()).await?;
         sockets.push(Arc::downgrade(&socket));
         Ok(socket.open_channel().expect("a new socket has capacity"))
     }

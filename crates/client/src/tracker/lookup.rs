@@ -88,7 +88,12 @@ impl Client {
         let proof_options = ReadOptions::from(context.commitment).with_min_slot(context.slot);
         let is_superseded = match status {
             TransactionStatus::Executed(record) if record.receipt.code != Code::Applied => {
-                let proven = self.read_proven_receipt(connection, id, proof_options).await?;
+                let proven = match self.read_proven_receipt(connection, id, proof_options).await {
+                    Err(error) if self.is_withheld(&error) => {
+                        return Box::pin(self.confirm_records(&[record], proof_options)).await;
+                    }
+                    proven => proven?,
+                };
                 require!(
                     proven.value.code != Code::Applied,
                     "transaction {id} is reported as failed, but its proven receipt differs: it applied"

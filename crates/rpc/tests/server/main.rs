@@ -1,6 +1,7 @@
 //! The server and the client, over real sockets, on a chain whose blocks each test confirms itself.
 
 mod absences;
+mod access;
 mod block_times;
 mod chain;
 mod clients;

@@ -113,6 +113,12 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getRawBlocks", json!({ "firstHeight": 1 })),
         ("getAccountProof", json!({ "account": 7, "commitment": "confirmed" })),
         ("getReceiptProof", json!({ "id": key.id })),
+        ("getStateProof", json!({ "account": 0, "commitment": "confirmed" })),
+        ("getHeaders", json!({ "firstHeight": 1, "limit": 2 })),
+        ("getPostings", json!({ "afterHeight": 0, "asset": 1 })),
+        ("getChallenge", json!({})),
+        ("authenticate", json!({ "tokens": [] })),
+        build_subscription(0, json!({ "type": "postings" })),
         build_subscription(1, json!({ "type": "slots" })),
         build_subscription(2, json!({ "type": "blocks" })),
         build_subscription(3, json!({ "type": "accounts", "accounts": [7] })),
@@ -152,6 +158,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         "transactions",
         "book_snapshot",
         "book_delta",
+        "postings",
         "trades",
     ]);
     let mut response_count = 0;

@@ -6,13 +6,13 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use mesa_api::Method;
 use mesa_api::methods::{
     FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetBlock, GetFills, GetHistory,
     GetHold, GetHolds, GetMarkets, GetOrders, GetTransaction, GetWallet,
 };
-use mesa_rpc::Node;
+use mesa_rpc::{Node, RequestOrigin};
 use mesa_storage::ReadLevel;
 use mesa_types::ValidatorId;
 use serde::Deserialize;
@@ -118,7 +118,11 @@ async fn answer_lookup(
     State(monitor): State<Arc<Monitor>>,
     Path(method): Path<String>,
     Query(query): Query<LookupQuery>,
+    Extension(origin): Extension<RequestOrigin>,
 ) -> Response {
+    if let Err(error) = monitor.sources.server.check_lookup(origin) {
+        return Json(json!({"jsonrpc": "2.0", "id": 0, "error": error})).into_response();
+    }
     if !LOOKUP_METHODS.contains(&method.as_str()) {
         return (StatusCode::NOT_FOUND, format!("expected one of {LOOKUP_METHODS:?}")).into_response();
     }

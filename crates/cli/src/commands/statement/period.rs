@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
-use mesa_api::methods::{GetBlock, GetRawBlocks, GetSlot};
+use mesa_api::methods::{GetBlock, GetSlot};
 use mesa_api::{Page, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::Slot;
@@ -94,15 +94,12 @@ async fn find_bound(history: &AccountHistory<'_>, time_ms: Option<u64>) -> anyho
         && let Some(record) =
             read_stored_page(history, preceding_heights, false, 1, None, time_ms).await?.items.pop()
     {
-        let request = GetRawBlocks { first_height: record.height, limit: Some(1), omit_receipts: true };
-        let block = client
-            .read(&request, options)
+        let header = client
+            .read_header(record.height, options)
             .await?
-            .value
-            .pop()
             .with_context(|| format!("getRawBlocks returned no block at height {}", record.height))?;
         let next_time_ms = client.read(&GetBlock { height: Some(height) }, options).await?.value.timestamp_ms;
-        let leader_time_ms = block.header.timestamp_ms.min(next_time_ms);
+        let leader_time_ms = header.timestamp_ms.min(next_time_ms);
         ensure!(
             leader_time_ms < time_ms.max(record.timestamp_ms.saturating_add(MIN_OUTAGE_MS)),
             "transaction {} is dated {}, but may have followed an outage that ended at {}; move the period's bound {} \

@@ -1,0 +1,32 @@
+//! `mesa token`: prints an access token for a program that has no client library.
+
+use std::path::PathBuf;
+
+use mesa_api::methods::GetChallenge;
+use mesa_crypto::KeyFile;
+
+use crate::output::OutputFormat;
+use crate::user::keys::read_access_key;
+use crate::user::network::NetworkArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The key file of a wallet, a guardian or a participant, or the name of a demo wallet.
+    #[arg(long, env = "MESA_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+async fn print_token(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    let KeyFile { key, wallet } = read_access_key(&arguments.key)?;
+    let challenge = arguments.network.connect_for_history().await?.call(&GetChallenge {}).await?.value;
+    let token = mesa_client::sign_challenge(challenge, &key, wallet)?;
+    output.print_result(&serde_json::json!({ "token": token, "expiry_time": challenge.expiry_time }), || {
+        token.clone()
+    })
+}
+
+pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
+    crate::user::run_future(print_token(arguments, output))
+}

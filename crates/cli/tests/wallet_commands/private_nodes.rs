@@ -1,0 +1,65 @@
+//! The commands, an audit and a gateway on a network whose nodes are all private.
+
+use mesa_testnet::TestNetwork;
+
+use crate::shell::Shell;
+
+fn start_private_network(validator_count: usize) -> Shell {
+    let mut network = TestNetwork::new_local(validator_count);
+    network.parameters.slot_duration_ms = Some(10);
+    network.tuning.rpc.access = mesa_node::Access::Private;
+    Shell::start_network(network)
+}
+
+#[test]
+fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
+    let shell = start_private_network(4);
+    let first_address = shell.cluster.list_rpc_addresses().remove(0);
+    shell.run_text("transfer --key alice --to bob --amount 12.50 --reference rent");
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,1,USD,first\n3,2,USD,second\n");
+    shell.run_text("payout rows.csv --key alice");
+    shell.write_file("copy.csv", shell.read_file("rows.csv"));
+    shell.assert_failure("payout copy.csv --key alice --state-dir other", "already shows 2 of the 2");
+    assert_eq!(shell.read_balance("bob", "USD"), "1000013.50");
+    assert!(shell.run_text("statement bob --asset USD").contains("rent"));
+    let text = shell.run_text("transaction --reference rent --access-key alice");
+    assert!(text.contains("12.50") && !text.contains("1000012.50"), "{text}");
+    // The submitter of a draft has no party's key.
+    shell.run_text("transfer --key alice --to bob --amount 1 --draft paid.json");
+    shell.run_text("draft submit paid.json");
+    shell.run_text("transfer --key alice --to bob --amount 9000000 --draft unpaid.json");
+    shell.assert_failure("draft submit unpaid.json", "insufficient_funds");
+
+    shell.assert_failure("balance 2 --key alice", "the node is private");
+    shell.assert_failure("history 2 --key alice", "needs a token of its owner");
+    shell.assert_failure(
+        "export postings --access-key alice",
+        "the guardian that it selects or a participant",
+    );
+    shell.assert_failure("balance bob --verify", "needs a token of a participant");
+    shell.assert_failure(
+        &format!("market list --rpc {first_address}"),
+        "1 of the listed validators confirm it, expected 2",
+    );
+    shell.run_text(&format!("market list --rpc {first_address} --trust-node"));
+    shell.run_text("balance bob --verify --access-key mesa-data/validator-0/key.json");
+}
+
+#[test]
+fn gateway_follows_with_a_participants_key_and_accepts_a_validators_challenge() {
+    let mut shell = start_private_network(1);
+    let gateway = shell.cluster.add_gateway(None).unwrap().get_rpc_address();
+    shell.cluster.start_stopped().unwrap();
+    shell.cluster.wait_until_ready().unwrap();
+    shell.run_text(&format!("transfer --key alice --to bob --amount 1 --rpc {gateway} --trust-node"));
+    let header = format!("Bearer {}", shell.run_text("token --key bob").trim());
+    let request =
+        ureq::post(format!("http://{gateway}")).config().proxy(None).build().header("Authorization", header);
+    let call = r#"{"jsonrpc":"2.0","id":1,"method":"getWallet","params":{"wallet":2}}"#;
+    let response = request.send(call).unwrap().body_mut().read_to_string().unwrap();
+    assert!(response.contains(r#""balance":"100000100""#), "{response}");
+
+    let audit = format!("audit --rpc {gateway} --genesis mesa-data/genesis.json");
+    shell.assert_failure(&audit, "needs an access token");
+    shell.run_text(&format!("{audit} --access-key mesa-data/validator-0/key.json"));
+}

@@ -1,0 +1,167 @@
+//! Signs and presents the access tokens that a private node asks for (`docs/access.md`).
+//!
+//! A socket presents none until the node answers `unauthorized`, which it does again when they expire.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
+use mesa_api::methods::{Authenticate, GetChallenge};
+use mesa_api::{Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, TokenClaims, read_token_clock};
+use mesa_crypto::SigningKey;
+use mesa_types::WalletId;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use tokio_tungstenite::tungstenite::Utf8Bytes;
+
+use crate::checks::require;
+use crate::connection::decode_response;
+use crate::socket::CONNECT_TIMEOUT;
+use crate::{Client, ClientError, Connection};
+
+/// A socket presents the keys of the process and those of its client.
+const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
+/// A longer response is not the error `unauthorized`.
+const MAX_REFUSAL_BYTES: usize = 512;
+
+static PROCESS_KEYS: Keyring = Keyring(Mutex::new(Vec::new()));
+
+/// A key, with a wallet that has it.
+type AccessKey = (SigningKey, Option<WalletId>);
+
+#[derive(Default)]
+pub(crate) struct Keyring(Mutex<Vec<AccessKey>>);
+
+impl Keyring {
+    fn add_key(&self, key: &SigningKey, wallet: Option<WalletId>) {
+        let mut keys = self.0.lock();
+        let is_new = keys.iter().all(|(other, _)| other.get_public_key() != key.get_public_key());
+        if is_new && keys.len() < MAX_KEYRING_KEYS {
+            keys.push((key.clone(), wallet));
+        }
+    }
+}
+
+/// Like [`Client::add_access_key`] for every client, connection and pipeline of this process. It suits a program with
+/// one identity, such as a node or a command.
+pub fn add_process_key(key: &SigningKey, wallet: Option<WalletId>) {
+    PROCESS_KEYS.add_key(key, wallet);
+}
+
+impl Client {
+    /// Lets this client read on private nodes what `key` may see. `wallet` has that key, and gives it its own limits.
+    /// [`crate::Wallet`] adds its keys itself. Only the first 2,048 keys are used, so a program with more wallets needs
+    /// to add a guardian's or a participant's first.
+    pub fn add_access_key(&self, key: &SigningKey, wallet: Option<WalletId>) {
+        self.get_endpoints().keyring.add_key(key, wallet);
+    }
+}
+
+/// Returns the token of `key` for `challenge`. `wallet` has that key.
+pub fn sign_challenge(
+    challenge: Challenge,
+    key: &SigningKey,
+    wallet: Option<WalletId>,
+) -> Result<String, ClientError> {
+    // A node could otherwise collect tokens for a time when it is no longer a participant.
+    let (actual, max_time) = (challenge.expiry_time, read_token_clock() + MAX_TOKEN_LIFETIME_SECONDS);
+    require!(
+        actual <= max_time,
+        "the challenge's exp is {actual}, expected at most {max_time}; check this machine's clock"
+    );
+    Ok(TokenClaims { key: key.get_public_key(), wallet, challenge }.sign_token(&key.get_seed()))
+}
+
+/// Returns a token of the first key of the process, if it has one and the node at `address` knows tokens.
+pub(crate) async fn fetch_process_token(address: &str) -> Result<Option<String>, ClientError> {
+    let Some((key, wallet)) = PROCESS_KEYS.0.lock().first().cloned() else { return Ok(None) };
+    match Connection::connect(address).await?.with_timeout(CONNECT_TIMEOUT).call(&GetChallenge {}).await {
+        Err(error) if error.is_unsupported() => Ok(None),
+        response => sign_challenge(response?.value, &key, wallet).map(Some),
+    }
+}
+
+/// A socket, or a part of one.
+pub(crate) trait Transport: Send {
+    /// Sends one request, and returns the text of its response.
+    fn exchange_messages(
+        &mut self,
+        method: &'static str,
+        params: &(impl Serialize + Sync),
+    ) -> impl Future<Output = Result<Utf8Bytes, ClientError>> + Send;
+}
+
+/// What one socket has presented.
+#[derive(Default)]
+pub(crate) struct Authenticator {
+    keyring: Arc<Keyring>,
+    /// The number of times that all tokens were presented. It stays 0 on a public node.
+    round: AtomicU64,
+    /// The lengths of the two keyrings at the last presentation. It is locked during one.
+    presented_counts: tokio::sync::Mutex<[usize; 2]>,
+}
+
+fn is_unauthorized(text: &str) -> bool {
+    text.len() <= MAX_REFUSAL_BYTES
+        && text.contains(r#""unauthorized""#)
+        && decode_response::<IgnoredAny>(text)
+            .is_err_and(|error| error.get_code() == Some(ErrorCode::Unauthorized))
+}
+
+impl Authenticator {
+    pub fn new(keyring: Arc<Keyring>) -> Self {
+        Self { keyring, ..Self::default() }
+    }
+
+    /// Returns the response to a request, which is repeated with new tokens if the node asks for them.
+    pub async fn send_request(
+        &self,
+        transport: &mut impl Transport,
+        method: &'static str,
+        params: &(impl Serialize + Sync),
+    ) -> Result<Utf8Bytes, ClientError> {
+        let round = self.round.load(Ordering::Acquire);
+        if round > 0 {
+            Box::pin(self.present_tokens(transport, None)).await?;
+        }
+        let text = transport.exchange_messages(method, params).await?;
+        if !is_unauthorized(&text) {
+            return Ok(text);
+        }
+        Box::pin(self.present_tokens(transport, Some(round))).await?;
+        transport.exchange_messages(method, params).await
+    }
+
+    /// Presents the keys that are new, or all if the tokens of `refused_round` are still the latest.
+    async fn present_tokens(
+        &self,
+        transport: &mut impl Transport,
+        refused_round: Option<u64>,
+    ) -> Result<(), ClientError> {
+        let mut presented_counts = self.presented_counts.lock().await;
+        let is_renewal = refused_round == Some(self.round.load(Ordering::Acquire));
+        if is_renewal {
+            *presented_counts = [0; 2];
+        }
+        let (mut counts, mut keys) = (*presented_counts, Vec::new());
+        for (keyring, count) in [&PROCESS_KEYS, &self.keyring].into_iter().zip(&mut counts) {
+            let all_keys = keyring.0.lock();
+            keys.extend_from_slice(&all_keys[std::mem::replace(count, all_keys.len())..]);
+        }
+        for keys in keys.chunks(MAX_CALL_TOKENS) {
+            let text = transport.exchange_messages(GetChallenge::NAME, &GetChallenge {}).await?;
+            let challenge = decode_response(&text)?.value;
+            let tokens = keys
+                .iter()
+                .map(|(key, wallet)| sign_challenge(challenge, key, *wallet))
+                .collect::<Result<_, _>>()?;
+            decode_response::<()>(
+                &transport.exchange_messages(Authenticate::NAME, &Authenticate { tokens }).await?,
+            )?;
+        }
+        *presented_counts = counts;
+        self.round.fetch_add(is_renewal.into(), Ordering::Release);
+        Ok(())
+    }
+}

@@ -1,0 +1,229 @@
+//! Replaces the proofs that a private node shows only to participants (`docs/access.md`).
+//!
+//! The client reads the plain answer instead. Validators with over 1/3 of the stake must then give it too, unless
+//! [`crate::ClientOptions::trusts_node`] is set.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::future::try_join_all;
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{
+    GetBalance, GetBalances, GetBalancesAtHeight, GetBlock, GetHeaders, GetStateProof, GetTransaction, Submit,
+};
+use mesa_api::{
+    AccountInfo, Context, ErrorCode, ReadOptions, Receipt, Response, RpcError, StateProofInfo,
+    TransactionRecord, TransactionStatus,
+};
+use mesa_types::state::StateCommitment;
+use mesa_types::{AccountId, AssetId, BlockHeader, TransactionId, WalletId};
+
+use crate::checks::require;
+use crate::lookup::CONCURRENT_PROOFS;
+use crate::proof::decode_state_commitment;
+use crate::{Client, ClientError, Connection};
+
+/// Returns the options of a read that reflects at least the block of `context`.
+fn build_options(context: Context) -> ReadOptions {
+    ReadOptions::from(context.commitment).with_min_slot(context.slot)
+}
+
+async fn read_headers(
+    connection: &Connection,
+    heights: &Range<u64>,
+) -> Result<Response<Vec<BlockHeader>>, ClientError> {
+    let mut value = Vec::new();
+    loop {
+        let first_height = heights.start + value.len() as u64;
+        let limit = Some(heights.end.saturating_sub(first_height).clamp(1, MAX_PAGE_ITEMS as u64) as u32);
+        let page = connection.read(&GetHeaders { first_height, limit }, ReadOptions::CONFIRMED).await?;
+        require!(!page.value.is_empty(), "the header at height {first_height} is missing");
+        value.extend(page.value.into_iter().map(|header| header.0));
+        if value.len() >= heights.clone().count() {
+            value.truncate(heights.clone().count());
+            return Ok(Response { context: page.context, value });
+        }
+    }
+}
+
+impl Client {
+    /// Whether `error` withholds a proof for which this client accepts a replacement.
+    pub(crate) fn is_withheld(&self, error: &ClientError) -> bool {
+        error.get_code() == Some(ErrorCode::Forbidden) && !self.get_options().requires_proofs
+    }
+
+    /// Like [`Self::confirm_by_stake`]. After a contradiction, the caller continues with the answer of the next node.
+    async fn confirm_answer<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        subject: &str,
+        confirm: impl Fn(Connection) -> F,
+    ) -> Result<(), ClientError> {
+        if self.get_options().trusts_node {
+            return Ok(());
+        }
+        self.refresh_sets().await?;
+        let (is_contradicted, confirm) = (&AtomicBool::new(false), &confirm);
+        let record_verdict = |connection| async move {
+            confirm(connection)
+                .await
+                .inspect(|is_confirmed| _ = is_contradicted.fetch_or(!is_confirmed, Ordering::Relaxed))
+        };
+        let result =
+            Box::pin(self.collect_verdicts(&format!("{subject} on a private node"), record_verdict)).await;
+        require!(
+            result.is_ok() || !is_contradicted.load(Ordering::Relaxed),
+            "the listed nodes disagree on {subject}"
+        );
+        result
+    }
+
+    pub(crate) async fn read_confirmed_state(
+        &self,
+        connection: &Connection,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<(Context, StateProofInfo, StateCommitment), ClientError> {
+        let Response { context, value } =
+            self.read_checked(connection.clone(), &GetStateProof { account }, options).await?;
+        let commitment = decode_state_commitment(&value.state.0)
+            .ok_or_else(|| ClientError::InvalidProof("state is not a state commitment".into()))?;
+        let confirm_hash = |connection| async move {
+            let method = GetBlock { height: Some(context.height) };
+            let block = self.read_checked(connection, &method, build_options(context)).await?.value;
+            Ok((block.slot, block.state_hash) == (context.slot, commitment.compute_hash()))
+        };
+        self.confirm_answer("the state", confirm_hash).await.map(|()| (context, value, commitment))
+    }
+
+    pub(crate) async fn read_confirmed_balance(
+        &self,
+        connection: &Connection,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<AccountInfo>, ClientError> {
+        let Response { context, value } =
+            self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
+        let confirm_balance = |connection: Connection| async move {
+            let options = build_options(context);
+            let other = self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
+            if other.value == value || other.context.height == context.height {
+                return Ok(other.value == value);
+            }
+            // The account may have changed since. Only its balance can be read for a past height.
+            let method = GetBalancesAtHeight {
+                wallets: vec![value.wallet],
+                asset: Some(value.asset),
+                height: context.height,
+            };
+            let balances = self.read_checked(connection, &method, options).await?.value;
+            Ok(balances
+                .iter()
+                .flatten()
+                .flatten()
+                .any(|past| (past.id, past.balance) == (account, value.balance)))
+        };
+        self.confirm_answer(&format!("the balance of account {account}"), confirm_balance).await?;
+        Ok(Response { context, value })
+    }
+
+    /// Fails unless each of `accounts` has the wallet and the asset that are given with it.
+    pub(crate) async fn confirm_owners(
+        &self,
+        accounts: &[(AccountId, WalletId, AssetId)],
+    ) -> Result<(), ClientError> {
+        for accounts in accounts.chunks(MAX_PAGE_ITEMS) {
+            let method = &GetBalances { accounts: accounts.iter().map(|account| account.0).collect() };
+            let is_expected = |infos: Vec<Option<AccountInfo>>| {
+                infos
+                    .into_iter()
+                    .flatten()
+                    .map(|info| (info.id, info.wallet, info.asset))
+                    .eq(accounts.iter().copied())
+            };
+            let Response { context, value } = self.read(method, ReadOptions::CONFIRMED).await?;
+            require!(is_expected(value), "an account has another wallet or asset than a node has reported");
+            let confirm_owners = |connection| async move {
+                Ok(is_expected(self.read_checked(connection, method, build_options(context)).await?.value))
+            };
+            self.confirm_answer(&format!("the owner of account {}", accounts[0].0), confirm_owners).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn read_confirmed_receipt(
+        &self,
+        connection: &Connection,
+        id: TransactionId,
+        options: ReadOptions,
+    ) -> Result<Response<Receipt>, ClientError> {
+        let record = self.read_checked(connection.clone(), &GetTransaction { id }, options).await?.value;
+        let build_error =
+            || RpcError::new(ErrorCode::NotFound, format!("a receipt of transaction {id} does not exist"));
+        let record = record.ok_or_else(build_error)?;
+        let context = Context { slot: record.slot, height: record.height, commitment: options.commitment };
+        self.confirm_records(&[&record], build_options(context)).await?;
+        Ok(Response { context, value: record.receipt })
+    }
+
+    /// Fails unless `records` have their receipts, slots and heights in a block that satisfies `options`.
+    pub(crate) async fn confirm_records(
+        &self,
+        records: &[&TransactionRecord],
+        options: ReadOptions,
+    ) -> Result<(), ClientError> {
+        let confirm_record = |connection: Connection, index: usize| async move {
+            let TransactionRecord { slot, height, receipt, transaction, .. } = records[index];
+            let other = match self
+                .read_checked(connection.clone(), &GetTransaction { id: receipt.id }, options)
+                .await
+            {
+                // The submitter of a draft may be no party. The node has executed it, so this has no effect.
+                Err(error) if self.is_withheld(&error) => {
+                    let result = connection
+                        .call(&Submit { transactions: vec![transaction.clone()] })
+                        .await?
+                        .value
+                        .pop();
+                    if let Some(TransactionStatus::Executed(record)) = result.map(|result| result.status) {
+                        Some(*record)
+                    } else {
+                        None
+                    }
+                }
+                response => response?.value,
+            };
+            Ok::<_, ClientError>(
+                other.is_some_and(|other| {
+                    (&other.slot, &other.height, &other.receipt) == (slot, height, receipt)
+                }),
+            )
+        };
+        let confirm_all = |connection: Connection| async move {
+            for start in (0..records.len()).step_by(CONCURRENT_PROOFS) {
+                let indexes = start..records.len().min(start + CONCURRENT_PROOFS);
+                if try_join_all(indexes.map(|index| confirm_record(connection.clone(), index)))
+                    .await?
+                    .contains(&false)
+                {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        self.confirm_answer(&format!("the receipt of transaction {}", records[0].receipt.id), confirm_all)
+            .await
+    }
+
+    pub(crate) async fn read_confirmed_headers(
+        &self,
+        connection: &Connection,
+        heights: &Range<u64>,
+    ) -> Result<Vec<BlockHeader>, ClientError> {
+        let response = &read_headers(connection, heights).await?;
+        let confirm_headers = |connection: Connection| async move {
+            let connection = connection.with_default_min_slot(Some(response.context.slot));
+            Ok(read_headers(&connection, heights).await?.value == response.value)
+        };
+        self.confirm_answer("the block headers", confirm_headers).await.map(|()| response.value.clone())
+    }
+}

@@ -1,0 +1,155 @@
+//! Decides which wallets, accounts and records the keys of a connection may see, and removes the rest from an answer.
+
+use mesa_api::{AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord};
+use mesa_storage::StateView;
+use mesa_types::{AccountId, Instruction, Transaction, TransactionId, WalletId};
+
+use super::{Credentials, build_forbidden_error};
+use crate::backend::RpcResult;
+
+const OWNERS: &str = "its owner, a guardian or a participant";
+
+/// A client that is no participant. Its rights follow the confirmed state, so a replaced key loses them at once.
+pub(crate) struct Viewer<'a> {
+    credentials: &'a Credentials,
+    state: StateView<'a>,
+}
+
+pub(super) fn require_access(
+    is_allowed: bool,
+    subject: impl std::fmt::Display,
+    holders: &str,
+) -> RpcResult<()> {
+    if is_allowed { Ok(()) } else { Err(build_forbidden_error(subject, holders)) }
+}
+
+impl<'a> Viewer<'a> {
+    pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>) -> Self {
+        Self { credentials, state }
+    }
+
+    /// A trade key does not count, because a guardian may give that to a trading firm.
+    pub(super) fn has_main_key(&self, id: WalletId) -> bool {
+        self.state.get_wallet(id).is_some_and(|wallet| self.credentials.keys.contains_key(&wallet.key))
+    }
+
+    fn can_see_wallet(&self, id: WalletId) -> bool {
+        self.state.get_wallet(id).is_some_and(|wallet| {
+            [wallet.key, wallet.trade_key].iter().any(|key| self.credentials.keys.contains_key(key))
+                || self.state.get_policy(&wallet).is_some_and(|policy| {
+                    policy.get_guardians().iter().any(|guardian| self.has_main_key(*guardian))
+                })
+        })
+    }
+
+    /// It is false for an account that does not exist, which anyone may open later.
+    pub(super) fn can_see_account(&self, id: AccountId) -> bool {
+        self.state.get_account(id).is_some_and(|account| self.can_see_wallet(account.wallet))
+    }
+
+    pub(super) fn check_wallet(&self, id: WalletId) -> RpcResult<()> {
+        require_access(self.can_see_wallet(id), format_args!("wallet {id}"), OWNERS)
+    }
+
+    pub(super) fn check_account(&self, id: AccountId) -> RpcResult<()> {
+        require_access(self.can_see_account(id), format_args!("account {id}"), OWNERS)
+    }
+
+    pub(super) fn restrict_account(&self, account: &mut AccountInfo) {
+        if !self.can_see_wallet(account.wallet) {
+            let AccountInfo { id, wallet, asset, is_frozen, .. } = *account;
+            *account = AccountInfo { id, wallet, asset, balance: 0, held: 0, is_frozen, is_hidden: true };
+        }
+    }
+
+    fn is_own_event(&self, event: &EventInfo) -> bool {
+        use EventInfo::*;
+        match *event {
+            Fee(change) | Debit(change) | Credit(change) => self.can_see_account(change.account),
+            AccountOpened { account, .. } | AccountFrozen { account, .. } => self.can_see_account(account),
+            HoldPlaced { from, to, .. } | HoldChanged { from, to, .. } | HoldClosed { from, to, .. } => {
+                self.can_see_account(from) || self.can_see_account(to)
+            }
+            WalletOpened { wallet } | SeatFrozen { wallet, .. } | WalletRecovered { wallet } => {
+                self.can_see_wallet(wallet)
+            }
+            OrderPlaced(order)
+            | OrderCancelled(order)
+            | OrderExpired(order)
+            | OrderReduced { order, .. }
+            | Fill { maker: order, .. } => self.can_see_wallet(order.wallet),
+            AssetCreated { .. }
+            | MarketCreated { .. }
+            | SetScheduled { .. }
+            | MarketStatusSet { .. }
+            | PaymentFailed { .. }
+            | InstructionStarted { .. }
+            | Unknown => false,
+        }
+    }
+
+    /// Whether the client may see a signer of `record`, or a wallet that one of its events concerns.
+    pub(super) fn is_party(&self, record: &TransactionRecord) -> bool {
+        record.wallet.is_some_and(|wallet| self.can_see_wallet(wallet))
+            || record.receipt.events.iter().any(|event| self.is_own_event(event))
+            || Transaction::decode(&record.transaction.0).is_ok_and(|transaction| {
+                transaction.body.cosigners.iter().any(|wallet| self.can_see_wallet(*wallet))
+            })
+    }
+
+    /// Hides the other parties' balances. A block receipt has unrelated events, so it keeps only the client's.
+    pub(super) fn hide_balances(&self, record: &mut TransactionRecord) {
+        if record.wallet.is_none() {
+            record.receipt.events.retain(|event| self.is_own_event(event));
+        }
+        for event in &mut record.receipt.events {
+            if let EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) = event
+                && !self.can_see_account(change.account)
+            {
+                *change = BalanceEvent { balance: 0, is_hidden: true, ..*change };
+            }
+        }
+    }
+
+    /// The payees of a batch are strangers to each other, so one that is no signer gets only its own part, without the bytes.
+    fn hide_other_payments(&self, record: &mut TransactionRecord) {
+        let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else { return };
+        if !matches!(body.instruction, Instruction::TransferBatch { .. } | Instruction::AtomicBatch(_))
+            || body.cosigners.iter().chain([&body.envelope.wallet]).any(|wallet| self.can_see_wallet(*wallet))
+        {
+            return;
+        }
+        let mut groups = body.instruction.split_events(&record.receipt.events);
+        let (mut events, mut references) =
+            (groups.next().map_or(Vec::new(), |fee| fee.events.to_vec()), Vec::new());
+        for group in groups.filter(|group| group.events.iter().any(|event| self.is_own_event(event))) {
+            events.extend(group.events);
+            references.push(String::from_utf8_lossy(group.reference).into_owned());
+        }
+        if !references.contains(&record.reference) {
+            record.reference = references.into_iter().next().unwrap_or_default();
+        }
+        (record.receipt.events, record.transaction.0) = (events, Default::default());
+    }
+
+    /// Hides other wallets' balances and payments, and fails unless the client is a party.
+    pub(super) fn restrict_record(&self, record: &mut TransactionRecord) -> RpcResult<()> {
+        require_access(
+            self.is_party(record),
+            "the transaction",
+            "one of its parties, a guardian or a participant",
+        )?;
+        self.hide_other_payments(record);
+        self.hide_balances(record);
+        Ok(())
+    }
+
+    /// Leaves only the price, the quantity and the side of other wallets' trade.
+    pub(super) fn restrict_trade(&self, trade: &mut Trade) {
+        if !self.can_see_wallet(trade.maker_wallet) && !self.can_see_wallet(trade.taker_wallet) {
+            (trade.maker_wallet, trade.taker_wallet) = (Trade::HIDDEN_WALLET, Trade::HIDDEN_WALLET);
+            (trade.maker_order_id, trade.taker_order_id, trade.maker_remaining) = (0, 0, 0);
+            trade.transaction_id = TransactionId([0; 32]);
+        }
+    }
+}

@@ -1,0 +1,433 @@
+//! What a private node shows to whom.
+
+use std::collections::BTreeSet;
+
+use futures_util::SinkExt;
+use mesa_api::methods::*;
+use mesa_api::{Challenge, Commitment, ErrorCode, ReadOptions, TokenClaims, Topic, Update, read_token_clock};
+use mesa_client::{Client, ClientOptions, Outcome, Wallet, sign_challenge};
+use mesa_rpc::{Access, Resource, RpcConfig};
+use mesa_types::*;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::chain::{INITIAL_BALANCE, TestChain, derive_key};
+use crate::support::*;
+
+const OWNER: u32 = 1;
+const STRANGER: u32 = 2;
+/// The payee of [`build_transfer`], and the owner's counterparty in the market.
+const PAYEE: u32 = 3;
+const GUARDIAN: u32 = 4;
+/// It has no wallet.
+const PARTICIPANT: u32 = 99;
+const AMOUNT: u64 = 7_654_321;
+const ORDER_ID: u64 = 918_273_645;
+
+fn build_private_config() -> RpcConfig {
+    RpcConfig {
+        access: Access::Private,
+        participant_keys: vec![derive_key(PARTICIPANT).get_public_key()],
+        ..build_config()
+    }
+}
+
+async fn start_fixture(config: RpcConfig) -> Fixture {
+    let fixture = Fixture::start_on(TestChain::new("test", 5), config).await;
+    fixture.chain.controls.lock().rules_version = Some(4);
+    fixture
+}
+
+fn build_challenge(fixture: &Fixture) -> Challenge {
+    Challenge { chain_id: fixture.chain.chain_id, expiry_time: read_token_clock() + 3600 }
+}
+
+fn sign_token(fixture: &Fixture, wallet: u32) -> String {
+    sign_challenge(build_challenge(fixture), &derive_key(wallet), Some(WalletId(wallet))).unwrap()
+}
+
+async fn call_method(socket: &mut Socket, method: &str, params: Value) -> Value {
+    socket.send(encode_call(method, params).into()).await.unwrap();
+    receive_json(socket).await
+}
+
+async fn open_socket_as(fixture: &Fixture, wallet: Option<u32>) -> Socket {
+    let (mut socket, tokens) =
+        (open_socket(fixture).await, Vec::from_iter(wallet.map(|wallet| sign_token(fixture, wallet))));
+    assert_eq!(
+        call_method(&mut socket, "authenticate", json!({"tokens": tokens})).await["error"],
+        Value::Null
+    );
+    socket
+}
+
+fn get_error_name(response: &Value) -> &str {
+    response["error"]["data"]["name"].as_str().unwrap_or_default()
+}
+
+fn build_guardians(guardians: &[u32]) -> Instruction {
+    let (threshold, guardians) = (guardians.len() as u8, guardians.iter().copied().map(WalletId));
+    Instruction::SetGuardians {
+        guardians: ShortList::try_from_iter(guardians).unwrap(),
+        threshold,
+        requires_approval: false,
+    }
+}
+
+/// Confirms a payment, a hold and a trade of the owner at height 1. Returns a request of each method and topic for them.
+fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
+    let Instruction::Transfer { leg, reference } = build_transfer(OWNER, AMOUNT) else { unreachable!() };
+    let transfer = fixture.sign_transfer(OWNER, 0, AMOUNT);
+    fixture.chain.confirm_block(&[
+        transfer.clone(),
+        fixture.sign_instruction(
+            OWNER,
+            1,
+            Instruction::PlaceHold { leg, reference, expiry_slot: Slot(100_000) },
+        ),
+        fixture.sign_instruction(OWNER, 2, build_order(ORDER_ID, Side::Sell, 10, 5)),
+        fixture.sign_instruction(PAYEE, 0, build_order(1, Side::Buy, 10, 2)),
+        fixture.sign_instruction(OWNER, 3, build_guardians(&[GUARDIAN])),
+    ]);
+    fixture.confirm_empty_blocks(5);
+    let (key, account) = (fixture.compute_key(&transfer), leg.from);
+    // The stranger pays the owner, so this receipt has the owner's balance.
+    let leg = Leg { from: AccountId(2 * STRANGER + 1), to: account, amount: 1 };
+    let probe =
+        fixture.sign_instruction(STRANGER, 0, Instruction::Transfer { leg, reference: Reference::default() });
+    fixture.chain.confirm_block(&[probe.clone(), fixture.sign_transfer(OWNER, 4, 1)]);
+    fixture.confirm_empty_blocks(5);
+    let (probe_key, probes) = (fixture.compute_key(&probe), encode_all(&[probe]));
+    let requests: [(&[&str], Value); _] = [
+        (
+            &[
+                "getStatus",
+                "getGenesis",
+                "getChallenge",
+                "getSlot",
+                "getAssets",
+                "getMarkets",
+                "getValidators",
+            ],
+            json!({}),
+        ),
+        (
+            &[
+                "getBalance",
+                "getGenesisBalance",
+                "getHolds",
+                "getHistory",
+                "getAccountProof",
+                "getStateProof",
+            ],
+            json!({"account": account}),
+        ),
+        (&["getHistory", "getAccountProof", "getStateProof"], json!({"account": leg.from})),
+        (&["getAccountProof", "getStateProof"], json!({"account": 0})),
+        (&["getWallet", "getFills"], json!({"wallet": OWNER})),
+        (&["getTransaction", "getReceiptProof"], json!({"id": key.id})),
+        (&["getTransaction", "getReceiptProof"], json!({"id": probe_key.id})),
+        (&["getRawBlocks", "getHeaders"], json!({"firstHeight": 1})),
+        (&["submit", "submitAndWait"], json!({"transactions": probes})),
+        (&["streamTransactions"], json!({"firstSequence": 0, "transactions": probes})),
+        (&["getTransactionStatuses"], json!({"transactions": [key]})),
+        (&["getTransactionStatuses"], json!({"transactions": [probe_key]})),
+        (&["lookUpTransaction"], json!({"key": key})),
+        (&["lookUpTransaction"], json!({"key": probe_key})),
+        (&["getTransactionByNonce"], json!({"wallet": OWNER, "nonce": 0})),
+        (&["getTransactionByNonce"], json!({"wallet": STRANGER, "nonce": 0})),
+        (&["getBalances"], json!({"accounts": [account]})),
+        (&["getBalancesAtHeight"], json!({"wallets": [OWNER], "height": 1})),
+        (&["getNonces"], json!({"wallets": [OWNER]})),
+        (&["getBook"], json!({"market": 0})),
+        (&["getOrders"], json!({"market": 0, "wallet": OWNER})),
+        (&["getHold"], json!({"from": account, "holdId": 1})),
+        (&["findWallets"], json!({"key": derive_key(OWNER).get_public_key()})),
+        (&["findTransactions"], json!({"reference": "invoice"})),
+        (&["getPostings"], json!({"afterHeight": 0})),
+        (&["getPostings"], json!({"afterHeight": 0, "guardian": GUARDIAN})),
+        (&["getPostings"], json!({"afterHeight": 0, "guardian": STRANGER})),
+        (&["getBlock"], json!({"height": 1})),
+        (&["findHeight"], json!({"timestampMs": 0})),
+        (&["getSetProofs"], json!({"firstNumber": 1})),
+        (&["getSignedHeight"], json!({"nonce": Hash::ZERO})),
+        (&["authenticate"], json!({"tokens": []})),
+        (&["unsubscribe"], json!({"subscription": 0})),
+    ];
+    let topics = [
+        json!({"type": "slots"}),
+        json!({"type": "blocks"}),
+        json!({"type": "accounts", "accounts": [account]}),
+        json!({"type": "accounts", "accounts": [leg.from]}),
+        json!({"type": "book", "market": 0}),
+        json!({"type": "trades", "market": 0}),
+        json!({"type": "fills", "wallet": OWNER}),
+        json!({"type": "orders", "wallet": OWNER}),
+        json!({"type": "postings"}),
+        json!({"type": "postings", "guardian": GUARDIAN}),
+    ];
+    let calls = requests
+        .into_iter()
+        .flat_map(|(methods, params)| methods.iter().map(move |method| (*method, params.clone())));
+    calls
+        .chain(
+            topics.map(|topic| ("subscribe", json!({"subscription": 0, "topic": topic, "afterHeight": 0}))),
+        )
+        .collect()
+}
+
+/// Whether a string in `value` is one of `secrets` in decimal or hexadecimal, or holds one in base64.
+fn has_secret(value: &Value, secrets: &[(String, Vec<u8>)]) -> bool {
+    match value {
+        Value::Object(fields) => fields.values().any(|value| has_secret(value, secrets)),
+        Value::Array(items) => items.iter().any(|value| has_secret(value, secrets)),
+        Value::String(text) => {
+            let bytes = serde_json::from_value(value.clone())
+                .map(|mesa_api::encoding::Base64(bytes)| bytes)
+                .unwrap_or_default();
+            secrets.iter().any(|secret| {
+                text.contains(&secret.0) || bytes.windows(secret.1.len()).any(|window| window == secret.1)
+            })
+        }
+        _ => false,
+    }
+}
+
+fn get_subject<'a>((method, params): &'a (&str, Value)) -> &'a str {
+    params["topic"]["type"].as_str().unwrap_or(method)
+}
+
+/// Returns the methods and topics whose answers show `wallet` an amount, a balance, an order or a receipts hash of the owner.
+async fn list_disclosures(fixture: &Fixture, requests: &[(&str, Value)], wallet: Option<u32>) -> String {
+    let result = fixture.chain.store.read_summary(1).unwrap().unwrap().result;
+    let numbers = [AMOUNT, ORDER_ID, INITIAL_BALANCE - AMOUNT, INITIAL_BALANCE - AMOUNT + 1];
+    let mut secrets = numbers.map(|number| (number.to_string(), number.to_le_bytes().to_vec())).to_vec();
+    secrets.extend(
+        [result.receipts_hash, result.compute_hash()].map(|hash| (hash.to_string(), hash.0.to_vec())),
+    );
+    let mut subjects = BTreeSet::new();
+    for request @ (method, params) in requests {
+        let mut socket = open_socket_as(fixture, wallet).await;
+        let mut messages =
+            vec![fixture.run_with_blocks(call_method(&mut socket, method, params.clone())).await];
+        let error_name = get_error_name(&messages[0]);
+        assert!(
+            ["", "unauthorized", "forbidden"].contains(&error_name) || *method == "getSignedHeight",
+            "{request:?}: {messages:?}"
+        );
+        if let Some(height) =
+            messages[0]["result"]["context"]["height"].as_u64().filter(|_| *method == "subscribe")
+        {
+            while messages.last().unwrap()["params"]["context"]["height"] != height {
+                messages.push(receive_json(&mut socket).await);
+            }
+        }
+        subjects.extend(has_secret(&messages.into(), &secrets).then(|| get_subject(request)));
+    }
+    Vec::from_iter(subjects).join(" ")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_method_and_topic_shows_a_wallet_only_to_its_owner_its_guardian_and_participants() {
+    let fixture = start_fixture(build_private_config()).await;
+    let requests = confirm_activity(&fixture);
+    let document = mesa_api::build_openrpc_document();
+    let topics = document["components"]["schemas"]["Topic"]["oneOf"].as_array().unwrap().iter();
+    let mut expected =
+        BTreeSet::from_iter(topics.map(|topic| topic["properties"]["type"]["const"].as_str().unwrap()));
+    iter_method_names().for_each(|name| _ = expected.insert(name));
+    assert_eq!(BTreeSet::from_iter(requests.iter().map(get_subject).chain(["subscribe"])), expected);
+
+    for wallet in [None, Some(STRANGER), Some(PARTICIPANT + 1)] {
+        assert_eq!(list_disclosures(&fixture, &requests, wallet).await, "", "wallet is {wallet:?}");
+    }
+    let mut expected = BTreeSet::new();
+    for (wallet, further_subjects) in [
+        (
+            OWNER,
+            "accounts fills findTransactions getBalance getBalances getBalancesAtHeight getFills getHistory getHold getHolds \
+         getOrders getTransaction getTransactionByNonce getTransactionStatuses getWallet lookUpTransaction orders submit \
+         submitAndWait trades",
+        ),
+        (GUARDIAN, "getPostings postings"),
+        (PARTICIPANT, "blocks getAccountProof getBlock getRawBlocks getReceiptProof"),
+    ] {
+        expected.extend(further_subjects.split(' '));
+        assert_eq!(
+            list_disclosures(&fixture, &requests, Some(wallet)).await,
+            Vec::from_iter(expected.clone()).join(" ")
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn block_receipt_keeps_only_the_events_of_its_reader() {
+    let fixture = start_fixture(build_private_config()).await;
+    let place_hold = |wallet| {
+        let Instruction::Transfer { leg, reference } = build_transfer(wallet, 5) else { unreachable!() };
+        fixture.sign_instruction(wallet, 0, Instruction::PlaceHold { leg, reference, expiry_slot: Slot(10) })
+    };
+    fixture.chain.confirm_block(&[OWNER, STRANGER].map(place_hold));
+    fixture.confirm_empty_blocks(20);
+    for (wallet, expected) in [(OWNER, 1), (PAYEE, 2), (GUARDIAN, 0)] {
+        let mut socket = open_socket_as(&fixture, Some(wallet)).await;
+        let response = call_method(&mut socket, "getHold", json!({"from": 3, "holdId": 0})).await;
+        assert_eq!(
+            response["result"]["value"]["ending"]["receipt"]["events"].as_array().map_or(0, Vec::len),
+            expected,
+            "{response}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_guardian_loses_its_reads_and_its_subscriptions() {
+    let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, build_guardians(&[GUARDIAN]))]);
+    let mut socket = open_socket_as(&fixture, Some(GUARDIAN)).await;
+    for (account, expected) in [(1000, "forbidden"), (3, "")] {
+        let params = json!({"subscription": 0, "topic": {"type": "accounts", "accounts": [account]}, "commitment": "confirmed"});
+        assert_eq!(get_error_name(&call_method(&mut socket, "subscribe", params).await), expected);
+    }
+    fixture.chain.confirm_block(&[
+        fixture.sign_instruction(OWNER, 1, build_guardians(&[])),
+        fixture.sign_transfer(OWNER, 2, 5),
+    ]);
+    let mut message = receive_json(&mut socket).await;
+    while message["params"]["update"]["type"] == "slot" {
+        message = receive_json(&mut socket).await;
+    }
+    assert_eq!(get_error_name(&message["params"]), "forbidden", "{message}");
+    assert_eq!(
+        get_error_name(&call_method(&mut socket, "getBalance", json!({"account": 3})).await),
+        "forbidden"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_tokens_are_refused() {
+    let fixture = start_fixture(build_private_config()).await;
+    let (challenge, key, now) = (build_challenge(&fixture), derive_key(OWNER), read_token_clock());
+    let claims = TokenClaims { key: key.get_public_key(), wallet: None, challenge };
+    let sign_claims = |challenge| TokenClaims { challenge, ..claims }.sign_token(&key.get_seed());
+    let mut tokens = vec![
+        "text".into(),
+        sign_claims(Challenge { chain_id: ChainId([1; 32]), ..challenge }),
+        sign_claims(Challenge { expiry_time: now, ..challenge }),
+        sign_claims(Challenge { expiry_time: 0, ..challenge }),
+        sign_claims(Challenge { expiry_time: now + 2 * mesa_api::MAX_TOKEN_LIFETIME_SECONDS, ..challenge }),
+        claims.sign_token(&derive_key(STRANGER).get_seed()),
+        // The header is {"alg":"none"}.
+        format!("eyJhbGciOiJub25lIn0.{}.", sign_claims(challenge).split('.').nth(1).unwrap()),
+    ];
+    // The zero key is every wallet's absent trade key. The signature (identity, 0) is valid for a quarter of its messages.
+    tokens.extend((0..40).map(|wallet| {
+        let token = TokenClaims { key: PublicKey::ZERO, wallet: Some(WalletId(wallet)), challenge }
+            .sign_token(&[0; 32]);
+        format!("{}.AQ{}", token.rsplit_once('.').unwrap().0, "A".repeat(84))
+    }));
+    let mut socket = open_socket(&fixture).await;
+    for token in tokens {
+        assert_eq!(
+            get_error_name(&call_method(&mut socket, "authenticate", json!({"tokens": [token]})).await),
+            "unauthorized",
+            "{token}"
+        );
+    }
+    assert_eq!(
+        get_error_name(&call_method(&mut socket, "getBalance", json!({"account": 3})).await),
+        "unauthorized"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proxied_request_needs_its_own_token_by_default() {
+    let fixture = start_fixture(build_config()).await;
+    let mut stream = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
+    let body = encode_call("getBalance", json!({"account": 3}));
+    let build_headers = |token: &str| format!("X-Real-IP: 192.0.2.1\r\nAuthorization: Bearer {token}\r\n");
+    for (headers, expected) in [
+        (String::new(), r#""balance""#),
+        ("X-Forwarded-For: 192.0.2.1\r\n".into(), "unauthorized"),
+        (build_headers(&sign_token(&fixture, OWNER)), r#""balance""#),
+        ("X-Real-IP: 192.0.2.1\r\n".into(), "unauthorized"),
+        (build_headers(&sign_token(&fixture, STRANGER)), "forbidden"),
+        (build_headers("text"), "HTTP/1.1 401"),
+    ] {
+        let request =
+            format!("POST / HTTP/1.1\r\nHost: node\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = Vec::new();
+        while !response.ends_with(b"}}}") {
+            assert_ne!(stream.read_buf(&mut response).await.unwrap(), 0);
+        }
+        let response = String::from_utf8(response).unwrap();
+        assert!(response.contains(expected), "response is {response:?}, expected {expected:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_participant_can_follow_the_node() {
+    use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+    let fixture = start_fixture(build_private_config()).await;
+    for wallet in [None, Some(OWNER), Some(PARTICIPANT)] {
+        let mut request = format!("ws://{}/?follow", fixture.server.address).into_client_request().unwrap();
+        if let Some(wallet) = wallet {
+            request
+                .headers_mut()
+                .insert("authorization", format!("Bearer {}", sign_token(&fixture, wallet)).parse().unwrap());
+        }
+        assert_eq!(tokio_tungstenite::connect_async(request).await.is_ok(), wallet == Some(PARTICIPANT));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_of_one_token_share_its_limits() {
+    let fixture = start_fixture(RpcConfig { max_subscriptions: 100, ..build_private_config() }).await;
+    let (mut sockets, mut counts) = (Vec::new(), Vec::new());
+    for wallet in [OWNER, OWNER, OWNER, OWNER, STRANGER] {
+        let (mut socket, mut count) = (open_socket_as(&fixture, Some(wallet)).await, 0);
+        let build_params = |number| json!({"subscription": number, "topic": {"type": "slots"}});
+        while get_error_name(&call_method(&mut socket, "subscribe", build_params(count)).await)
+            != "overloaded"
+        {
+            count += 1;
+        }
+        counts.push(count);
+        sockets.push(socket);
+    }
+    assert_eq!((counts, fixture.get_usage(Resource::Subscriptions)), (vec![50, 25, 5, 1, 10], 91));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_pays_and_is_notified_across_the_expiry_of_its_tokens() {
+    let fixture = start_fixture(RpcConfig { token_lifetime_seconds: 4, ..build_private_config() }).await;
+    let client =
+        Client::connect(&[&fixture.server.address], ClientOptions { trusts_node: true, ..build_options() })
+            .await
+            .unwrap();
+    let method = GetBalance { account: AccountId(3) };
+    assert_eq!(client.call(&method).await.unwrap_err().get_code(), Some(ErrorCode::Unauthorized));
+    let run_wallet = async {
+        let wallet = Wallet::open(client.clone(), WalletId(OWNER), derive_key(OWNER)).await.unwrap();
+        let topic = Topic::Accounts { accounts: vec![method.account] };
+        let mut subscription = client.subscribe(topic, Commitment::Confirmed, None).await.unwrap();
+        for nonce in 0..2 {
+            tokio::time::sleep(std::time::Duration::from_secs(4 * nonce)).await;
+            let outcome =
+                wallet.execute_instruction(build_transfer(OWNER, 5), Commitment::Confirmed).await.unwrap();
+            let transactions = loop {
+                if let Update::Transactions { transactions } =
+                    subscription.receive_notification().await.unwrap().update
+                {
+                    break transactions;
+                }
+            };
+            assert!(
+                matches!(outcome, Outcome::Executed(record) if record.receipt == transactions[0].receipt && record.nonce == Some(nonce))
+            );
+        }
+        client.get_verified_balance(method.account, ReadOptions::CONFIRMED).await.unwrap().value.balance
+    };
+    assert_eq!(fixture.run_with_blocks(run_wallet).await, INITIAL_BALANCE - 10);
+}
