@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use mesa_api::{Commitment, PostingFilter};
+use mesa_api::{Commitment, ErrorCode, PostingFilter};
 use mesa_client::Cursor;
 use serde::{Deserialize, Serialize};
 
@@ -141,7 +141,19 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     let last_height = if arguments.follow { u64::MAX } else { feed.get_tip_height() };
     let (mut commit_time, mut row_count) = (Instant::now(), 0);
     while progress.cursor.height < last_height {
-        let (batch, mut lines) = (feed.receive_batch().await?, Vec::new());
+        let (batch, mut lines) = match feed.receive_batch().await {
+            // The client has retried for 15 s. Pruned history does not return.
+            Err(error)
+                if arguments.follow
+                    && error.is_retryable()
+                    && !error.is_contradiction()
+                    && error.get_code() != Some(ErrorCode::HistoryUnavailable) =>
+            {
+                eprintln!("warning: waiting for a node at height {}: {error}", progress.cursor.height);
+                continue;
+            }
+            batch => (batch?, Vec::new()),
+        };
         for posting in &batch.postings {
             match posting.reference.is_empty() {
                 true => serde_json::to_writer(&mut lines, posting)?,

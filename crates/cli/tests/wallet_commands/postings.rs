@@ -1,6 +1,7 @@
 //! `mesa export postings` writes each row exactly once across kills.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use crate::shell::Shell;
@@ -41,4 +42,24 @@ fn killed_export_continues_without_a_gap_or_a_repeated_row() {
     shell.assert_failure(&format!("{EXPORT} --out rows --guardian bob"), "another --guardian");
     shell.assert_failure("export postings --out mesa-data/wallets/bob.json", "is a key file");
     shell.assert_failure(EXPORT, "--cursor-file needs --out");
+}
+
+#[test]
+fn following_export_outlasts_an_outage() {
+    let mut shell = Shell::start(1);
+    let mut command = shell.build_command("export postings --follow");
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut rows = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut warnings = BufReader::new(follower.stderr.take().unwrap()).lines();
+    shell.run_text("transfer --key alice --to bob --amount 1");
+    rows.next();
+    shell.cluster.kill_validator(0).unwrap();
+    let warning = warnings.next();
+    shell.cluster.start_stopped().unwrap();
+    shell.cluster.wait_until_ready().unwrap();
+    shell.run_text("transfer --key alice --to bob --amount 2 --reference later");
+    let has_row = rows.any(|row| row.unwrap().contains("later"));
+    follower.kill().unwrap();
+    follower.wait().unwrap();
+    assert!(has_row, "the export ended with {warning:?}");
 }
