@@ -19,9 +19,10 @@ use mesa_types::state::StateCommitment;
 use mesa_types::{AccountId, AssetId, BlockHeader, TransactionId, WalletId};
 
 use crate::checks::require;
-use crate::lookup::CONCURRENT_PROOFS;
 use crate::proof::decode_state_commitment;
 use crate::{Client, ClientError, Connection};
+
+const CONCURRENT_LOOKUPS: usize = 64;
 
 /// Returns the options of a read that reflects at least the block of `context`.
 fn build_options(context: Context) -> ReadOptions {
@@ -199,8 +200,8 @@ impl Client {
             )
         };
         let confirm_all = |connection: Connection| async move {
-            for start in (0..records.len()).step_by(CONCURRENT_PROOFS) {
-                let indexes = start..records.len().min(start + CONCURRENT_PROOFS);
+            for start in (0..records.len()).step_by(CONCURRENT_LOOKUPS) {
+                let indexes = start..records.len().min(start + CONCURRENT_LOOKUPS);
                 if try_join_all(indexes.map(|index| confirm_record(connection.clone(), index)))
                     .await?
                     .contains(&false)

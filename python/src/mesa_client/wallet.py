@@ -26,6 +26,7 @@ from .instructions import (
     set_trade_key,
 )
 from .item_limit import MAX_BATCH_TRANSACTIONS
+from .keys import SigningKey
 from .models import (
     Commitment,
     Executed,
@@ -99,7 +100,8 @@ class Wallet:
         """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
-        client.add_access_key(key)
+        if isinstance(key, SigningKey):
+            client.add_access_key(key)
         info = (await client.get_wallet(key.wallet, commitment="confirmed")).value
         if key.public_key not in (info.key, info.trade_key):
             raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
@@ -141,7 +143,8 @@ class Wallet:
         if signer.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
         self._keys[signer.wallet] = signer
-        self.client.add_access_key(signer)
+        if isinstance(signer, SigningKey):
+            self.client.add_access_key(signer)
         return signer.wallet
 
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:

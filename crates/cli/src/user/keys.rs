@@ -178,7 +178,11 @@ impl OwnerArguments {
     pub fn get_wallet(&self) -> anyhow::Result<WalletArgument> {
         let read_key = || read_wallet_argument(self.key.as_deref().context("expected a WALLET or --key")?);
         // It may be a guardian's key.
-        self.key.as_deref().filter(|_| self.wallet.is_some()).map(read_access_key).transpose()?;
+        self.key
+            .as_deref()
+            .filter(|_| self.wallet.is_some())
+            .map(|name| WalletKey::read_file(&resolve_key_path(name)))
+            .transpose()?;
         Ok(match self.wallet.map_or_else(read_key, Ok)? {
             WalletArgument::KeyFile(wallet, key) => WalletArgument::ReaderKeyFile(wallet, key),
             argument => argument,

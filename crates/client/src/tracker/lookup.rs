@@ -45,7 +45,16 @@ impl Client {
     /// Returns the proven receipt of `record`, and fails unless the record's receipt, slot and height equal it.
     pub async fn verify_record(&self, record: &TransactionRecord) -> Result<Response<Receipt>, ClientError> {
         let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
-        let proven = self.get_verified_receipt(id, options).await?;
+        let proven = match self.get_verified_receipt(id, options).await {
+            // A private node shows a stranger's receipt only to whoever has the signed bytes.
+            Err(error) if self.is_withheld(&error) => {
+                self.confirm_records(&[record], options).await?;
+                let context =
+                    Context { slot: record.slot, height: record.height, commitment: options.commitment };
+                return Ok(Response { context, value: record.receipt.clone() });
+            }
+            proven => proven?,
+        };
         require!(
             record.receipt.matches_proven(&proven.value)
                 && (proven.context.slot, proven.context.height) == (record.slot, record.height),
