@@ -143,6 +143,18 @@ impl Wallet {
         }
     }
 
+    /// Returns a wallet with the same signers that continues from the chain's nonce. It knows none of the transactions
+    /// that this one has signed.
+    pub async fn copy_with_chain_nonce(&self) -> Result<Self, ClientError> {
+        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
+        Ok(self.copy_for_sequence(self.sequence.is_trade, &info))
+    }
+
+    /// Returns the number of other wallets that sign each transaction, the sponsor included.
+    pub fn count_cosigners(&self) -> usize {
+        usize::from(self.sponsor.is_some()) + self.cosigners.len()
+    }
+
     /// Returns the sequence of the nonces that this wallet assigns.
     pub fn get_sequence(&self) -> SequenceId {
         self.sequence
