@@ -40,7 +40,7 @@ struct Source {
     is_preferred: bool,
     is_subscribed: bool,
     next_subscription_time: Option<Instant>,
-    /// Its consecutive samples that were above the tip.
+    /// Its consecutive samples that preceded the subscriptions' results.
     lead_count: u32,
     /// The last height that it delivered first while subscribed.
     delivered_height: u64,
@@ -64,6 +64,9 @@ pub(crate) struct Upstream {
     sources: Vec<Source>,
     /// The blocks above the tip, each with the index of the source that sent it first.
     blocks: HashMap<BlockId, (usize, Block)>,
+    /// The highest verified height that a subscription has reported. Samples advance the tip too, so a comparison with
+    /// that would credit only the first of several equally near sources, and none of them consecutively.
+    subscribed_height: u64,
     next_replacement_time: Option<Instant>,
 }
 
@@ -84,7 +87,7 @@ impl Upstream {
             }
         };
         let sources = links.into_iter().map(build_source).collect();
-        Self { sets, sources, blocks: HashMap::new(), next_replacement_time: None }
+        Self { sets, sources, blocks: HashMap::new(), subscribed_height: 0, next_replacement_time: None }
     }
 
     pub fn handle_event(
@@ -101,7 +104,13 @@ impl Upstream {
                 {
                     self.evaluate_sample(index, (height, confirmation), tip, now);
                 }
-                self.insert_result(index, (height, result), confirmation, tip)
+                let delivery = self.insert_result(index, (height, result), confirmation, tip);
+                if self.sources[index].is_subscribed
+                    && (height <= tip.height || matches!(delivery, Ok(Some(_))))
+                {
+                    self.subscribed_height = self.subscribed_height.max(height);
+                }
+                delivery
             }
             Some(FeedMessage::Unsubscribed | FeedMessage::Sync(_)) | None => {
                 self.unsubscribe_source(index, now);
@@ -218,7 +227,8 @@ impl Upstream {
         subscribed.sort_by_key(|index| self.sources[*index].delivered_height);
         let has_preferred = subscribed.iter().any(|index| self.sources[*index].is_preferred);
         let source = &mut self.sources[index];
-        source.lead_count = if height > tip.height { source.lead_count.saturating_add(1) } else { 0 };
+        source.lead_count =
+            if height > self.subscribed_height { source.lead_count.saturating_add(1) } else { 0 };
         let is_near = height.saturating_add(MAX_PREFERRED_LAG_BLOCKS) >= tip.height;
         if !is_near || source.next_subscription_time.is_some_and(|time| now < time) {
             return;
@@ -235,7 +245,8 @@ impl Upstream {
             let is_better = height > tip.height + MAX_LAG_BLOCKS || (is_eligible && is_faster);
             if !is_better
                 || self.next_replacement_time.is_some_and(|time| now < time)
-                || confirmation.vote.slot <= tip.slot
+                || confirmation.vote.slot < tip.slot
+                || (confirmation.vote.slot == tip.slot && height != tip.height)
                 || self.sets.verify_confirmation(confirmation).is_err()
             {
                 return;

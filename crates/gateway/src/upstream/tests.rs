@@ -181,3 +181,17 @@ fn an_unconfirmed_block_is_delivered_with_its_unconfirmed_ancestors() {
     let Some(Delivery::Unconfirmed(chain)) = delivery else { panic!("block 4 is not executed early") };
     assert_eq!(Vec::from_iter(chain.iter().map(|block| block.get_header().height)), [2, 3, 4]);
 }
+
+#[test]
+fn a_near_source_replaces_a_distant_one_although_none_is_always_first() {
+    let mut fixture = Fixture::new(&[false; 5]);
+    (0..2).for_each(|index| _ = fixture.send_confirmation(index, 0));
+    let mut near_indexes = [2, 3, 4];
+    for height in 1..=MIN_LEAD_COUNT.into() {
+        assert_eq!(fixture.list_subscribed(), [0, 1]);
+        fixture.send_block(0, height);
+        near_indexes.rotate_left(1);
+        near_indexes.into_iter().chain(0..2).for_each(|index| _ = fixture.send_confirmation(index, height));
+    }
+    assert_eq!(fixture.list_subscribed(), [1, near_indexes[0]]);
+}
