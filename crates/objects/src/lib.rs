@@ -51,10 +51,11 @@ impl Default for HistoryStoreOptions {
 }
 
 impl HistoryStoreOptions {
-    /// Makes a relative `location` start at `directory`.
+    /// Makes a relative `location` start at `directory`. The result is absolute, so another node can copy it.
     pub fn resolve_location(&mut self, directory: &Path) {
         if !self.location.contains("://") {
-            self.location = directory.join(&self.location).display().to_string();
+            let path = directory.join(&self.location);
+            self.location = std::path::absolute(&path).unwrap_or(path).display().to_string();
         }
     }
 
@@ -164,6 +165,18 @@ mod tests {
         writer.remove_objects("a/b").unwrap();
         assert_eq!(reader.list_names("a").unwrap(), ["bc"]);
         assert_eq!(reader.read_object("a/b/1", Some(0..1)).unwrap_err().kind(), ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn a_resolved_location_is_valid_in_another_directory() {
+        let mut options = HistoryStoreOptions::default();
+        ["validator-0", "gateway-0"]
+            .into_iter()
+            .for_each(|directory| options.resolve_location(directory.as_ref()));
+        assert_eq!(
+            Path::new(&options.location),
+            std::env::current_dir().unwrap().join("validator-0/history-store")
+        );
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::state::assert_view_matches;
 const SNAPSHOT_HEIGHT: u64 = 9;
 const LAST_HEIGHT: u64 = 14;
 
-fn get_fixture_path() -> PathBuf {
+pub fn get_fixture_path() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1")
 }
 
@@ -40,7 +40,7 @@ fn write_directory(path: &Path, model: &ChainModel) {
 }
 
 /// Returns the content of each file under `root`, by relative path.
-fn read_files(root: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn read_files(root: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let (mut files, mut directories) = (BTreeMap::new(), vec![root.to_owned()]);
     while let Some(directory) = directories.pop() {
         for path in std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {

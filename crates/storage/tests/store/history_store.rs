@@ -6,6 +6,7 @@ use mesa_storage::*;
 use mesa_types::{AccountId, Envelope, TransactionId};
 
 use crate::chain_model::*;
+use crate::fixture::{get_fixture_path, read_files};
 use crate::memory_objects::MemoryObjects;
 
 const ABSENT_ID: TransactionId = TransactionId([7; 32]);
@@ -287,4 +288,38 @@ fn concurrent_writers_produce_one_store_and_a_hung_store_delays_no_block() {
     let reader = SteppedNode::start_reader(&model, &objects, 600);
     reader.finalize_to(&model, 600).stepped.run_sealing().unwrap();
     assert!(list_answers(&reader.stepped.store, &model, 599) == list_answers(&nodes[0].store, &model, 599));
+}
+
+/// `tests/fixtures/history-store-1` has the objects of format version 1. Every later release must read them.
+#[test]
+fn the_first_releases_directory_is_sealed_and_the_committed_store_has_the_same_answers() {
+    let (path, model, objects) =
+        (tempfile::tempdir().unwrap(), ChainModel::new(20, 3), MemoryObjects::new(0));
+    for (name, bytes) in read_files(&get_fixture_path()) {
+        create_directory(path.path().join(&name).parent().unwrap()).unwrap();
+        std::fs::write(path.path().join(name), bytes).unwrap();
+    }
+    let mut node = Node::start(
+        path.path(),
+        &model,
+        StoreConfig { history_store: Some(objects.build_config(2)), ..build_config() },
+    );
+    node.advance_to(&model, 16);
+    wait_until(|| {
+        node.store
+            .get_history_store_status()
+            .is_some_and(|status| (status.height, status.segment_count) == (10, 2))
+    });
+    let committed = MemoryObjects::new(0);
+    for (name, bytes) in read_files(&get_fixture_path().with_file_name("history-store-1")) {
+        committed.create_object(name.to_str().unwrap(), bytes.into()).unwrap();
+    }
+    for objects in [objects, committed] {
+        let reader = SteppedNode::start_reader(&model, &objects, 10);
+        reader.stepped.run_sealing().unwrap();
+        assert!(
+            list_answers(&reader.finalize_to(&model, 11).stepped.store, &model, 11)
+                == list_answers(&node.store, &model, 11)
+        );
+    }
 }
