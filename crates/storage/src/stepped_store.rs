@@ -52,11 +52,21 @@ impl SteppedStore {
 
     /// Polls the history store, seals the due volumes and reads the expired blocks back.
     pub fn run_sealing(&self) -> Result<()> {
+        self.run_sealing_with_retries(0)
+    }
+
+    /// Like [`Self::run_sealing`], but it continues after `retry_count` failures, as its thread does.
+    pub fn run_sealing_with_retries(&self, mut retry_count: usize) -> Result<()> {
         let shared = &*self.store.shared;
         let mut verifier =
             StoreVerifier::new(shared.history_store.as_ref().expect("it is configured"), shared);
-        while verifier.run_step()? {}
-        Ok(())
+        loop {
+            match verifier.run_step() {
+                Ok(true) => {}
+                Err(_) if retry_count > 0 => retry_count -= 1,
+                result => return result.map(drop),
+            }
+        }
     }
 
     /// Rebuilds and merges the indexes of the history store, and removes the replaced ones at once.

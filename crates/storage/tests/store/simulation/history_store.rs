@@ -42,7 +42,8 @@ impl Process<'_> {
         if self.simulation.objects.is_none() {
             return true;
         }
-        let results = [self.stepped.run_sealing(), self.stepped.run_merges(), self.stepped.run_sealing()];
+        let results =
+            [self.stepped.run_sealing_with_retries(5), self.stepped.run_merges(), self.stepped.run_sealing()];
         self.simulation.steps.push(format!("seal and merge: {results:?}"));
         results.iter().all(Result::is_ok)
     }
