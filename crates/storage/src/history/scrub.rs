@@ -230,8 +230,21 @@ impl<'a> Scrub<'a> {
     fn verify_snapshots(&mut self) -> Result<()> {
         let directory = &self.shared.directory;
         let heights = directory.list_snapshot_heights()?;
+        let mut has_intact_diff = false;
         for &height in &heights {
-            let result = directory.read_stored_snapshot(height).and_then(|stored| {
+            let stored = directory.read_stored_snapshot(height);
+            // The diffs above it need only its content, and may be the only usable snapshots.
+            if has_intact_diff
+                && let Err(error) = &stored
+                && error.is_damage()
+            {
+                tracing::warn!(height, %error, "a snapshot's sidecar is damaged; a new snapshot will be written");
+                self.shared.history.context.counters.count_damage();
+                self.shared.is_snapshot_requested.store(true, Ordering::Relaxed);
+                has_intact_diff = crate::is_diff_snapshot(&directory.get_snapshot_path(height));
+                continue;
+            }
+            let result = stored.and_then(|stored| {
                 let byte_count = Snapshot::check_length(&stored.path)?;
                 // The newest diff depends on the others.
                 let is_covered = height != heights[0] && crate::is_diff_snapshot(&stored.path);
@@ -242,6 +255,7 @@ impl<'a> Scrub<'a> {
                 }
                 Ok(())
             });
+            has_intact_diff = result.is_ok() && crate::is_diff_snapshot(&directory.get_snapshot_path(height));
             match result {
                 Err(error) if error.is_damage() && directory.quarantine_snapshot(height)? => {
                     tracing::warn!(height, %error, "the scrub withdrew a damaged snapshot; a new one will be written");

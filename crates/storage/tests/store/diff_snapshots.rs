@@ -134,3 +134,22 @@ fn a_diff_with_the_header_of_another_snapshot_is_damaged() {
     assert_eq!(SnapshotHeader::read(&path).unwrap().height, 18);
     assert!(Snapshot::read(&path).is_err_and(|error| error.is_damage()));
 }
+
+#[test]
+fn the_scrub_keeps_the_diffs_above_a_damaged_sidecar() {
+    let (path, model) = (tempfile::tempdir().unwrap(), build_model());
+    let mut node = Node::start(path.path(), &model, build_diff_config());
+    advance_to_snapshot(&mut node, &model, 18);
+    std::fs::write(node.directory.get_snapshot_path(6).with_extension("sidecar"), "").unwrap();
+    drop(node);
+    let node = Node::start(
+        path.path(),
+        &model,
+        StoreConfig { scrub_bytes_per_second: u64::MAX, ..build_diff_config() },
+    );
+    wait_until(|| node.store.get_health().scrub_pass_count > 0);
+    assert_eq!(
+        (list_heights(&node), node.store.get_health().detected_damage_count),
+        ((vec![18, 12], vec![6]), 1)
+    );
+}
