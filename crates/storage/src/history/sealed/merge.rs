@@ -119,7 +119,7 @@ impl<'a> IndexMerger<'a> {
             self.next_removal_time = Instant::now() + REMOVAL_INTERVAL;
             self.remove_replaced_indexes()?;
         }
-        if let Some(root) = store.pages.take_damaged_index() {
+        for root in store.pages.take_damaged_indexes() {
             store.commit_change(|catalog| {
                 let segment = catalog.segments.iter_mut().find(|segment| segment.index == root);
                 Ok(segment.is_some_and(|segment| !std::mem::replace(&mut segment.is_index_damaged, true)))
@@ -127,11 +127,15 @@ impl<'a> IndexMerger<'a> {
         }
         let catalog = store.load_catalog()?;
         let has_merged = self.continue_merge(&catalog)?;
-        let Some(segment) = catalog.segments.iter().rfind(|segment| segment.is_index_damaged) else {
-            return Ok(has_merged);
-        };
-        // Damaged blocks prevent the rebuild, but must not slow the merges.
-        self.rebuild_index(segment).map(|()| true).or_else(|error| has_merged.then_some(true).ok_or(error))
+        // Damaged blocks prevent a rebuild, but must delay neither another one nor the merges.
+        let mut result = Ok(false);
+        for segment in catalog.segments.iter().rev().filter(|segment| segment.is_index_damaged) {
+            result = self.rebuild_index(segment).map(|()| true);
+            if result.is_ok() {
+                break;
+            }
+        }
+        if has_merged { Ok(true) } else { result }
     }
 
     fn continue_merge(&mut self, catalog: &Catalog) -> Result<bool> {

@@ -116,8 +116,8 @@ pub(super) struct PageStore {
     pub config: HistoryStoreConfig,
     cache: Cache<Hash, Page, PageWeighter>,
     next_nonce: AtomicU64,
-    /// The root of an index, and the key whose search has found damage there.
-    suspect_index: Mutex<Option<(PageReference, Key)>>,
+    /// The roots of indexes, each with a key whose search has found damage there.
+    suspect_indexes: Mutex<Vec<(PageReference, Key)>>,
 }
 
 impl PageStore {
@@ -133,7 +133,7 @@ impl PageStore {
             .expect("the options are valid");
         Self {
             cache: Cache::with_options(options, PageWeighter, Default::default(), Default::default()),
-            suspect_index: Mutex::default(),
+            suspect_indexes: Mutex::default(),
             next_nonce: config.first_nonce.into(),
             config,
         }
@@ -158,11 +158,13 @@ impl PageStore {
         reference.decode_page(&self.read_pack(reference, Some(start..start + u64::from(reference.length)))?)
     }
 
-    /// Returns the root of the index in which a search has last found damage, unless that was temporary.
-    pub fn take_damaged_index(&self) -> Option<PageReference> {
-        let (root, key) = self.suspect_index.lock().take()?;
-        let result = TreeCursor::open_sequential(self, root).descend_to_leaf(key);
-        result.is_err_and(|error| error.is_damage()).then_some(root)
+    /// Returns the roots of the indexes in which searches have found damage, unless that was temporary.
+    pub fn take_damaged_indexes(&self) -> Vec<PageReference> {
+        let suspects = std::mem::take(&mut *self.suspect_indexes.lock());
+        let is_damaged = |&(root, key): &(PageReference, Key)| {
+            TreeCursor::open_sequential(self, root).descend_to_leaf(key).is_err_and(|error| error.is_damage())
+        };
+        suspects.into_iter().filter(is_damaged).map(|(root, _)| root).collect()
     }
 
     /// Returns the names directly below `prefix` that are numbers, ascending.
@@ -238,8 +240,10 @@ impl<'a> TreeCursor<'a> {
 
     pub fn find_leaf(&mut self, key: Key) -> Result<Leaf> {
         self.descend_to_leaf(key).inspect_err(|error| {
-            if error.is_damage() && self.root.prefix.is_index {
-                *self.pages.suspect_index.lock() = Some((self.root, key));
+            if error.is_damage() && self.root.prefix.is_index && self.pages.config.is_writer {
+                let mut suspects = self.pages.suspect_indexes.lock();
+                suspects.retain(|(root, _)| *root != self.root);
+                suspects.push((self.root, key));
             }
         })
     }

@@ -288,6 +288,11 @@ fn random_faults_lose_nothing_durable_and_the_repair_ends() {
 }
 
 #[test]
+fn an_index_whose_blocks_are_damaged_delays_no_other_rebuild() {
+    assert!([711, 890, 1061].into_iter().all(|seed| run_seed(seed).is_some()));
+}
+
+#[test]
 fn a_seed_repeats_its_io() {
     let hashes = Vec::from_iter((0..8).map(|seed| run_seed(seed).unwrap()));
     assert_eq!(hashes, Vec::from_iter((0..8).map(|seed| run_seed(seed).unwrap())));
