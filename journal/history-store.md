@@ -1,0 +1,60 @@
+# Old history is in an object store, with one index across volumes
+
+## Problem
+
+History took 329 bytes per transaction on one file system, which is 1.4 TB a day at 50,000 tx/s. A lookup searched every volume: 4,403 volumes cost 4,297 reads and 17,507 open files.
+The local keys have 30 bits of hash, which would yield 2,900 false matches per lookup after a year.
+
+## Decision
+
+Blocks and indexes are Merkle trees of compressed pages in immutable objects, and numbered catalogs list their roots. Only the chosen options were built.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What an object is | A local volume's files; or a format of its own | Its own. A volume's payloads are in the log, and its index has short keys and ordinals that mean nothing in another volume |
+| Who writes | Every validator writes identical bytes; one elected writer; or any writer that creates the next catalog first | The last. Nodes hold different confirmations, so their bytes differ, and a conditional write needs no election |
+| What permits pruning | The writer's word, a hash with samples, or reading everything back | Reading back, as for archives, so the retention needed only one more set of heights. The index is not read back, because the blocks can rebuild it |
+| The index | A filter per volume; or merged runs | Merges of four. Filters still cost a probe per volume. Merges of eight write a third less, but search half as many segments again |
+| Repairing blocks | Write the same object again; or a new root | A new root, whose children route the damaged heights to a new tree. Another writer or Zstandard version would not reproduce the bytes |
+| Who reads | Every node; or only those that do not vote | The latter. Then no argument about threads and timeouts is needed to show that a hung store delays no vote |
+| Credentials | The library's default chain; or two variables | Two variables. The default falls back to a metadata address |
+| The parallel audit | Trust the stored snapshots; or compare each with the end of the preceding range | Compare. Each range also replays the next block, whose time and version only it can check against the parent's |
+
+Catalogs are not signed. A quorum's signature would need a new protocol message, and every signer would have to verify the index.
+
+## What each change gains
+
+| Change | Before | After |
+| --- | --- | --- |
+| Local volumes grow while pruning waits for a snapshot, at 4,400 blocks with a retention of 4 | 4,403 volumes, 17,507 files, 4,297 reads | 35 volumes, 144 files, 14 reads |
+| Sealing, on the reference workload with 1.5M transactions | 329 bytes each | 176 |
+| Merges, at 1,023 volumes | 1,023 indexes | 15 |
+| A cache of 32 MiB, for a page of 100 records. The two runs also differ in their data | 208 ms | 45 ms |
+
+The first change only removes that way of creating many volumes. A local volume still ends at 2^28 receipts, so an archive still grows linearly. The store is the remedy for that.
+The cache matters within one request, because the API reads each record's group of receipts and its block time again, one after another.
+
+| p50 / p99 in ms | 520 volumes, 0.24M transactions, directory | 4,368 volumes, 2.4M transactions, directory | 31 volumes, 0.9M transactions, SeaweedFS |
+| --- | --- | --- | --- |
+| A present id, partly cached | 2.0 / 17 | 1.8 / 7 | 1.8 / 20 |
+| An absent id | 1.4 / 17 | 2.7 / 11 | 4.2 / 24 |
+| An absent reference | 1.2 / 17 | 4.1 / 15 | 2.3 / 20 |
+| Up to 100 records of a busy account | 22 / 130 | 45 / 91 | 56 / 233 |
+| Up to 100 records of a random payee | 14 / 65 | 21 / 68 | 57 / 239 |
+
+The tails mostly show the host's other load. The medians for absent keys and busy accounts rose by 1.9 to 3.4 times for 8.4 times the volumes, and the smaller store nearly fits in the cache.
+At 50 volumes a second the merges lagged, with up to 37 segments. 100M transactions, a release build and a remote store are not measured.
+With 20 ms per request, a lookup would take three to six of them in sequence, and a page of 100 records about twenty.
+
+## Ten years
+
+At 50,000 tx/s, that is 1.6e13 transactions, 2.8 PB and 8M volumes, so at most 36 segments. An index has at most five levels, and a lookup of a 54-bit hash meets a false match once in 500.
+Each index entry is written twelve times, which is about 250 bytes per transaction. The largest merge then has about 180 TB, and takes months on one thread. It must become resumable and parallel long before that.
+
+## Failures
+
+- The simulation found that a segment with a damaged index and damaged blocks prevented the rebuild of every earlier index: 11 of 1,000 seeds failed.
+- One more seed showed that a full snapshot's damaged sidecar withdrew the intact diffs above it.
+- Five bugs were planted, and run with 100 seeds. Pruning without the store failed 18, an index error read as an absence 23, a read-back that reads nothing 10, and a rebuild that skips a block 18.
+  Removing a volume whose commit had lost its reply failed none, because each simulated step began with a fresh state. With the thread's state kept, it fails one.
+- `mesa cluster` gave its gateways a relative location that was already resolved, so they used a second store.
