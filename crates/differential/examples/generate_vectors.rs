@@ -7,6 +7,7 @@ use mesa_differential::{
     build_approval, build_member, build_vector_genesis, get_account, get_key,
 };
 use mesa_executor::Strategy;
+use mesa_types::batch::{Payment, split_payments};
 use mesa_types::{
     Code, Event, ExecutedBlock, Funding, Instruction, Leg, MarketId, Quote, ReceiptView, SelfTrade,
     ShortList, Side, Slot, TimeInForce, Transaction, ValidatorChange, ValidatorId, WalletId,
@@ -198,6 +199,86 @@ fn execute_version_4_blocks(pair: &mut ExecutorPair) -> Vec<ExecutedBlock> {
     blocks
 }
 
+/// Executes one block for each case of the batches, card holds and cancel-only markets that needs earlier state.
+fn execute_version_5_blocks(pair: &mut ExecutorPair) -> Vec<ExecutedBlock> {
+    let (market, from, to, hold_id) =
+        (MarketId(0), get_account(1, 1), get_account(2, 1), pair.chain.tables.wallets[1].nonce);
+    let reference = ShortList::try_from_iter(*b"INV-7").expect("5 bytes");
+    let (leg, self_trade) = (Leg { from, to, amount: 100 }, SelfTrade::CancelResting);
+    let extend = |added_amount, slot| Instruction::ExtendHold {
+        from,
+        to,
+        hold_id,
+        added_amount,
+        expiry_slot: Slot(slot),
+    };
+    let capture =
+        |amount| Instruction::CaptureHoldPart { from, to, hold_id, amount, reference: reference.clone() };
+    let payments = [(to, 5), (get_account(2, 2), 1), (to, INITIAL_BALANCE), (to, 0), (from, 7)]
+        .map(|(to, amount)| Payment { to, amount, reference: reference.clone() });
+    let batch = |parts: &[&Instruction]| {
+        Instruction::build_atomic_batch(parts.iter().copied().cloned()).expect("each part is permitted")
+    };
+    let build_quote = |side, price, quantity| Quote { client_order_id: price, side, price, quantity };
+    let replace_asks = |prices: &[u64]| Instruction::ReplaceQuotes {
+        market,
+        quotes: ShortList::try_from_iter(prices.iter().map(|price| build_quote(Side::Sell, *price, 2)))
+            .expect("at most 3"),
+    };
+    let deposit = Instruction::Deposit { market, account: from, amount: 1_000 };
+    let (quote, funding) = (
+        build_quote(Side::Buy, 301, 3),
+        Funding::Accounts { base_account: to, quote_account: get_account(2, 0) },
+    );
+    let conversion =
+        Instruction::PlaceOrder { market, quote, time_in_force: TimeInForce::Fok, self_trade, funding };
+    let expiring_order = Instruction::PlaceExpiringOrder {
+        market,
+        quote,
+        time_in_force: TimeInForce::Ioc,
+        self_trade,
+        expiry_slot: Slot(0),
+    };
+    let pay = |amount| Instruction::Transfer {
+        leg: Leg { from: to, to: from, amount },
+        reference: reference.clone(),
+    };
+    let set_status = |is_cancel_only| Instruction::SetMarketStatus { market, is_cancel_only };
+    let transactions = [
+        (
+            1,
+            Instruction::PlaceHold { leg, expiry_slot: Slot(100), reference: reference.clone() },
+            Code::Applied,
+        ),
+        (1, extend(15, 0), Code::Applied),
+        (1, extend(0, 200), Code::Applied),
+        (2, extend(1, 0), Code::NotAuthorized),
+        (1, extend(INITIAL_BALANCE, u64::MAX), Code::InsufficientFunds),
+        (1, extend(0, u64::MAX), Code::InvalidParameter),
+        (1, capture(40), Code::NotAuthorized),
+        (2, capture(40), Code::Applied),
+        (2, capture(76), Code::InvalidAmount),
+        (2, capture(75), Code::Applied),
+        (1, split_payments(from, &payments, 0).next().expect("one batch"), Code::Applied),
+        (1, batch(&[&deposit, &replace_asks(&[300, 301]), &replace_asks(&[300, 0])]), Code::InvalidPrice),
+        (1, batch(&[&deposit, &replace_asks(&[300, 301])]), Code::Applied),
+        (2, batch(&[&conversion, &pay(u64::MAX)]), Code::InsufficientFunds),
+        (0, set_status(true), Code::Applied),
+        (2, conversion.clone(), Code::CancelOnly),
+        (2, expiring_order, Code::CancelOnly),
+        (1, batch(&[&deposit, &replace_asks(&[300, 301, 302])]), Code::Applied),
+        (0, set_status(false), Code::Applied),
+        (2, batch(&[&conversion, &pay(3)]), Code::Applied),
+        (1, replace_asks(&[]), Code::Applied),
+    ];
+    Vec::from(transactions.map(|(sender, instruction, expected_code)| {
+        let entries = pair.chain.sign_all(Signing::Real, [(sender, instruction)]);
+        let executed = pair.execute_block(pair.chain.build_block(&entries), Strategy::Serial);
+        assert_eq!(executed.receipts.get(0).map(|receipt| receipt.get_code()), Some(expected_code));
+        executed
+    }))
+}
+
 fn main() {
     let rules_version = std::env::args()
         .nth(1)
@@ -208,7 +289,11 @@ fn main() {
     let snapshot = hex::encode(pair.chain.encode_snapshot());
     let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
     if rules_version >= 4 {
-        for executed in execute_version_4_blocks(&mut pair) {
+        let mut scripted = execute_version_4_blocks(&mut pair);
+        if rules_version >= 5 {
+            scripted.extend(execute_version_5_blocks(&mut pair));
+        }
+        for executed in scripted {
             coverage.record_block(&executed);
             blocks.push(encode_block(&executed));
         }

@@ -7,7 +7,7 @@ use std::mem::{Discriminant, discriminant};
 use mesa_types::{Code, Event, ExecutedBlock, Instruction, TimeInForce, Transaction, TransactionBody};
 
 /// Each instruction or flag, with the codes and events that versions 3 to 5 give it.
-const CASES: [(&str, &str); 32] = [
+const CASES: [(&str, &str); 37] = [
     (
         "ApproveChange",
         "Malformed Applied ChangePending InvalidParameter NotAuthorized InvalidKey SetScheduled",
@@ -25,7 +25,10 @@ const CASES: [(&str, &str); 32] = [
     ("SetGuardians", "Malformed Applied UnknownWallet InvalidParameter NotAuthorized ApprovalRequired"),
     ("RecoverWallet", "Malformed UndeclaredResource UnknownWallet NotAuthorized InvalidKey WalletRecovered"),
     ("ReduceOrder", "Malformed UnknownMarket InvalidAmount UnknownOrder OrderReduced"),
-    ("PlaceExpiringOrder", "Malformed InvalidParameter OrderExpired Frozen WouldCross Fill OrderPlaced"),
+    (
+        "PlaceExpiringOrder",
+        "Malformed InvalidParameter OrderExpired Frozen WouldCross Fill OrderPlaced CancelOnly",
+    ),
     ("Sponsored", "Malformed Applied InvalidFeeAccount InsufficientFeeFunds NotAuthorized ApprovalRequired"),
     ("FillOrKill", "Malformed NotFilled Fill Debit OrderCancelled"),
     ("LongReference", "Malformed Applied"),
@@ -37,7 +40,7 @@ const CASES: [(&str, &str); 32] = [
     ("CaptureHold", "Frozen"),
     ("Deposit", "Frozen"),
     ("Withdraw", "Frozen"),
-    ("PlaceOrder", "Frozen OrderExpired"),
+    ("PlaceOrder", "Frozen OrderExpired CancelOnly"),
     ("ReplaceQuotes", "Frozen OtherWalletCancelled"),
     ("ScheduleCancel", "SeatSuspended"),
     ("PostOnly", "ExpiredAndPlaced"),
@@ -48,6 +51,20 @@ const CASES: [(&str, &str); 32] = [
         "FreezeWallet",
         "Malformed UndeclaredResource UnknownAsset NotAuthorized UnknownAccount AssetMismatch AccountFrozen SeatFrozen OrderCancelled",
     ),
+    (
+        "TransferBatch",
+        "Malformed UndeclaredResource InvalidAmount UnknownAccount NotAuthorized Frozen Credit PaymentFailed",
+    ),
+    (
+        "AtomicBatch",
+        "Malformed UndeclaredResource InvalidParameter InsufficientFunds UnknownOrder NotFilled InstructionStarted Debit Fill OrderPlaced OrderCancelled",
+    ),
+    (
+        "ExtendHold",
+        "Malformed UnknownHold NotAuthorized Frozen InsufficientFunds InvalidParameter HoldChanged",
+    ),
+    ("CaptureHoldPart", "Malformed UnknownHold NotAuthorized InvalidAmount Frozen HoldChanged HoldClosed"),
+    ("SetMarketStatus", "Malformed UnknownMarket NotAuthorized MarketStatusSet"),
     ("ClientFields", "Malformed Applied FeeTooLow"),
     ("TradeNonce", "Applied UnauthorizedKey WrongNonce InvalidFeeAccount ApprovalRequired OrderPlaced Fill"),
     ("TradeNonceRevocation", "Applied InvalidKey UnauthorizedKey ApprovalRequired"),

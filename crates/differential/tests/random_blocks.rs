@@ -77,9 +77,8 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
         run_seeds(Profile { wallet_count: 30, error_rate: 50, block_cost_limit: 200_000, ..BASE }, 200);
     assert!(compute_applied_percent(&counts) < 25, "{counts:?}");
     // `limit_exceeded` needs a large state; tests/rules covers it.
-    for code in (0..=Code::ChangePending as u16)
-        .filter_map(Code::from_number)
-        .filter(|code| *code != Code::LimitExceeded)
+    for code in
+        (0..=u16::from(u8::MAX)).filter_map(Code::from_number).filter(|code| *code != Code::LimitExceeded)
     {
         assert!(counts.contains_key(&code), "no entry ended with {code:?}");
     }
@@ -88,7 +87,7 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
 #[test]
 fn executors_agree_on_every_case_of_versions_3_to_5() {
     let profile = Profile { wallet_count: 12, max_entry_count: 400, error_rate: 12, ..BASE };
-    let scenario = Scenario { profile, block_count: 1_500, activation_height: 40, configure_genesis: |_| {} };
+    let scenario = Scenario { profile, block_count: 3_000, activation_height: 40, configure_genesis: |_| {} };
     let (mut coverage, mut min_fee_change_count) = (Coverage::default(), 0);
     run_on_pool(2, || {
         scenario.run_observed_history(&mut StdRng::seed_from_u64(0), |executed| {

@@ -69,6 +69,10 @@ fn replay_vectors(rules_version: u8, json: &str) -> Vec<Code> {
         codes.extend(executed.receipts.iter().map(|receipt| receipt.get_code()));
     }
     assert_eq!(pair.chain.encode_snapshot(), decode_hex(&vectors["final_snapshot"]));
-    let last_code = if rules_version < 3 { Code::SeatSuspended as u16 } else { Code::ChangePending as u16 };
+    let last_code = match rules_version {
+        ..3 => Code::SeatSuspended as u16,
+        3 | 4 => Code::ChangePending as u16,
+        _ => 255,
+    };
     (0..=last_code).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod ambiguous_input;
 mod banks;
+mod batches;
 mod catalog;
 mod exports;
 mod failover;

@@ -1,5 +1,6 @@
 //! Random transactions that are mostly valid for a given state, with each field wrong at a set rate.
 
+mod batches;
 mod controls;
 mod markets;
 mod trade_keys;
@@ -258,6 +259,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
         }
         if self.draw_version_5(16) {
             return self.draw_version_5_instruction();
+        }
+        if self.draw_version_5(8) {
+            return self.draw_payer_instruction();
         }
         match self.draw_below(100) {
             0..28 => {

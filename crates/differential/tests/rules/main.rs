@@ -1,5 +1,8 @@
 //! Single rules of the specification with their expected results, on both executors.
 
+mod batches;
+mod cancel_only;
+mod card_holds;
 mod fees;
 mod freezing;
 mod guardians;

@@ -1,0 +1,80 @@
+//! Batches, card holds and cancel-only markets, through the commands and the indexes that they read.
+
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+
+/// Returns the type, counterparty, reference and amount of each posting in a statement.
+fn list_postings(shell: &Shell, arguments: &str) -> Value {
+    let statement = shell.run_json(&format!("statement {arguments}"));
+    let rows = statement["rows"].as_array().unwrap().iter().filter(|row| !row["amount"].is_null());
+    rows.map(|row| json!([row["type"], row["counterparty"], row["reference"], row["amount"]])).collect()
+}
+
+#[test]
+fn manual_of_batches_runs_from_top_to_bottom() {
+    let shell = Shell::start(1);
+    for line in
+        crate::list_code_blocks(include_str!("../../../../docs/batches.md"), "sh").flat_map(str::lines)
+    {
+        assert!(!shell.run_text(line.strip_prefix("mesa ").unwrap()).is_empty());
+    }
+    assert_eq!(
+        list_postings(&shell, "carol --asset EUR"),
+        json!([
+            ["transfer", 1, "INV-2", "7.00"],
+            ["capture_hold", 2, "HOTEL-7", "-40.00"],
+            ["capture_hold", 2, "HOTEL-7", "-70.00"]
+        ])
+    );
+    assert_eq!(
+        list_postings(&shell, "alice --asset ACME"),
+        json!([["place_order", null, "", "3"], ["transfer", 3, "FX-1", "-3"]])
+    );
+    let feed = shell.run_text("export postings");
+    let rows = feed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let credits = rows.filter(|row| row["type"] == "credit" && row["wallet"] != 0);
+    assert_eq!(
+        Value::from_iter(credits.map(|row| json!([row["wallet"], row["counterparty"], row["reference"]]))),
+        json!([
+            [2, 1, "INV-1"],
+            [3, 1, "INV-2"],
+            [1, null, ""],
+            [3, 1, "FX-1"],
+            [2, 3, "HOTEL-7"],
+            [2, 3, "HOTEL-7"]
+        ])
+    );
+    assert_eq!(shell.run_json("transaction --reference FX-1")["items"][0]["reference"], "FX-1");
+}
+
+#[test]
+fn a_failed_payment_is_reported_and_is_in_no_statement_or_search() {
+    let shell = Shell::start(1);
+    let command = "transfer-batch --key alice --asset EUR";
+    shell.assert_failure(&format!("{command} --payment bob,1,50"), "may be one amount");
+    shell.assert_failure(&format!("{command} --payment bob"), "expected TO,AMOUNT");
+    shell.assert_failure(
+        &format!("{command} --payment bob,1,first --payment bob,2000000,second --payment bob,3,third"),
+        "1 of the batch's payments failed, the first with insufficient_funds",
+    );
+    assert_eq!(
+        list_postings(&shell, "bob --asset EUR"),
+        json!([["transfer", 1, "first", "1.00"], ["transfer", 1, "third", "3.00"]])
+    );
+    assert!(shell.run_text("transaction --reference third").contains("payment 1 failed: insufficient_funds"));
+    shell.assert_failure("transaction --reference second", "no confirmed transaction");
+}
+
+#[test]
+fn no_payment_leaves_without_its_conversion() {
+    let shell = Shell::start(1);
+    let command =
+        "order convert --key alice --side buy --quantity 3 --price 20 --to carol --amount 3 --asset ACME";
+    shell.assert_failure(command, "not_filled at index 0");
+    shell.assert_failure("market set-status 0 cancel-only --key alice", "not_authorized");
+    shell.run_text("market set-status 0 cancel-only --key operator");
+    assert_eq!(shell.run_json("market list")[0]["isCancelOnly"], true);
+    shell.assert_failure(command, "cancel_only at index 0");
+    assert_eq!(shell.read_balance("carol", "ACME"), "10000");
+}
