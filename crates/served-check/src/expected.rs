@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::block::{AuditedBlock, Position};
 use crate::order_updates::{get_new_order, get_order, list_order_updates};
+use crate::parts::list_part_indexes;
 use crate::records::{ExpectedEvent, ExpectedRecord, get_posting};
 
 pub(crate) fn encode_side(side: u8) -> &'static str {
@@ -34,7 +35,8 @@ pub(crate) fn encode_asset(id: usize, asset: &Asset) -> Value {
 
 pub(crate) fn encode_market(id: usize, market: &Market) -> Value {
     json!({"id": id, "baseAsset": market.base_asset, "quoteAsset": market.quote_asset,
-        "tickSize": market.tick_size.to_string(), "lotSize": market.lot_size.to_string()})
+        "tickSize": market.tick_size.to_string(), "lotSize": market.lot_size.to_string(),
+        "isCancelOnly": encode_flag(market.is_cancel_only != 0)})
 }
 
 pub(crate) fn encode_hold(hold: &Hold) -> Value {
@@ -146,9 +148,9 @@ pub(crate) fn get_posted_account(event: &Event) -> Option<u32> {
 pub(crate) fn get_concerned_accounts(event: &Event) -> [Option<u32>; 2] {
     match *event {
         Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
-        Event::HoldPlaced(Hold { from, to, .. }) | Event::HoldClosed { from, to, .. } => {
-            [Some(from), Some(to)]
-        }
+        Event::HoldPlaced(Hold { from, to, .. })
+        | Event::HoldChanged(Hold { from, to, .. })
+        | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [get_posted_account(event), None],
     }
 }
@@ -235,10 +237,16 @@ fn list_level_changes(block: &AuditedBlock, market: u32) -> Vec<Value> {
 fn list_trades(block: &AuditedBlock, is_selected: impl Fn(&OrderEvent, u32) -> bool) -> Vec<Value> {
     let mut trades = Vec::new();
     for (index, receipt) in block.iter_receipts() {
-        for event in receipt.iter_events() {
+        let decoded = std::cell::LazyCell::new(|| {
+            block
+                .get_transaction(index)
+                .map(|view| (view.list_parts(), list_part_indexes(&view, &receipt), view))
+        });
+        for (event_index, event) in receipt.iter_events().enumerate() {
             if let Event::Fill { order: maker, remaining } = event
-                && let Some(view) = block.get_transaction(index)
-                && let Some(order) = get_new_order(&view.transaction.instruction)
+                && let Some((parts, part_indexes, view)) = &*decoded
+                && let Some(order) =
+                    part_indexes[event_index].and_then(|index| get_new_order(&parts.get(index)?.0))
                 && is_selected(&maker, view.transaction.sender.wallet)
             {
                 trades.push(json!({"market": maker.market, "transactionId": hex::encode(receipt.id),
@@ -263,7 +271,7 @@ mod tests {
     #[test]
     fn api_and_auditor_decode_every_event_of_the_vectors_alike() {
         let vectors: Value =
-            serde_json::from_str(include_str!("../../../docs/execution-vectors-3.json")).unwrap();
+            serde_json::from_str(include_str!("../../../docs/execution-vectors-5.json")).unwrap();
         let blocks = vectors["blocks"].as_array().unwrap();
         let mut event_kinds = std::collections::HashSet::new();
         for text in blocks.iter().flat_map(|block| block["receipts"].as_array().unwrap()) {
@@ -277,6 +285,6 @@ mod tests {
             assert_eq!(actual, serde_json::from_value(expected).unwrap());
             event_kinds.extend(actual.events.iter().map(std::mem::discriminant));
         }
-        assert_eq!(event_kinds.len(), 18);
+        assert_eq!(event_kinds.len(), 22);
     }
 }

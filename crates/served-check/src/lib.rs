@@ -19,6 +19,7 @@ mod feed;
 mod kinds;
 mod messages;
 mod order_updates;
+mod parts;
 mod postings;
 mod records;
 mod reference;

@@ -8,6 +8,7 @@ use crate::block::AuditedBlock;
 use crate::clock::Clock;
 use crate::expected::encode_record;
 use crate::feed::Source;
+use crate::parts::list_indexed_references;
 use crate::verdict::{CheckResult, compare_json, describe_difference, ensure_correct, read_number};
 use crate::window::Window;
 
@@ -45,11 +46,16 @@ impl MessageChecker<'_> {
                 }
                 let Some(block) = self.window.get_block(height) else { return Ok(()) };
                 let (index, receipt) = find_executed_receipt(block, &json["entryIndex"])?;
-                compare_json(
-                    "record",
-                    json,
-                    &encode_record(block.head.slot, (height, index), block.get_entry(index), &receipt),
-                )?;
+                let mut expected =
+                    encode_record(block.head.slot, (height, index), block.get_entry(index), &receipt);
+                // `findTransactions` gives a batch the reference by which it was found.
+                if json["reference"] != expected["reference"]
+                    && let Some((text, view)) = json["reference"].as_str().zip(block.get_transaction(index))
+                    && list_indexed_references(&view, &receipt).contains(&text.as_bytes())
+                {
+                    expected["reference"] = text.into();
+                }
+                compare_json("record", json, &expected)?;
                 self.check_block_time(json, height)
             }
             Value::Object(fields) => fields.values().try_for_each(check_child),

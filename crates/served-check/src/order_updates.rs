@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::block::AuditedBlock;
 use crate::expected::{encode_order, encode_seat, encode_side};
+use crate::parts::list_part_indexes;
 use crate::window::Window;
 
 /// Returns the order that `event` concerns.
@@ -51,8 +52,23 @@ pub(crate) fn list_order_updates(block: &AuditedBlock, wallet: u32) -> Vec<Value
                 .iter_events()
                 .any(|event| get_order(&event).is_some_and(|order| order.wallet == wallet))
         {
-            let instruction = block.get_transaction(index).map(|view| view.transaction.instruction);
-            append_updates(&mut updates, wallet, &receipt, instruction.as_ref(), is_sender);
+            let Some(view) = block.get_transaction(index) else {
+                append_updates(&mut updates, wallet, &receipt, receipt.iter_events(), None, is_sender);
+                continue;
+            };
+            let part_indexes = list_part_indexes(&view, &receipt);
+            for (part_index, (instruction, _)) in view.list_parts().iter().enumerate() {
+                let events =
+                    receipt.iter_events().zip(&part_indexes).filter(|(_, index)| **index == Some(part_index));
+                append_updates(
+                    &mut updates,
+                    wallet,
+                    &receipt,
+                    events.map(|(event, _)| event),
+                    Some(instruction),
+                    is_sender,
+                );
+            }
         }
     }
     updates
@@ -74,6 +90,7 @@ fn append_updates(
     updates: &mut Vec<Value>,
     wallet: u32,
     receipt: &Receipt,
+    events: impl Iterator<Item = Event>,
     instruction: Option<&Instruction>,
     is_sender: bool,
 ) {
@@ -84,7 +101,7 @@ fn append_updates(
     };
     let own_order = instruction.and_then(get_new_order).filter(|_| is_sender);
     let mut open_quantity = own_order.map_or(0, |order| order.quote.quantity);
-    let events = Vec::from_iter(receipt.iter_events().filter_map(|event| Some((event, get_order(&event)?))));
+    let events = Vec::from_iter(events.filter_map(|event| Some((event, get_order(&event)?))));
     for (position, &(event, order)) in events.iter().enumerate() {
         let (market, quote) = (order.market, to_quote(&order));
         match (event, own_order, instruction) {

@@ -6,6 +6,7 @@ use mesa_auditor::{Event, Receipt};
 use serde::Serialize;
 
 use crate::endings::{Execution, VerifiedReceipts};
+use crate::parts::list_part_indexes;
 use crate::records::{Text, compare_serialized, get_posting};
 use crate::reference::Reference;
 use crate::verdict::{ensure_correct, require_known};
@@ -46,6 +47,9 @@ pub(crate) fn list_postings(
 ) -> Option<Vec<ExpectedPosting>> {
     let (receipt, view) =
         (Receipt::decode(receipt)?, std::cell::LazyCell::new(|| TransactionView::decode(entry)));
+    let parts = std::cell::LazyCell::new(|| {
+        view.as_ref().map(|view| (view.list_parts(), list_part_indexes(view, &receipt)))
+    });
     let find_owner = |account| find_owner(account).filter(|owner| owner.account == account);
     let (mut rows, mut previous, mut events) =
         (Vec::new(), None, receipt.iter_events().enumerate().peekable());
@@ -55,9 +59,10 @@ pub(crate) fn list_postings(
             continue;
         };
         let transaction = view.as_ref().map(|view| &view.transaction);
-        let is_payment = transaction.is_some_and(|transaction| {
+        let part = parts.as_ref().and_then(|(parts, indexes)| parts.get(indexes[event_index]?));
+        let is_payment = part.is_some_and(|(instruction, _)| {
             matches!(
-                transaction.instruction,
+                instruction,
                 Instruction::Transfer { .. } | Instruction::Settle { .. } | Instruction::CaptureHold { .. }
             )
         });
@@ -87,7 +92,7 @@ pub(crate) fn list_postings(
             amount: Text(posting.amount),
             balance: Text(posting.balance),
             counterparty,
-            reference: String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)).into(),
+            reference: String::from_utf8_lossy(part.map_or(&[], |(_, reference)| reference)).into(),
         });
     }
     Some(rows)

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::block::{AuditedBlock, Position};
 use crate::expected::get_posted_account;
+use crate::parts::list_indexed_references;
 use crate::session::{Session, View};
 use crate::targets::select_events;
 use crate::verdict::{
@@ -80,10 +81,13 @@ pub(crate) fn check_history(
     for account in accounts {
         allow_inconclusive(check_account_history(session, view, block, account))?;
     }
-    let reference = require_known(block.get_transaction(index))?.reference;
-    let text = require_known(str::from_utf8(reference).ok().filter(|text| !text.is_empty()))?;
-    let known = KnownMatches::collect(&session.window, block, |block, index, _| {
-        block.get_transaction(index).is_some_and(|other| other.reference == reference)
+    let (transaction, receipt) = require_known(block.get_transaction(index).zip(block.get_receipt(index)))?;
+    let reference = *require_known(list_indexed_references(&transaction, &receipt).choose(&mut rand::rng()))?;
+    let text = require_known(str::from_utf8(reference).ok())?;
+    let known = KnownMatches::collect(&session.window, block, |block, index, receipt| {
+        block
+            .get_transaction(index)
+            .is_some_and(|other| list_indexed_references(&other, receipt).contains(&reference))
     });
     let params = json!({"reference": text, "limit": draw_limit(&known)});
     check_pages::<FindTransactions>(session, view, params, &known, |record| record["reference"] == text)

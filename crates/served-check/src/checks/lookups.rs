@@ -18,10 +18,12 @@ use crate::verdict::{
 /// The pages of about 8M wallets.
 const MAX_WALLET_PAGES: usize = 64;
 
-/// Reads a hold that the receipt at `index` placed or closed. `view` includes its block.
+/// Reads a hold that the receipt at `index` placed, changed or closed. `view` includes its block.
 pub(crate) fn check_hold(session: &mut Session, view: View, block: &AuditedBlock, index: u32) -> CheckResult {
     let hold = select_events(block, index).into_iter().find_map(|event| match event {
-        Event::HoldPlaced(Hold { from, hold_id, .. }) => Some((from, hold_id, false)),
+        Event::HoldPlaced(Hold { from, hold_id, .. }) | Event::HoldChanged(Hold { from, hold_id, .. }) => {
+            Some((from, hold_id, false))
+        }
         Event::HoldClosed { from, hold_id, .. } => Some((from, hold_id, true)),
         _ => None,
     });

@@ -34,8 +34,9 @@ pub(crate) fn check_topics(
     }
     let order = events.iter().find_map(get_order);
     topics.extend(order.map(|order| Topic::Book(order.market)));
-    let placement =
-        block.get_transaction(index).filter(|view| get_new_order(&view.transaction.instruction).is_some());
+    let placement = block
+        .get_transaction(index)
+        .filter(|view| view.list_parts().iter().any(|(instruction, _)| get_new_order(instruction).is_some()));
     let mut wallets = Vec::from_iter(order.map(|order| order.wallet));
     wallets.extend(placement.map(|view| view.transaction.sender.wallet));
     wallets.dedup();
