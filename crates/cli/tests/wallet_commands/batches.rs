@@ -78,3 +78,25 @@ fn no_payment_leaves_without_its_conversion() {
     shell.assert_failure(command, "cancel_only at index 0");
     assert_eq!(shell.read_balance("carol", "ACME"), "10000");
 }
+
+/// The benchmark learns of the failed payment from the submission stream's `partial`.
+#[test]
+fn benchmark_counts_only_batches_without_a_failed_payment() {
+    let header = json!({
+        "trace_version": 1, "wallet_count": 8, "account_count": 8, "asset_count": 2, "market_count": 1,
+        "market_maker_count": 1, "initial_balance": 100, "market_maker_balance": 100,
+    });
+    let batches = [[1, 2, 3], [1, 200, 3], [4, 5, 6]].map(|amounts| {
+        let payments = amounts.map(|amount| json!({ "to": 3, "amount": amount, "reference": amount }));
+        json!({ "time_us": 0, "wallet": 2, "op": "transfer_batch", "asset": 0, "payments": payments })
+            .to_string()
+    });
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&trace, format!("{header}\n{}\n", batches.join("\n"))).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_mesa"));
+    let output =
+        command.args(["bench", "--local=1", "--output=json", "--trace"]).arg(trace.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&report["confirmed"], &report["failed"], &report["batch_payments"]], [3, 0, 6]);
+}
