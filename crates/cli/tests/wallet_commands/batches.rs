@@ -83,7 +83,7 @@ fn no_payment_leaves_without_its_conversion() {
 #[test]
 fn benchmark_counts_only_batches_without_a_failed_payment() {
     let header = json!({
-        "trace_version": 1, "wallet_count": 8, "account_count": 8, "asset_count": 2, "market_count": 1,
+        "trace_version": 1, "wallet_count": 8, "account_count": 16, "asset_count": 2, "market_count": 1,
         "market_maker_count": 1, "initial_balance": 100, "market_maker_balance": 100,
     });
     let batches = [[1, 2, 3], [1, 200, 3], [4, 5, 6]].map(|amounts| {
