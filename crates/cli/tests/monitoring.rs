@@ -344,20 +344,29 @@ fn list_lowered_threads(process_id: u32) -> Vec<String> {
 fn signature_checks_run_in_the_idle_class_only_if_configured() {
     /// The policy's index among the fields of `/proc/PID/stat` that follow the name.
     const POLICY_FIELD_INDEX: usize = 38;
+    const SCHED_BATCH: &str = "3";
     const SCHED_IDLE: &str = "5";
     let layout = mesa_testnet::StateLayout::new(100_000, 700_000).unwrap();
     let network =
         TestNetwork { state: mesa_testnet::InitialState::Workload(layout), ..TestNetwork::new_local(1) };
     let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
-    let has_idle_thread = |process_id: u32| {
+    let has_worker = |process_id: u32, policy: &str| {
         let tasks = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
         let mut records = tasks.flat_map(|task| std::fs::read_to_string(task.unwrap().path().join("stat")));
         records.any(|record| {
             let (name, fields) = record.rsplit_once(") ").unwrap();
-            name.contains("(worker-") && fields.split(' ').nth(POLICY_FIELD_INDEX) == Some(SCHED_IDLE)
+            name.contains("(worker-") && fields.split(' ').nth(POLICY_FIELD_INDEX) == Some(policy)
         })
     };
-    assert!(!has_idle_thread(cluster.get_process_id(0).unwrap()));
+    let wait_for_policy = |process_id: u32, policy: &str| {
+        let start_time = std::time::Instant::now();
+        while !has_worker(process_id, policy) {
+            assert!(start_time.elapsed() < Duration::from_secs(180), "no worker has policy {policy}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    wait_for_policy(cluster.get_process_id(0).unwrap(), SCHED_BATCH);
+    assert!(!has_worker(cluster.get_process_id(0).unwrap(), SCHED_IDLE));
     let lowered_names = list_lowered_threads(cluster.get_process_id(0).unwrap());
     for prefix in ["worker", "guard", "executor", "auditor", "consensus", "mempool", "log-writer", "net"] {
         assert!(
@@ -371,9 +380,5 @@ fn signature_checks_run_in_the_idle_class_only_if_configured() {
     cluster.restart_validator(0).unwrap();
     let process_id = cluster.get_process_id(0).unwrap();
     // A busy host may starve the validator from here on, so the test sends it no request.
-    let start_time = std::time::Instant::now();
-    while !has_idle_thread(process_id) {
-        assert!(start_time.elapsed() < Duration::from_secs(180), "no worker entered SCHED_IDLE");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_for_policy(process_id, SCHED_IDLE);
 }

@@ -203,6 +203,8 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         })?;
     }
     tracing::info!(rpc = %config.rpc_listen, "started");
+    #[cfg(target_os = "linux")]
+    mesa_node::scheduling::apply_scheduling_policies(config.tuning.uses_idle_scheduling);
 
     let error = fatal_errors.recv()?;
     // The caller exits the process; joining threads that may wait for the failed one would block that.

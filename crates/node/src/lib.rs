@@ -10,6 +10,8 @@ pub mod incident_log;
 pub mod monitoring;
 pub mod prefault;
 mod restart;
+#[cfg(target_os = "linux")]
+pub mod scheduling;
 pub mod served_check;
 mod settings;
 pub mod store;

@@ -10,19 +10,6 @@ pub fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuild
     builder.thread_name(|index| format!("worker-{index}")).build_global()
 }
 
-/// Moves the workers to `SCHED_IDLE`. That lets a waking thread take a worker's core at once
-/// (`journal/top-rate.md`). Any other busy process can then starve the workers, so the host must be the validator's own.
-#[allow(unsafe_code, reason = "neither the standard library nor rustix has sched_setscheduler")]
-pub fn move_workers_to_idle_class() {
-    #[cfg(target_os = "linux")]
-    rayon::spawn_broadcast(|_| {
-        // SAFETY: all zeros are a valid `sched_param`, which the call only reads.
-        if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
-            tracing::warn!(error = %std::io::Error::last_os_error(), "cannot move a worker to SCHED_IDLE");
-        }
-    });
-}
-
 /// Makes a panic in any thread or task abort the process. A release build does so anyway; others would unwind only that
 /// thread, and leave a validator running without it.
 pub fn install_panic_hook() {

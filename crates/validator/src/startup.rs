@@ -38,7 +38,7 @@ use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::ServedCheck;
 use crate::state_sync::{StateSync, SyncHandle};
-use crate::threads::{Supervisor, install_panic_hook, move_workers_to_idle_class, start_worker_pool};
+use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer};
 
 /// Runs a validator in this process. It returns only with a fatal error, [`crate::RestartRequired`] or
@@ -70,10 +70,6 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor)?;
     // A full disk has been pruned by now.
     let trusted_set = update_trusted_set(config, &identity.sets)?;
-    // After the guard has started, because its own threads inherit the workers' class.
-    if config.tuning.uses_idle_scheduling {
-        move_workers_to_idle_class();
-    }
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
     let (sync, sync_queues) = SyncHandle::new();
     let (receipts, receipt_events) = ReceiptHandle::new();
@@ -264,6 +260,8 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
         handle_admin_request(&node, &approval, request)
     })?;
     tracing::info!(rpc = %config.rpc_listen, "started");
+    #[cfg(target_os = "linux")]
+    mesa_node::scheduling::apply_scheduling_policies(config.tuning.uses_idle_scheduling);
 
     let error = fatal_errors.recv()?;
     // The caller exits the process; joining threads that may wait for the failed one would block that.
