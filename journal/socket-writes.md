@@ -77,3 +77,11 @@ On the real machines, the first second had a p99 of 106 to 131 ms in four runs a
   That fits the limit of 16 unconfirmed entries per paid fee: on a new network, the busiest wallets start with 16, and have 272 after one confirmation. We kept the limit, because it bounds unpaid block space.
   Each paid fee raises it by 16, so it does not apply to a burst on top of a running load.
 - At 300,000 tx/s, a missing batch caused another 19%. Congestion windows that grow from idle would explain that; we did not isolate it.
+
+## A sudden load on one lane
+
+With `one-sender`, the real machines had a p99 of 311 ms, and of about 130 in steady seconds. At the start, and whenever the client moved to another origin, the slow transactions waited 135 to 190 ms in the outbox.
+An idle lane's pace followed its mean in the last eight blocks, which reach the origin five slots late. It therefore gained about 48 KiB per 13 slots, and needed about 400 ms to reach 150 KiB per slot. Its wallet could also have only 100 kB in transit.
+
+The pace now also follows the lane's own last intervals, up to an eighth of a full block, and an idle lane gets an equal share of the blocks' spare capacity. That wallet starts with about 300 kB.
+Only a test of the mempool has checked this. A flood also starts sooner, so [its effect on other clients](lanes.md) needs measuring again.

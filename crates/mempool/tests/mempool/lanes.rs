@@ -326,3 +326,19 @@ fn withholding_origin_delays_only_its_own_clients_until_they_fail_over() {
     network.run_slots(12);
     assert_eq!(network.get_nonce(0), 80);
 }
+
+#[test]
+fn idle_lane_raises_its_rate_before_a_block_contains_its_backlog() {
+    let mut network = Network::with_cost_target(40, LANE_VERSION, 4_000_000);
+    network.submit_nonces(0, 1, 0..1_000);
+    network.run_slots(100);
+    network.submit_nonces(0, 1, 1_000..9_000);
+    let lengths = [(); 3].map(|()| {
+        network.verified_ahead_bytes = 0;
+        network.exchange_frames();
+        network.verified_ahead_bytes >> 10
+    });
+    assert!(lengths[0] < 48 && lengths[1] >= 64 && lengths[2] >= 96, "the intervals had {lengths:?} KiB");
+    network.run_slots(20);
+    assert_eq!(network.get_nonce(1), 9_000);
+}

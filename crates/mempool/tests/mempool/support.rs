@@ -79,6 +79,10 @@ pub fn build_both_networks() -> [Network; 2] {
 impl Network {
     /// Builds a network in which validator 2 leads the next window.
     pub fn new(validator_count: u8, rules_version: u8) -> Self {
+        Self::with_cost_target(validator_count, rules_version, BLOCK_COST_TARGET)
+    }
+
+    pub fn with_cost_target(validator_count: u8, rules_version: u8, block_cost_target: u64) -> Self {
         let keys = Vec::from_iter((0..validator_count).map(|index| ValidatorKeys::from_seed([index; 32])));
         let genesis = Genesis {
             version: 1,
@@ -105,8 +109,8 @@ impl Network {
                 is_connected: Box::new(|_| true),
                 max_block_bytes: MAX_BLOCK_BYTES,
                 slot_duration: SLOT_DURATION,
-                block_cost_target: BLOCK_COST_TARGET,
-                max_block_cost_target: 2 * BLOCK_COST_TARGET,
+                block_cost_target,
+                max_block_cost_target: 2 * block_cost_target,
                 forward_interval: Duration::ZERO,
                 broadcast_interval: None,
                 min_broadcast_bytes: Some(0),
