@@ -281,6 +281,38 @@ async fn block_receipt_keeps_only_the_events_of_its_reader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn payee_of_a_batch_sees_only_its_own_payment() {
+    let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(5);
+    let payments =
+        [(PAYEE, AMOUNT, "salary"), (STRANGER, 5, "tip")].map(|(wallet, amount, reference)| batch::Payment {
+            to: AccountId(2 * wallet + 1),
+            amount,
+            reference: Reference::try_from_iter(reference.bytes()).unwrap(),
+        });
+    let batch = Instruction::TransferBatch {
+        from: AccountId(3),
+        payments: ShortList::try_from_iter(payments).unwrap(),
+    };
+    fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, batch)]);
+    fixture.confirm_empty_blocks(5);
+    let client = fixture.connect_client().await;
+    client.add_access_key(&derive_key(STRANGER), None);
+    let find_records = async |reference: &str| {
+        client
+            .call(&FindTransactions { reference: reference.into(), cursor: None, limit: None })
+            .await
+            .unwrap()
+            .value
+            .items
+    };
+    assert_eq!(find_records("salary").await, []);
+    let record = find_records("tip").await.remove(0);
+    assert_eq!((record.receipt.events.len(), record.transaction.0.len()), (3, 0));
+    assert!(!json!(record).to_string().contains(&AMOUNT.to_string()), "{record:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removed_guardian_loses_its_reads_and_its_subscriptions() {
     let fixture = start_fixture(build_private_config()).await;
     fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, build_guardians(&[GUARDIAN]))]);
