@@ -46,6 +46,21 @@ This misses the target. The first guess was that the gateway's signature checks 
   A unit test has that case, but the run was not repeated, and its logs do not name the sources.
 - Gateways 2 and 3 hedged 4 to 5% of their transactions, against 1% of direct clients, and each preferred a single validator at the end. The cause is not known.
 
+## Faults and heavy clients on one host
+
+These runs preceded that fix, and shared 14 cores with other work at a load average of 80 to 115. Gateways add processes, so their latencies also include more contention.
+
+| Run | Result |
+| --- | --- |
+| `--local 5 --sites docs/sites.json --rate 1000`, alternating with `--gateways 5` | p50 / p99 of 78 / 111, 68 / 94 and 74 / 109 ms directly; 102 / 148, 88 / 129 and 106 / 174 ms through gateways |
+| `--local 10 --gateways 5` in those sites at 3,000 tx/s, with `site-loss:0`, `kill:2` or `pause:3000@2` | No refusal, timeout or violation. The longest gaps were 145, 57 and 94 ms, and the p99 174, 170 and 311 ms, against 181, 93 and 128 ms directly |
+| `--local 1 --gateways 2 --rate 4000 --subscriptions 5000` | A p99 of 50 ms on both gateways, and notifications within 15 ms |
+| The same load with the heavy client `proofs-and-history` or `large-batches` | 50 to 58 ms on both |
+| With `payment-flood` | 215 ms on its gateway, and 380 ms on the other |
+| With `nonce-gap` | 376 and 392 ms |
+
+Each heavy client ran once, without a direct control. Both gateways suffered from the floods, which points to the only validator or to the host.
+
 ## Other decisions
 
 - **Two subscriptions, and samples from all other sources.** A whole feed is 15 MB/s. Samples show a faster source without a timeout, so a dead site costs about five blocks.
