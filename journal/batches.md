@@ -28,6 +28,19 @@ one thread of a shared Xeon, the dev profile, 3M accounts, 16-byte references, a
 | 10 | 115 ns | 84 ns | 240 ns |
 | 200 | 84 ns | 70 ns | 227 ns |
 
+The target of 1M payments/s with a p99 under 150 ms on four validators is not yet shown. These runs used
+`mesa bench --local N --workload batches --wallets 1000000 --accounts 2000000 --warmup-seconds 2` for 8 or 9 s, in the dev profile, on 14 cores of a machine with a load average of 60 to 100. None had a violation.
+
+| Validators | Offered payments/s | Confirmed payments/s | p99, ms | us per payment on each validator |
+| --- | --- | --- | --- | --- |
+| 4 | 1,000,000 | 618,000; 404,000; 261,000 | 7,115; over 10,000 twice | 2.7; 3.1; 3.2 |
+| 4 | 750,000 | 454,000 | 6,185 | 2.8 |
+| 4 | 500,000 | 494,000; 466,000 under `perf` | 396; 848 | 2.9; 2.8 |
+| 2 | 1,000,000 | 996,000 | 434 | 2.6 |
+
+The latencies mostly measure the machine: at 500,000 the validators used 6 of the 14 cores, yet `executor-0` ran for 0.65 s of 3 s and waited 2.1 s in the run queue.
+By CPU time, four validators need 11 to 13 cores at 1M, and the busiest thread about 0.4 of one. In the profile, BLAKE3 has 15%, and decoding payments 8%, because several stages decode each batch and read its references byte by byte.
+
 ## The atomic batch
 
 Every earlier market instruction finishes its checks before its first write, and an order's removal is paid for by its placement. A batch breaks both:
