@@ -19,7 +19,8 @@ pub(crate) const NOTICE_WINDOWS: u64 = 4;
 pub(crate) const LIFETIME_WINDOWS: u64 = 24;
 /// The leaders of the current window and of the next one may be proposing, so no announcement changes them.
 const FIXED_WINDOWS: u64 = 2;
-/// A sender's oldest announcement is dropped beyond this count. An honest one makes at most one per window.
+/// Beyond this count, a sender's oldest announcement that applies to no fixed window is dropped. An honest sender makes
+/// at most one per window.
 const MAX_ANNOUNCEMENTS_PER_SENDER: usize = 12;
 
 /// A set of the validators of a mesh. It never contains an id above 63.
@@ -76,7 +77,17 @@ impl SuspicionTable {
         announcements.retain(|earlier| earlier.first_window < first_window);
         announcements.push_back(Suspicion { first_window, ..suspicion });
         if announcements.len() > MAX_ANNOUNCEMENTS_PER_SENDER {
-            announcements.pop_front();
+            let is_oldest_superseded = announcements[1].first_window <= current_window;
+            let fixed_count = announcements
+                .partition_point(|earlier| earlier.first_window < current_window + FIXED_WINDOWS);
+            announcements.remove(if is_oldest_superseded { 0 } else { fixed_count });
+        }
+    }
+
+    /// Drops the announcements of an earlier holder of the id `sender`.
+    pub fn forget_sender(&mut self, sender: ValidatorId) {
+        if let Some(announcements) = self.announcements.get_mut(sender.to_index()) {
+            announcements.clear();
         }
     }
 
@@ -104,5 +115,25 @@ impl SuspicionTable {
         let stake =
             stakes.sum_stake(senders.filter(|(_, list)| is_suspected(list)).map(|(sender, _)| sender));
         stake > stakes.get_total_stake() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_announcements_is_bounded_and_changes_no_fixed_window() {
+        let (sender, mut table) = (ValidatorId(1), SuspicionTable::default());
+        let expected =
+            [3, 6].map(|first_window| Suspicion { first_window, suspects: ValidatorMask(first_window) });
+        expected.into_iter().for_each(|suspicion| table.record_suspicion(sender, suspicion, 1));
+        for first_window in (0..40).chain(Window::MAX - 40..=Window::MAX) {
+            table.record_suspicion(sender, Suspicion { first_window, ..Suspicion::default() }, 5);
+        }
+        let announcements = Vec::from(table.list_announcements(sender));
+        assert_eq!((&announcements[..2], announcements.len()), (&expected[..], MAX_ANNOUNCEMENTS_PER_SENDER));
+        table.forget_sender(sender);
+        assert_eq!(table.list_announcements(sender), []);
     }
 }

@@ -64,6 +64,7 @@ fn is_penalized(cause_window: Option<Window>, window: Window) -> bool {
 impl Substitution {
     pub fn forget_peer(&mut self, peer: ValidatorId) {
         self.records.remove(&peer);
+        self.table.forget_sender(peer);
     }
 
     pub fn record_failure(&mut self, leader: ValidatorId, window: Window) {
