@@ -14,7 +14,7 @@ use crate::message::Proposal;
 use crate::protocol::Protocol;
 use crate::rules::{BlockFacts, check_switch_proof};
 use crate::safety_state::SafetyState;
-use crate::statement::{BlockCertificate, TimeoutCertificate};
+use crate::statement::{Ack, BlockCertificate, TimeoutCertificate};
 use crate::tree::BlockTree;
 use crate::verification::Verifier;
 use crate::window::{get_window, is_first_slot};
@@ -76,7 +76,8 @@ impl EvidenceVerifier {
     }
 
     /// Whether the consecutive `blocks`, each with the validators that signed it, are valid. `ancestors` starts with the
-    /// parent of the first. Returns `None` if they are too few to compute the leaders.
+    /// parent of the first. Returns `None` if they are too few to compute the leaders. From rules version 5, any member
+    /// is a valid signer (B1).
     pub fn check_blocks(
         &self,
         mut ancestors: impl Iterator<Item = BlockHeader>,
@@ -100,9 +101,9 @@ impl EvidenceVerifier {
 }
 
 impl SafetyState {
-    /// Returns the slot of the last ACK. A fence (R3) is none.
-    pub fn get_acked_slot(&self) -> Option<Slot> {
-        (self.last_acked.block_id != BlockId::ZERO).then_some(self.last_acked.slot)
+    /// Returns the last ACK. A fence (R3) is none.
+    pub fn get_last_ack(&self) -> Option<Ack> {
+        (self.last_acked.block_id != BlockId::ZERO).then_some(self.last_acked)
     }
 
     /// Returns the highest block certificate and the highest timeout certificate.

@@ -256,7 +256,7 @@ impl<'a> Search<'a> {
 
     fn select_tip(&self, snapshots: &[SnapshotFile]) -> Result<Tip> {
         if let Some(block_id) = self.request.tip_id {
-            return Ok(Tip { block_id, certified_id: block_id, unchecked_block: None });
+            return Ok(Tip::from_certified_block(block_id));
         }
         self.select_highest_tip(snapshots)
     }
@@ -265,13 +265,14 @@ impl<'a> Search<'a> {
         if self.request.tip_id.is_none() {
             return Ok(None);
         }
-        let (index, tip_id) =
-            (self.replayer.index, self.select_highest_tip(&self.list_snapshots()?)?.block_id);
-        let mut block_id = tip_id;
-        while !index.is_on_chain(block_id)? {
-            match index.headers.get(block_id)?.filter(|header| !has_entries(header)) {
-                Some(header) => block_id = header.parent_id,
-                None => return Ok(index.headers.get(tip_id)?.map(|header| header.height)),
+        let (index, tip) = (self.replayer.index, self.select_highest_tip(&self.list_snapshots()?)?);
+        for tip_id in [tip.block_id].into_iter().chain(tip.conflicting_ids) {
+            let mut block_id = tip_id;
+            while !index.is_on_chain(block_id)? {
+                match index.headers.get(block_id)?.filter(|header| !has_entries(header)) {
+                    Some(header) => block_id = header.parent_id,
+                    None => return Ok(index.headers.get(tip_id)?.map(|header| header.height)),
+                }
             }
         }
         Ok(None)
@@ -313,8 +314,17 @@ impl<'a> Search<'a> {
             ),
             None => {}
         }
+        if !tip.conflicting_ids.is_empty() {
+            let block_ids = [&tip.block_id].into_iter().chain(&tip.conflicting_ids);
+            let forks = block_ids.map(|block_id| comparison.describe_extension(*block_id, tip.certified_id));
+            bail!(
+                "the sources have conflicting uncertified blocks, and one fork may be confirmed; add a source with its \
+                 certificate, or select the fork that the sources with the most stake have acked:\n  {}",
+                forks.collect::<Result<Vec<_>>>()?.join("\n  ")
+            );
+        }
         if self.request.tip_id.is_none() {
-            losses.extend(comparison.list_doubts(self.replayer.genesis));
+            losses.extend(comparison.list_doubts(self.replayer.genesis, tip.first_uncertified_slot)?);
         }
         losses.extend(self.failures.values().cloned());
         losses.extend(

@@ -1,8 +1,11 @@
 //! Finds the sources' evidence of blocks that the selected chain lacks.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
+use mesa_consensus::Ack;
+use mesa_consensus::window::get_next_slot;
 use mesa_types::{BlockId, Genesis, Slot};
 
 use crate::index::Index;
@@ -65,8 +68,38 @@ impl Comparison<'_> {
         ))
     }
 
-    /// Describes why the sources together may lack even the evidence of the latest blocks.
-    pub fn list_doubts(&self, genesis: &Genesis) -> Vec<String> {
+    /// Describes the uncertified blocks from `block_id` down to the slot after that of `certified_id`.
+    pub fn describe_extension(&self, block_id: BlockId, certified_id: BlockId) -> Result<String> {
+        let certified_slot =
+            self.index.headers.get(certified_id)?.map_or(Slot::GENESIS, |header| header.slot);
+        let (mut height, mut signers, mut paths) = (0, BTreeSet::new(), Vec::new());
+        for ancestor in self.index.iter_ancestors(block_id) {
+            let (ancestor_id, header) = ancestor?;
+            if header.slot <= certified_slot {
+                break;
+            }
+            height = height.max(header.height);
+            let block_signers = self.index.signers.get((header.slot, ancestor_id))?.unwrap_or_default();
+            signers.extend(block_signers.iter().map(|signer| signer.0));
+            let has_acked = |source: &&Source| source.last_ack.is_some_and(|ack| ack.block_id == ancestor_id);
+            paths.extend(
+                self.sources.iter().filter(has_acked).map(|source| source.path.display().to_string()),
+            );
+        }
+        Ok(format!(
+            "--keep-block {block_id} (height {height}; signed by validators {:?}; sources that acked this fork: [{}])",
+            Vec::from_iter(signers),
+            paths.join(", ")
+        ))
+    }
+
+    /// Describes why the sources together may lack even the evidence of the latest blocks. The chain's blocks from
+    /// `first_uncertified_slot` on do not prove that no other block of their slots is confirmed.
+    pub fn list_doubts(
+        &self,
+        genesis: &Genesis,
+        first_uncertified_slot: Option<Slot>,
+    ) -> Result<Vec<String>> {
         let describe_source = |source: &Source| {
             Some(format!(
                 "{} may lack the latest blocks: {}",
@@ -77,10 +110,17 @@ impl Comparison<'_> {
         // One complete source suffices.
         let mut losses =
             self.sources.iter().map(describe_source).collect::<Option<Vec<_>>>().unwrap_or_default();
-        for source in self.sources {
-            losses.extend(source.acked_slot.filter(|slot| slot > self.slots.end()).map(|slot| {
-                format!("{} shows that slot {slot} was acked, and it may be confirmed", source.path.display())
-            }));
+        let min_slot = first_uncertified_slot.unwrap_or(get_next_slot(*self.slots.end()));
+        for Source { path, last_ack, .. } in self.sources {
+            if let Some(Ack { slot, block_id }) = *last_ack
+                && slot >= min_slot
+                && !self.index.is_on_chain(block_id)?
+            {
+                losses.push(format!(
+                    "{} shows that slot {slot} was acked, and it may be confirmed",
+                    path.display()
+                ));
+            }
         }
         // Only earlier releases could abandon confirmed blocks without a new chain id.
         if genesis.version == 1 && !self.sources.iter().any(|source| source.is_validator) {
@@ -88,7 +128,7 @@ impl Comparison<'_> {
                 "no validator's log shows that `mesa recover apply` has not abandoned these blocks".into(),
             );
         }
-        losses
+        Ok(losses)
     }
 
     fn find_last_certified_slot(&self) -> Result<Slot> {

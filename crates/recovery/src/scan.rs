@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use mesa_consensus::{
-    BlockCertificate, EvidenceVerifier, HaltReason, Proofs, Proposal, SafetyState, TimeoutCertificate,
+    Ack, BlockCertificate, EvidenceVerifier, HaltReason, Proofs, Proposal, SafetyState, TimeoutCertificate,
 };
 use mesa_storage::SnapshotHeader;
 use mesa_storage::salvage::{Content, SalvagedItem, salvage_blocks, salvage_snapshots};
@@ -38,8 +38,8 @@ pub(crate) struct Source {
     pub confirmed: Option<(Slot, BlockId)>,
     /// Its highest certified block.
     pub certified: Option<(Slot, BlockId)>,
-    /// The slot of its validator's last ACK.
-    pub acked_slot: Option<Slot>,
+    /// Its validator's last ACK.
+    pub last_ack: Option<Ack>,
     /// The height of its highest block that is not empty.
     pub last_payload_height: Option<u64>,
     /// Why its node believed that the validators follow another chain.
@@ -203,7 +203,7 @@ impl Scanner<'_> {
         self.source.conflict = state.get_halt().filter(is_conflict).map(HaltReason::to_string);
         self.source.incompleteness = state.is_recovering().then(|| "its validator was recovering".into());
         self.source.is_validator = true;
-        self.source.acked_slot = state.get_acked_slot();
+        self.source.last_ack = state.get_last_ack();
         let (certificate, timeout_certificate) = state.get_certificates();
         self.add_certificate(certificate, true)?;
         timeout_certificate.map_or(Ok(()), |proof| self.add_timeout_certificate(proof))

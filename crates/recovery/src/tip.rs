@@ -36,26 +36,52 @@ pub(crate) struct Tip {
     pub block_id: BlockId,
     /// The highest replayable block that is certified or has a certified descendant.
     pub certified_id: BlockId,
-    /// Describes a higher signed block that is dated in the future, or whose leader cannot be computed.
+    /// Describes an omitted signed block that is dated in the future, or whose leader cannot be computed.
     pub unchecked_block: Option<String>,
+    /// The slot of the lowest uncertified block of the chain, if it has one.
+    pub first_uncertified_slot: Option<Slot>,
+    /// The last blocks of the other valid extensions that reach that slot. Each may be the confirmed one: from rules
+    /// version 5 any member may sign a block (B1), and no source proves which signer a quorum expected (A5).
+    pub conflicting_ids: Vec<BlockId>,
+}
+
+impl Tip {
+    pub fn from_certified_block(block_id: BlockId) -> Self {
+        let (unchecked_block, first_uncertified_slot, conflicting_ids) = Default::default();
+        Self { block_id, certified_id: block_id, unchecked_block, first_uncertified_slot, conflicting_ids }
+    }
 }
 
 impl TipSelector<'_> {
     pub fn select_tip(&self) -> Result<Tip> {
-        self.index.visited.clear()?;
-        let (certified_slot, certified_id) = self.find_certified_block()?;
+        if let Some(certified) = self.find_certified_block(self.kept_id)? {
+            return self.extend_certified_block(certified);
+        }
+        let kept_id = self.kept_id.context("neither the genesis snapshot nor any other is usable")?;
+        // No certificate covers `kept_id`, so it must be in the extension.
+        let tip = self.find_certified_block(None)?.map(|certified| self.extend_certified_block(certified));
+        tip.transpose()?
+            .filter(|tip| tip.first_uncertified_slot.is_some())
+            .with_context(|| format!("the sources cannot replay block {kept_id} of --keep-block"))
+    }
+
+    fn extend_certified_block(&self, (certified_slot, certified_id): (Slot, BlockId)) -> Result<Tip> {
         let certified_version = self
             .index
             .headers
             .get(certified_id)?
             .map_or(self.initial_rules_version, |header| header.rules_version);
         let max_version = self.approved_rules_version.unwrap_or(u8::MAX).max(certified_version);
-        let mut tip = Tip { block_id: certified_id, certified_id, unchecked_block: None };
+        let mut tip = Tip::from_certified_block(certified_id);
+        let mut valid_ids = HashSet::new();
         // A block can be confirmed although none of its certificates survives.
         for entry in self.index.signers.iter_blocks_from(LAST_SLOT) {
             let (slot, block_id, signers) = entry?;
-            if slot <= certified_slot {
+            if slot <= certified_slot || Some(slot) < tip.first_uncertified_slot {
                 break;
+            }
+            if valid_ids.contains(&block_id) {
+                continue;
             }
             let Some(headers) = self.list_extension(block_id, (certified_slot, certified_id))? else {
                 continue;
@@ -65,12 +91,20 @@ impl TipSelector<'_> {
                 continue;
             }
             let block = format!("the uncertified block of validator {} at slot {slot}", signers[0]);
-            match self.check_extension(&headers)? {
+            let is_valid = self.check_extension(&headers)?;
+            if is_valid == Some(true) {
+                valid_ids.extend(headers.iter().map(|header| header.parent_id));
+            }
+            match is_valid {
+                Some(true) if tip.first_uncertified_slot.is_some() => tip.conflicting_ids.push(block_id),
                 Some(true) if version > certified_version && self.approved_rules_version.is_none() => bail!(
                     "{block} raises the rules version from {certified_version} to {version}; \
                      pass the highest version that a quorum approved as --rules-version"
                 ),
-                Some(true) => return Ok(Tip { block_id, ..tip }),
+                Some(true) => {
+                    tip.block_id = block_id;
+                    tip.first_uncertified_slot = headers.last().map(|header| header.slot);
+                }
                 Some(false) => {}
                 None => tip.unchecked_block = tip.unchecked_block.or(Some(block)),
             }
@@ -78,7 +112,9 @@ impl TipSelector<'_> {
         Ok(tip)
     }
 
-    fn find_certified_block(&self) -> Result<(Slot, BlockId)> {
+    /// Returns the highest replayable block that the certificate of a descendant of `kept_id` covers.
+    fn find_certified_block(&self, kept_id: Option<BlockId>) -> Result<Option<(Slot, BlockId)>> {
+        self.index.visited.clear()?;
         let mut best = None;
         for entry in self.index.certificates.iter_blocks_from(LAST_SLOT) {
             let (slot, block_id, confirmation) = entry?;
@@ -86,21 +122,14 @@ impl TipSelector<'_> {
                 break;
             }
             for block_id in [block_id].into_iter().chain(confirmation.map(|proof| proof.vote.root_id)) {
-                if !self.index.visited.contains(block_id)?
-                    && descends_from(self.index, block_id, self.kept_id)?
-                {
+                if !self.index.visited.contains(block_id)? && descends_from(self.index, block_id, kept_id)? {
                     best = best.max(self.find_replayable_ancestor(block_id, true)?);
                 }
             }
         }
         let genesis_id = BlockId(self.index.chain_id.0);
-        match self.kept_id {
-            Some(kept_id) => {
-                best.with_context(|| format!("the sources cannot replay block {kept_id} of --keep-block"))
-            }
-            None => (best.or(self.snapshot_ids.contains(&genesis_id).then_some((Slot::GENESIS, genesis_id))))
-                .context("neither the genesis snapshot nor any other is usable"),
-        }
+        let is_genesis_usable = kept_id.is_none() && self.snapshot_ids.contains(&genesis_id);
+        Ok(best.or(is_genesis_usable.then_some((Slot::GENESIS, genesis_id))))
     }
 
     /// Returns the highest replayable block among `block_id` and its ancestors. If `skips_visited`, a chain that joins

@@ -71,7 +71,7 @@ struct SuccessorArguments {
     /// Gives up the blocks of which the sources have only evidence. Pass the height that the refusal names.
     #[arg(long, value_name = "HEIGHT")]
     accept_height: Option<u64>,
-    /// Selects one of two confirmed forks. Pass an id that the refusal names.
+    /// Selects one of several conflicting forks. Pass an id that the refusal names.
     #[arg(long, value_name = "ID")]
     keep_block: Option<BlockId>,
     /// The highest rules version that a quorum approved, if the refusal asks for it.

@@ -240,6 +240,17 @@ fn a_voter_notices_that_a_lying_leaders_other_block_has_replaced_its_certified_o
     network.assert_loses(&[source, &data_path], &other, "slot 14 was certified");
 }
 
+#[test]
+fn a_voter_notices_that_another_signers_longer_fork_has_replaced_its_uncertified_block() {
+    let disaster @ Disaster { network, chain, source } = &Disaster::new();
+    let forged = network.append_substitute_blocks(chain, 3);
+    network.append_to_log(source, &forged[chain.len()..]);
+    let successor = disaster.write_successor(&[], |_| ()).unwrap();
+    let blocks = [&network.append_block(chain, true, |_| ()), &forged[chain.len()..]].concat();
+    network.append_to_log(&disaster.load_config(0).data_directory, &blocks);
+    assert_refused(disaster.retire_validator(0, &successor), "--discard-height 11");
+}
+
 fn edit_genesis_file(successor: &Path, edit_genesis: impl FnOnce(&mut Genesis)) {
     let directory = NetworkDirectory::new(successor);
     let mut genesis = directory.read_genesis().unwrap();

@@ -164,6 +164,17 @@ impl Network {
             .concat()
     }
 
+    /// Returns `chain` with `block_count` unconfirmed blocks, each signed by the validator after its scheduled leader.
+    pub fn append_substitute_blocks(&self, chain: &[TestBlock], block_count: usize) -> Vec<TestBlock> {
+        (0..block_count).fold(chain.to_vec(), |chain, _| {
+            let mut chain = self.append_block(&chain, true, |_| ());
+            let proposal = &mut chain.last_mut().unwrap().proposal;
+            let signer = ValidatorId((proposal.leader.0 + 1) % self.keys.len() as u16);
+            *proposal = self.sign_block(proposal.block.clone(), signer);
+            chain
+        })
+    }
+
     /// Confirms the last block of `chain`.
     pub fn confirm_tip(&self, mut chain: Vec<TestBlock>) -> Vec<TestBlock> {
         let root = chain
@@ -218,6 +229,18 @@ impl Network {
     pub fn write_source(&self, blocks: &[TestBlock]) -> PathBuf {
         let path = self.create_path();
         self.append_to_log(&path, blocks);
+        path
+    }
+
+    /// Creates a data directory whose log has `blocks`, and whose signer's last ACK is for `acked`.
+    pub fn write_acking_source(&self, blocks: &[TestBlock], acked: &TestBlock) -> PathBuf {
+        let encode_ack = |slot, block_id| borsh::to_vec(&Ack { slot, block_id }).unwrap();
+        let genesis_ack = encode_ack(Slot::GENESIS, BlockId(self.chain_id.0));
+        let (path, mut state) = (self.create_path(), SafetyState::for_genesis(&self.chain_id).encode());
+        let offset = state.windows(genesis_ack.len()).position(|bytes| bytes == genesis_ack).unwrap();
+        state[offset..][..genesis_ack.len()]
+            .copy_from_slice(&encode_ack(acked.get_header().slot, acked.get_id()));
+        self.append_to_log(&path, blocks).append_records(&[LogRecord::SafetyState(state.into())]).unwrap();
         path
     }
 

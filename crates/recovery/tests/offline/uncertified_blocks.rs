@@ -6,8 +6,8 @@ use mesa_types::{Genesis, Slot, ValidatorId};
 use crate::support::*;
 
 #[test]
-fn consecutive_acked_blocks_are_kept_whatever_a_lying_source_has() {
-    let network = Network::new(4);
+fn under_rules_version_4_consecutive_acked_blocks_are_kept_whatever_a_lying_source_has() {
+    let network = Network::with_genesis(4, |genesis| Genesis { rules_version: Some(4), ..genesis });
     let certified = network.extend_chain(&[], 9);
     let acked = (0..2).fold(certified.clone(), |chain, _| network.append_block(&chain, true, |_| ()));
     let honest = network.write_source(&acked);
@@ -22,6 +22,52 @@ fn consecutive_acked_blocks_are_kept_whatever_a_lying_source_has() {
         }
         network.assert_recovers(&[&network.write_source(&forged), &honest], &acked);
     }
+}
+
+/// Either signer may be the faulty one, because a substitute may have led the window (S5).
+#[test]
+fn conflicting_uncertified_blocks_need_a_certificate_or_the_operators_choice() {
+    let network = Network::new(4);
+    let certified = network.extend_chain(&[], 9);
+    let scheduled = (0..2).fold(certified.clone(), |chain, _| network.append_block(&chain, true, |_| ()));
+    let scheduled_source = network.write_acking_source(&scheduled, &scheduled[10]);
+    for (common_count, block_count) in [(9, 1), (9, 2), (9, 3), (10, 8)] {
+        let substituted = network.append_substitute_blocks(&scheduled[..common_count], block_count);
+        let substituted_source = network.write_acking_source(&substituted, substituted.last().unwrap());
+        let sources = [&scheduled_source, &substituted_source];
+        for (chain, source) in [&scheduled, &substituted].into_iter().zip(sources) {
+            let (tip_id, height) = (chain.last().unwrap().get_id(), chain.len() as u64);
+            let options =
+                RecoveryOptions { accepted_height: Some(height), ..network.build_options(&sources) };
+            let message = run_recovery(&options).unwrap_err().to_string();
+            let line = message
+                .lines()
+                .find(|line| line.contains(&format!("--keep-block {tip_id} (height {height};")));
+            assert!(
+                line.is_some_and(|line| line.ends_with(&format!("[{}])", source.display()))),
+                "{message}"
+            );
+            assert_tip(&RecoveryOptions { kept_block_id: Some(tip_id), ..options }, chain);
+        }
+    }
+    let mut forged = network.append_substitute_blocks(&certified, 3);
+    let sources =
+        [&network.write_source(&forged), &network.write_source(&network.confirm_tip(scheduled.clone()))];
+    network.assert_recovers(&sources, &scheduled);
+    let options =
+        RecoveryOptions { kept_block_id: Some(forged[11].get_id()), ..network.build_options(&sources) };
+    assert_refused(run_recovery(&options), "cannot replay block");
+    forged[9..].iter_mut().for_each(|block| block.proposal.leader = scheduled[9].proposal.leader);
+    network.assert_recovers(&[&network.write_source(&forged), &scheduled_source], &scheduled);
+}
+
+#[test]
+fn another_signers_blocks_do_not_hide_the_loss_of_an_acked_block() {
+    let network = Network::new(4);
+    let certified = network.extend_chain(&[], 9);
+    let source = network.write_acking_source(&certified, &network.append_block(&certified, true, |_| ())[9]);
+    let forged = network.append_substitute_blocks(&certified, 3);
+    network.assert_loses(&[&source, &network.write_source(&forged)], &forged, "shows that slot 13 was acked");
 }
 
 #[test]
