@@ -1,8 +1,9 @@
 //! Measures snapshot loading and both stages of the auditor on the reference mix: Zipf payers and payees, 92%
 //! transfers and 8% replacements of ten quotes on 12 markets.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark_auditor [arrival|check|execute|grow] [ENTRY_COUNT]...`
+//! `cargo run --release -p mesa-auditor --example benchmark_auditor [arrival|batches|check|execute|grow] [ENTRY_COUNT]...`
 //! `arrival` verifies each block in advance, 1,000 entries at a time. `grow` opens wallets until there are 45M accounts.
+//! `batches` counts payments, which 40 wallets send in batches of 200 to uniformly distributed payees.
 //! `RAYON_NUM_THREADS` sets the size of the pool. CPU time is that of the whole process.
 
 #[path = "../tests/support/mod.rs"]
@@ -131,7 +132,7 @@ impl Workload {
         let (block, decoding) =
             measure_action(|| checker.check_block_with_verdicts(&header, &payload, &verdicts).unwrap());
         let (result, execution) = measure_action(|| self.auditor.execute_block(&block).unwrap());
-        assert!(decode_receipts(&result).iter().all(|receipt| receipt.code == 0));
+        assert!(decode_receipts(&result).iter().all(|receipt| (receipt.code, receipt.index) == (0, 0)));
         self.auditor.finalize_block(&result.block_id).unwrap();
         (decoding, execution)
     }
@@ -158,6 +159,26 @@ impl Workload {
         let (decoding, execution): (Vec<_>, Vec<_>) = (0..BLOCK_COUNT).map(measure_block).unzip();
         print_samples("check_block_with_verdicts", entry_count, &decoding);
         print_samples("execute_block", entry_count, &execution);
+    }
+
+    fn measure_batches(&mut self, payment_count: usize) {
+        const BATCH_LENGTH: usize = 200;
+        let batch_count = payment_count.div_ceil(BATCH_LENGTH);
+        let measure_block = |_| {
+            let drafts = Vec::from_iter((0..batch_count).map(|_| {
+                let payer = self.rng.random_range(0..40);
+                let from = payer * ASSET_COUNT + 1;
+                let payments = [(); BATCH_LENGTH]
+                    .map(|()| (self.rng.random_range(0..WALLET_COUNT) * ASSET_COUNT + 1, 1));
+                Draft {
+                    fee: 30,
+                    ..self.draft_next(payer, vec![(1, from)], encode_transfer_batch(from, &payments))
+                }
+            }));
+            self.execute_drafts(&drafts).1
+        };
+        let samples = Vec::from_iter((0..BLOCK_COUNT).map(measure_block));
+        print_samples("execute_block, by payment", batch_count * BATCH_LENGTH, &samples);
     }
 
     fn measure_growth(&mut self) {
@@ -255,6 +276,8 @@ fn main() {
         Workload { auditor, nonces: vec![0; WALLET_COUNT as usize], rng: StdRng::seed_from_u64(1) };
     if stage == "grow" {
         workload.measure_growth();
+    } else if stage == "batches" {
+        entry_counts.iter().for_each(|payment_count| workload.measure_batches(*payment_count));
     } else if is_execution {
         workload.open_markets();
         entry_counts.iter().for_each(|entry_count| workload.measure_execution(*entry_count));
