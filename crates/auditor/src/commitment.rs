@@ -4,9 +4,13 @@ use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::column::Column;
-use crate::merkle::{StalePaths, Tree, build_column, hash_records};
+use crate::compact::{CompactColumn, Compactable};
+use crate::merkle::{
+    DEPTH, Tree, build_column, get_group_length, hash_groups, hash_records, replace_with_parents,
+};
 use crate::records::{Global, Market, Record};
 use crate::state::{Book, MinorChanges, State, StateChanges};
+use crate::table::Storage;
 use crate::validators::Governance;
 use crate::{Hash, ZERO, hash_parts};
 
@@ -51,8 +55,12 @@ pub const fn is_leaf<T>() -> bool {
     size_of::<T>() == size_of::<Hash>()
 }
 
+/// The indexes of the groups of records whose ancestors are yet to be rehashed.
+#[must_use]
+pub struct StaleGroups(Vec<u32>);
+
 pub struct TableTree {
-    /// Empty if the records are their own leaves.
+    /// Empty if the records are their own leaves. For a compact table, the node above each group of records.
     leaves: Column<Hash>,
     tree: Tree,
     length: usize,
@@ -68,38 +76,65 @@ impl TableTree {
         if is_leaf::<T>() {
             return Self {
                 leaves: Column::new(0),
-                tree: Tree::from_leaves(bytemuck::cast_slice(records), max_count),
+                tree: Tree::from_leaves(bytemuck::cast_slice(records), max_count, DEPTH),
                 length,
             };
         }
         let leaves = build_column(length, max_count, |start, leaves| {
             hash_records(leaves, &records[start..], leaves.len(), |index| index)
         });
-        Self { tree: Tree::from_leaves(&leaves, max_count), leaves, length }
+        Self { tree: Tree::from_leaves(&leaves, max_count, DEPTH), leaves, length }
+    }
+
+    pub fn from_compact_table<T: Compactable>(records: &CompactColumn<T>) -> Self {
+        let (length, group_length) = (records.get_length(), get_group_length::<T>());
+        let (max_count, level_count) = (T::MAX_COUNT / group_length, DEPTH - group_length.ilog(4) as usize);
+        let leaves = build_column(length.div_ceil(group_length), max_count, |start, nodes| {
+            hash_groups(nodes, records, start, nodes.len(), |index| index)
+        });
+        Self { tree: Tree::from_leaves(&leaves, max_count, level_count), leaves, length }
+    }
+
+    pub fn update_compact_records<T: Compactable>(
+        &mut self,
+        records: &CompactColumn<T>,
+        changed_indexes: &[u32],
+    ) {
+        let groups = self.start_compact_update(records, changed_indexes);
+        self.finish_update(groups);
+    }
+
+    /// Runs the part of an update that reads `records`. The tree is consistent again after `finish_update`.
+    pub fn start_compact_update<T: Compactable>(
+        &mut self,
+        records: &CompactColumn<T>,
+        changed_indexes: &[u32],
+    ) -> StaleGroups {
+        let (mut groups, group_length) = (changed_indexes.to_vec(), get_group_length::<T>());
+        replace_with_parents(&mut groups, group_length as u32);
+        self.length = records.get_length();
+        self.leaves.resize(self.length.div_ceil(group_length));
+        let stored_count = groups.partition_point(|group| (*group as usize) < self.leaves.len());
+        hash_groups(&mut self.leaves, records, 0, stored_count, |position| groups[position] as usize);
+        StaleGroups(groups)
+    }
+
+    pub fn finish_update(&mut self, StaleGroups(groups): StaleGroups) {
+        self.tree.update_leaves(&self.leaves, &groups);
     }
 
     fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
-        let paths = self.start_update(records, changed_indexes);
-        self.finish_update(paths);
-    }
-
-    pub fn finish_update(&mut self, paths: StalePaths) {
-        self.tree.finish_update(paths);
-    }
-
-    /// Runs the part of an update that reads `records`.
-    pub fn start_update<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) -> StalePaths {
         self.length = records.len();
         if is_leaf::<T>() {
-            return self.tree.start_update(bytemuck::cast_slice(records), changed_indexes);
+            return self.tree.update_leaves(bytemuck::cast_slice(records), changed_indexes);
         }
         let stored_count = changed_indexes.partition_point(|index| (*index as usize) < records.len());
         self.leaves.resize(records.len());
         hash_records(&mut self.leaves, records, stored_count, |position| changed_indexes[position] as usize);
-        self.tree.start_update(&self.leaves, changed_indexes)
+        self.tree.update_leaves(&self.leaves, changed_indexes)
     }
 
-    fn get_commit(&self) -> Commit {
+    pub fn get_commit(&self) -> Commit {
         encode_commit(self.length, self.tree.get_root())
     }
 }
@@ -182,16 +217,16 @@ impl Commitment {
             market_leaves,
         };
         Self {
-            wallets: TableTree::from_table(&state.wallets).into(),
-            accounts: TableTree::from_table(&state.accounts).into(),
+            wallets: TableTree::from_compact_table(state.wallets.get_storage()).into(),
+            accounts: TableTree::from_compact_table(state.accounts.get_storage()).into(),
             minor: minor.into(),
         }
     }
 
     /// Follows `state` after `changes` were either applied or reverted.
     pub fn update_tables(&self, state: &State, changes: &StateChanges) {
-        self.wallets.lock().update_records(&state.wallets, &changes.wallets.indexes);
-        self.accounts.lock().update_records(&state.accounts, &changes.accounts.indexes);
+        self.wallets.lock().update_compact_records(state.wallets.get_storage(), &changes.wallets.indexes);
+        self.accounts.lock().update_compact_records(state.accounts.get_storage(), &changes.accounts.indexes);
         self.minor.lock().update_tables(state, &changes.minor);
     }
 

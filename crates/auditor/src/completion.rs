@@ -77,8 +77,11 @@ impl PendingBlock {
             || StateChanges { accounts: accounts.clone(), wallets: wallets.clone(), minor: minor.clone() };
         HASH_POOL.in_place_scope(|scope| {
             completion.start_task(scope, || {
-                let paths = commitment.accounts.lock().start_update(&state.accounts, &account_writes.indexes);
-                |completion| completion.applied.commitment.accounts.lock().finish_update(paths)
+                let groups = commitment
+                    .accounts
+                    .lock()
+                    .start_compact_update(state.accounts.get_storage(), &account_writes.indexes);
+                |completion| completion.applied.commitment.accounts.lock().finish_update(groups)
             });
             completion.start_task(scope, || {
                 let mut excerpt = StateExcerpt::new(state, block, receipts);
@@ -92,10 +95,13 @@ impl PendingBlock {
                 }
             });
             completion.start_task(scope, || {
-                let paths = commitment.wallets.lock().start_update(&state.wallets, &wallets.indexes);
+                let groups = commitment
+                    .wallets
+                    .lock()
+                    .start_compact_update(state.wallets.get_storage(), &wallets.indexes);
                 commitment.minor.lock().update_tables(state, &minor);
                 |completion| {
-                    completion.applied.commitment.wallets.lock().finish_update(paths);
+                    completion.applied.commitment.wallets.lock().finish_update(groups);
                     let hash = completion.applied.receipts.compute_hash();
                     completion.outputs.lock().receipts_hash = Some(hash);
                 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::order_heap::OrderHeap;
 use crate::records::{Account, BUY, Hold, Order, Seat, TradeSequence, is_vacant};
-use crate::table::Index;
+use crate::table::{CompactTable, Index};
 use crate::vacancy_set::VacancySet;
 
 /// A count for each id. Only those above zero are stored.
@@ -30,9 +30,9 @@ impl Counts {
 }
 
 /// Yields the owner of the `from` account of each live hold.
-pub fn iter_payer_wallets(holds: &[Hold], accounts: &[Account]) -> impl Iterator<Item = u32> {
+pub fn iter_payer_wallets(holds: &[Hold], accounts: &CompactTable<Account>) -> impl Iterator<Item = u32> {
     let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
-    live_holds.filter_map(|hold| Some(accounts.get(hold.from as usize)?.wallet))
+    live_holds.filter_map(|hold| Some(accounts.copy_record(hold.from)?.wallet))
 }
 
 #[derive(Default)]

@@ -17,6 +17,7 @@ mod auditor;
 mod block;
 mod column;
 mod commitment;
+mod compact;
 mod completion;
 mod cpu;
 mod cursor;

@@ -7,6 +7,7 @@ use bytemuck::Pod;
 use rayon::prelude::*;
 
 use crate::column::Column;
+use crate::compact::{CompactColumn, Compactable};
 use crate::cpu::KERNELS;
 use crate::message_hash::{BLAKE3_IV, CHUNK_END_AND_ROOT, CHUNK_START};
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
@@ -16,6 +17,8 @@ use crate::{Hash, ZERO};
 pub const DEPTH: usize = 16;
 /// Inputs per call of `hash_many`: a multiple of every SIMD width.
 const BATCH_LENGTH: usize = 16;
+/// The padded records of a group.
+const GROUP_BYTES: usize = 512;
 /// Nodes per task of a full build.
 const TASK_LENGTH: usize = 16_384;
 
@@ -106,6 +109,57 @@ fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: im
     }
 }
 
+/// The records below one node of the lowest stored level of a compact table: 4 wallets or 16 accounts. Either way, each
+/// of that node's children is the hash of 128 bytes.
+pub const fn get_group_length<T>() -> usize {
+    GROUP_BYTES / size_of::<T>().next_power_of_two()
+}
+
+/// Sets `nodes[index]` to the node above group `first_group + index` of `records`, for the `count` indexes that
+/// `get_index` yields.
+pub fn hash_groups<T: Compactable>(
+    nodes: &mut [Hash],
+    records: &CompactColumn<T>,
+    first_group: usize,
+    count: usize,
+    get_index: impl Fn(usize) -> usize,
+) {
+    let group_length = get_group_length::<T>();
+    let get_range = |position| {
+        let start = (first_group + get_index(position)) * group_length;
+        start..start + group_length
+    };
+    let mut buffers = [[0u8; GROUP_BYTES]; BATCH_LENGTH];
+    let mut children = [[ZERO; BATCH_LENGTH]; 4];
+    for start in (0..count).step_by(BATCH_LENGTH) {
+        let positions = start..count.min(start + BATCH_LENGTH);
+        for position in positions.end..count.min(positions.end + BATCH_LENGTH) {
+            records.prefetch_range(get_range(position));
+            prefetch_item(nodes, get_index(position));
+        }
+        for (buffer, position) in buffers.iter_mut().zip(positions.clone()) {
+            let group = records.iter_range(get_range(position));
+            if group.len() < group_length {
+                buffer.fill(0);
+            }
+            for (padded, record) in buffer.chunks_exact_mut(GROUP_BYTES / group_length).zip(group) {
+                padded[..size_of::<T>()].copy_from_slice(bytemuck::bytes_of(&record));
+            }
+        }
+        let hash_inputs = |bytes: &[u8], input_count: usize| {
+            let inputs: &[[u8; 128]; BATCH_LENGTH] = bytemuck::from_bytes(bytes);
+            hash_batch(&inputs.each_ref()[..input_count])
+        };
+        for (index, buffers) in buffers.chunks(4).take(positions.len().div_ceil(4)).enumerate() {
+            children[index] = hash_inputs(buffers.as_flattened(), BATCH_LENGTH);
+        }
+        let outputs = hash_inputs(bytemuck::bytes_of(&children), positions.len());
+        for (position, output) in positions.zip(&outputs) {
+            nodes[get_index(position)] = *output;
+        }
+    }
+}
+
 /// Returns the first node that is `level_count` levels above `nodes`, using the calling thread.
 pub fn compute_root(nodes: &[Hash], level_count: usize) -> Hash {
     if level_count == 0 {
@@ -128,12 +182,13 @@ pub fn build_column(
     column
 }
 
-/// Replaces ascending `indexes` with the distinct indexes of their parents. Unlike `Vec::dedup`, the loop has no
-/// data-dependent branch.
-fn replace_with_parents(indexes: &mut Vec<u32>) {
+/// Replaces ascending `indexes` with the distinct indexes of their parents, which have `arity` children.
+/// Unlike `Vec::dedup`, the loop has no data-dependent branch.
+#[inline]
+pub fn replace_with_parents(indexes: &mut Vec<u32>, arity: u32) {
     let (mut parent_count, mut previous_parent) = (0, u32::MAX);
     for position in 0..indexes.len() {
-        let parent = indexes[position] / 4;
+        let parent = indexes[position] / arity;
         indexes[parent_count] = parent;
         parent_count += usize::from(parent != previous_parent);
         previous_parent = parent;
@@ -147,14 +202,10 @@ fn update_level(level: &mut Column<Hash>, children: &[Hash], indexes: &mut Vec<u
         return;
     }
     level.resize(children.len().div_ceil(4));
-    replace_with_parents(indexes);
+    replace_with_parents(indexes, 4);
     let stored_count = indexes.partition_point(|index| (*index as usize) < level.len());
     hash_nodes(level, children, stored_count, |position| indexes[position] as usize);
 }
-
-/// The indexes of the lowest nodes whose ancestors are yet to be rehashed.
-#[must_use]
-pub struct StalePaths(Vec<u32>);
 
 /// The interior nodes over leaves that the caller stores.
 pub struct Tree {
@@ -163,9 +214,10 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn from_leaves(leaves: &[Hash], max_leaf_count: usize) -> Self {
-        let mut levels: Vec<Column<Hash>> = Vec::with_capacity(DEPTH);
-        for height in 1..=DEPTH {
+    /// The root is `level_count` levels above `leaves`.
+    pub fn from_leaves(leaves: &[Hash], max_leaf_count: usize, level_count: usize) -> Self {
+        let mut levels: Vec<Column<Hash>> = Vec::with_capacity(level_count);
+        for height in 1..=level_count {
             let children = levels.last().map_or(leaves, |level| level);
             levels.push(build_column(
                 children.len().div_ceil(4),
@@ -178,23 +230,18 @@ impl Tree {
         Self { levels }
     }
 
-    /// Rehashes the parents of `indexes`: the ascending indexes of all written, appended and removed leaves. The tree is
-    /// consistent again after `finish_update`, which reads no leaf.
-    pub fn start_update(&mut self, leaves: &[Hash], indexes: &[u32]) -> StalePaths {
+    /// Rehashes the ancestors of `indexes`: the ascending indexes of all written, appended and removed leaves.
+    pub fn update_leaves(&mut self, leaves: &[Hash], indexes: &[u32]) {
         let mut indexes = indexes.to_vec();
         update_level(&mut self.levels[0], leaves, &mut indexes);
-        StalePaths(indexes)
-    }
-
-    pub fn finish_update(&mut self, StalePaths(mut indexes): StalePaths) {
-        for height in 1..DEPTH {
+        for height in 1..self.levels.len() {
             let (lower_levels, upper_levels) = self.levels.split_at_mut(height);
             update_level(&mut upper_levels[0], &lower_levels[height - 1], &mut indexes);
         }
     }
 
     pub fn get_root(&self) -> Hash {
-        self.levels[DEPTH - 1].first().copied().unwrap_or(ZERO)
+        self.levels[self.levels.len() - 1].first().copied().unwrap_or(ZERO)
     }
 }
 
@@ -216,7 +263,7 @@ mod tests {
     #[test]
     fn incremental_root_matches_the_definition() {
         let mut leaves: Vec<Hash> = Vec::new();
-        let mut tree = Tree::from_leaves(&leaves, 1025);
+        let mut tree = Tree::from_leaves(&leaves, 1025, DEPTH);
         for (round, length) in [1, 4, 5, 300, 17, 16, 1025, 1024, 3, 0, 70].into_iter().enumerate() {
             let (shorter, longer) = (length.min(leaves.len()), length.max(leaves.len()));
             let changed: Vec<u32> =
@@ -227,11 +274,10 @@ mod tests {
                 leaves[index as usize] =
                     if is_zero { ZERO } else { [(index as usize + round) as u8 | 1; 32] };
             }
-            let paths = tree.start_update(&leaves, &changed);
-            tree.finish_update(paths);
+            tree.update_leaves(&leaves, &changed);
             let expected = compute_reference_root(&leaves, DEPTH as u32);
             assert_eq!(tree.get_root(), expected, "length {length}");
-            assert_eq!(Tree::from_leaves(&leaves, 1025).get_root(), expected);
+            assert_eq!(Tree::from_leaves(&leaves, 1025, DEPTH).get_root(), expected);
             assert_eq!(compute_root(&leaves, DEPTH), expected);
         }
     }

@@ -1,5 +1,7 @@
 //! Reads of the auditor's state after the head block, against which served answers are checked.
 
+use std::borrow::Cow;
+
 use crate::auditor::Auditor;
 use crate::records::{Account, Global, NONE, Policy, TradeSequence, Wallet};
 use crate::state::{RecordChange, StateChanges, Table};
@@ -7,20 +9,31 @@ use crate::validators::Governance;
 
 impl Auditor {
     /// Returns a record's bytes (specification section 2), or `None` if it does not exist.
-    pub fn get_record(&self, table: Table, index: u32) -> Option<&[u8]> {
-        let (bytes, record_size) = self.state.get_table_bytes(table);
-        bytes.chunks_exact(record_size).nth(index as usize)
+    pub fn get_record(&self, table: Table, index: u32) -> Option<Vec<u8>> {
+        let (view, index) = (self.state.view_table(table), index as usize);
+        (index < view.get_length()).then(|| view.encode_records(index..index + 1).into_owned())
     }
 
     /// Returns the number of records in `table`, vacant ones included.
     pub fn get_table_length(&self, table: Table) -> u32 {
-        let (bytes, record_size) = self.state.get_table_bytes(table);
-        (bytes.len() / record_size) as u32
+        self.state.view_table(table).get_length() as u32
     }
 
-    /// Returns the records of `table`. The tables of an unknown market are empty.
-    pub fn get_table_bytes(&self, table: Table) -> &[u8] {
-        self.state.get_table_bytes(table).0
+    /// Returns the records of `table`. The tables of an unknown market are empty. It copies wallets and accounts, which
+    /// [`Self::iter_wallets`] and [`Self::iter_accounts`] avoid.
+    pub fn get_table_bytes(&self, table: Table) -> Cow<'_, [u8]> {
+        let view = self.state.view_table(table);
+        view.encode_records(0..view.get_length())
+    }
+
+    /// Yields every wallet, by ascending id.
+    pub fn iter_wallets(&self) -> impl ExactSizeIterator<Item = Wallet> {
+        self.state.wallets.iter_records()
+    }
+
+    /// Yields every account, by ascending id.
+    pub fn iter_accounts(&self) -> impl ExactSizeIterator<Item = Account> {
+        self.state.accounts.iter_records()
     }
 
     /// Lists the records that the head block wrote, with their prior values. It is empty once that block is finalized.
@@ -58,13 +71,13 @@ impl Auditor {
     }
 
     /// Returns the record of `wallet`, or `None` if it does not exist.
-    pub fn find_wallet(&self, wallet: u32) -> Option<&Wallet> {
-        self.state.wallets.find_record(wallet)
+    pub fn find_wallet(&self, wallet: u32) -> Option<Wallet> {
+        self.state.wallets.copy_record(wallet)
     }
 
     /// Returns the record of `account`, or `None` if it does not exist.
-    pub fn find_account(&self, account: u32) -> Option<&Account> {
-        self.state.accounts.find_record(account)
+    pub fn find_account(&self, account: u32) -> Option<Account> {
+        self.state.accounts.copy_record(account)
     }
 
     /// Returns the balance of `account`, or `None` if it does not exist.
@@ -78,7 +91,7 @@ impl Auditor {
     }
 
     /// Yields the id and the record of each account of `wallet`, by descending id.
-    pub fn iter_wallet_accounts(&self, wallet: u32) -> impl Iterator<Item = (u32, &Account)> {
+    pub fn iter_wallet_accounts(&self, wallet: u32) -> impl Iterator<Item = (u32, Account)> {
         let find_account = |id: u32| Some((id, self.find_account(id)?));
         let last_account = self.find_wallet(wallet).map_or(NONE, |wallet| wallet.last_account);
         std::iter::successors(find_account(last_account), move |(_, account)| {

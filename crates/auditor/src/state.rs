@@ -1,17 +1,20 @@
 //! The ledger's tables, and the set of changes that one block makes to them.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::Pod;
 
 use crate::Hash;
 use crate::column::Column;
+use crate::compact::CompactColumn;
 use crate::genesis::GenesisValidators;
 use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, TradeSequenceIndex, iter_payer_wallets};
 use crate::records::{
     Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, TradeSequence, Wallet,
 };
-use crate::table::{Changes, LoggedTable};
+use crate::table::{Changes, CompactTable, LoggedTable, Storage};
 use crate::validators::Governance;
 
 /// Names one of the state's tables.
@@ -135,8 +138,8 @@ pub struct State {
     pub old_settings: Settings,
     pub policies: LoggedTable<Policy>,
     pub trade_sequences: LoggedTable<TradeSequence, TradeSequenceIndex>,
-    pub wallets: LoggedTable<Wallet>,
-    pub accounts: LoggedTable<Account>,
+    pub wallets: CompactTable<Wallet>,
+    pub accounts: CompactTable<Account>,
     pub assets: LoggedTable<Asset>,
     pub holds: LoggedTable<Hold, HoldIndex>,
     /// The number of live holds on all accounts of each wallet. A hold does not name the wallet, so `HoldIndex`
@@ -177,7 +180,7 @@ pub struct MinorChanges {
 
 impl State {
     pub fn find_policy(&self, wallet: u32) -> Option<&Policy> {
-        self.policies.find_record(self.wallets.find_record(wallet)?.policy.checked_sub(1)?)
+        self.policies.find_record(self.wallets.copy_record(wallet)?.policy.checked_sub(1)?)
     }
 
     /// Returns the index of the trade sequence of `wallet`.
@@ -253,15 +256,15 @@ impl State {
         self.books.truncate(self.markets.len());
     }
 
-    /// Returns a table's bytes and its record size. The tables of an unknown market are empty.
-    pub fn get_table_bytes(&self, table: Table) -> (&[u8], usize) {
-        fn view_records<T: Pod>(records: &[T]) -> (&[u8], usize) {
-            (bytemuck::cast_slice(records), size_of::<T>())
+    /// The tables of an unknown market are empty.
+    pub fn view_table(&self, table: Table) -> TableView<'_> {
+        fn view_records<T: Pod>(records: &[T]) -> TableView<'_> {
+            TableView::Encoded { bytes: bytemuck::cast_slice(records), record_size: size_of::<T>() }
         }
         let find_book = |market: u32| self.books.get(market as usize);
         match table {
-            Table::Wallets => view_records(&self.wallets),
-            Table::Accounts => view_records(&self.accounts),
+            Table::Wallets => TableView::Wallets(self.wallets.get_storage()),
+            Table::Accounts => TableView::Accounts(self.accounts.get_storage()),
             Table::Policies => view_records(&self.policies),
             Table::TradeSequences => view_records(&self.trade_sequences),
             Table::Assets => view_records(&self.assets),
@@ -269,6 +272,40 @@ impl State {
             Table::Markets => view_records(&self.markets),
             Table::Seats(market) => view_records(find_book(market).map_or(&[][..], |book| &book.seats)),
             Table::Orders(market) => view_records(find_book(market).map_or(&[][..], |book| &book.orders)),
+        }
+    }
+}
+
+/// Reads any table in the specification's encoding.
+#[derive(Clone, Copy)]
+pub enum TableView<'a> {
+    Encoded { bytes: &'a [u8], record_size: usize },
+    Wallets(&'a CompactColumn<Wallet>),
+    Accounts(&'a CompactColumn<Account>),
+}
+
+impl<'a> TableView<'a> {
+    pub fn get_length(self) -> usize {
+        match self {
+            Self::Encoded { bytes, record_size } => bytes.len() / record_size,
+            Self::Wallets(column) => column.get_length(),
+            Self::Accounts(column) => column.get_length(),
+        }
+    }
+
+    /// Returns the records of `range`, which must exist.
+    pub fn encode_records(self, range: Range<usize>) -> Cow<'a, [u8]> {
+        fn concatenate_records<T: Pod>(records: impl ExactSizeIterator<Item = T>) -> Vec<u8> {
+            let mut bytes = Vec::with_capacity(records.len() * size_of::<T>());
+            records.for_each(|record| bytes.extend_from_slice(bytemuck::bytes_of(&record)));
+            bytes
+        }
+        match self {
+            Self::Encoded { bytes, record_size } => {
+                bytes[range.start * record_size..range.end * record_size].into()
+            }
+            Self::Wallets(column) => concatenate_records(column.iter_range(range)).into(),
+            Self::Accounts(column) => concatenate_records(column.iter_range(range)).into(),
         }
     }
 }

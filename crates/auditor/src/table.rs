@@ -6,8 +6,47 @@ use std::ops::Deref;
 use bytemuck::Pod;
 
 use crate::column::Column;
+use crate::compact::{CompactColumn, Compactable};
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 use crate::radix_sort::sort_by_index;
+
+/// The memory of a table's records.
+pub trait Storage<T> {
+    fn get_length(&self) -> usize;
+    /// Truncates, or extends with zeroed records.
+    fn set_length(&mut self, length: usize);
+    fn get_record(&self, index: usize) -> T;
+    fn update_record<R>(&mut self, index: usize, change: impl FnOnce(&mut T) -> R) -> R;
+    /// Does nothing if `index` does not exist.
+    fn prefetch_record(&self, index: usize);
+}
+
+impl<T: Pod> Storage<T> for Column<T> {
+    #[inline]
+    fn get_length(&self) -> usize {
+        self.len()
+    }
+
+    #[inline]
+    fn set_length(&mut self, length: usize) {
+        self.resize(length);
+    }
+
+    #[inline]
+    fn get_record(&self, index: usize) -> T {
+        self[index]
+    }
+
+    #[inline(always)]
+    fn update_record<R>(&mut self, index: usize, change: impl FnOnce(&mut T) -> R) -> R {
+        change(&mut self[index])
+    }
+
+    #[inline]
+    fn prefetch_record(&self, index: usize) {
+        prefetch_item(self, index);
+    }
+}
 
 /// Lookup structures that are a function of a table's records.
 pub trait Index<T>: Default {
@@ -52,17 +91,23 @@ pub struct Writes {
     log_positions: Vec<u32>,
 }
 
-fn gather_records<T: Pod>(records: &[T], indexes: &[u32]) -> Vec<T> {
+fn gather_records<T>(
+    indexes: &[u32],
+    prefetch_record: impl Fn(usize),
+    get_record: impl Fn(usize) -> T,
+) -> Vec<T> {
     let mut values = Vec::with_capacity(indexes.len());
     for indexes in indexes.chunks(PREFETCH_LENGTH) {
-        indexes.iter().for_each(|index| prefetch_item(records, *index as usize));
-        values.extend(indexes.iter().map(|index| records[*index as usize]));
+        indexes.iter().for_each(|index| prefetch_record(*index as usize));
+        values.extend(indexes.iter().map(|index| get_record(*index as usize)));
     }
     values
 }
 
-pub struct LoggedTable<T, I = ()> {
-    records: Column<T>,
+pub type CompactTable<T> = LoggedTable<T, (), CompactColumn<T>>;
+
+pub struct LoggedTable<T, I = (), S = Column<T>> {
+    records: S,
     lookup: I,
     /// The overwritten values, in write order, since the last `clear_log`. Of consecutive writes to one record,
     /// only the first is logged, unless the savepoint lies between them.
@@ -76,14 +121,27 @@ pub struct LoggedTable<T, I = ()> {
     old_length: u32,
 }
 
-impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
-    pub fn new(records: Column<T>) -> Self {
+impl<T: Pod, I> LoggedTable<T, I> {
+    #[inline]
+    pub fn find_record(&self, index: u32) -> Option<&T> {
+        self.records.get(index as usize)
+    }
+}
+
+impl<T: Compactable> CompactTable<T> {
+    pub fn iter_records(&self) -> impl ExactSizeIterator<Item = T> {
+        self.records.iter_records()
+    }
+}
+
+impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
+    pub fn new(records: S) -> Self {
         let mut lookup = I::default();
-        for (index, record) in records.iter().enumerate() {
-            lookup.insert(index as u32, record);
+        for index in 0..records.get_length() {
+            lookup.insert(index as u32, &records.get_record(index));
         }
         Self {
-            old_length: records.len() as u32,
+            old_length: records.get_length() as u32,
             records,
             lookup,
             log: Vec::new(),
@@ -103,31 +161,49 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
     }
 
     #[inline]
-    pub fn find_record(&self, index: u32) -> Option<&T> {
-        self.records.get(index as usize)
+    pub fn get_storage(&self) -> &S {
+        &self.records
+    }
+
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.records.get_length()
+    }
+
+    /// Returns a copy of a record that exists.
+    #[inline(always)]
+    pub fn get_record(&self, index: u32) -> T {
+        self.records.get_record(index as usize)
+    }
+
+    /// Returns a copy of the record at `index`, if that exists.
+    #[inline(always)]
+    pub fn copy_record(&self, index: u32) -> Option<T> {
+        if (index as usize) < self.get_length() { Some(self.get_record(index)) } else { None }
     }
 
     /// Changes an existing record and returns what `change` returns.
     #[inline]
     pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
-        let record = &mut self.records[index as usize];
-        if self.log_indexes[self.savepoint..].last() != Some(&index) {
-            self.log_indexes.push(index);
-            self.log.extend_from_slice(std::slice::from_ref(record));
-        }
-        let old = *record;
-        let output = change(record);
-        if !I::has_same_keys(&old, record) {
-            self.lookup.remove(index, &old);
-            self.lookup.insert(index, record);
-        }
-        output
+        self.records.update_record(index as usize, |record| {
+            if self.log_indexes[self.savepoint..].last() != Some(&index) {
+                self.log_indexes.push(index);
+                self.log.extend_from_slice(std::slice::from_ref(record));
+            }
+            let old = *record;
+            let output = change(record);
+            if !I::has_same_keys(&old, record) {
+                self.lookup.remove(index, &old);
+                self.lookup.insert(index, record);
+            }
+            output
+        })
     }
 
     pub fn append_record(&mut self, record: T) -> u32 {
-        let index = self.records.len();
-        self.records.resize(index + 1);
-        self.records[index] = record;
+        let index = self.records.get_length();
+        self.records.set_length(index + 1);
+        self.records.update_record(index, |zeroed| *zeroed = record);
         self.lookup.insert(index as u32, &record);
         self.log.push(T::zeroed());
         self.log_indexes.push(index as u32);
@@ -168,8 +244,16 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
         Changes {
             old_length: self.old_length,
             indexes: writes.indexes.clone(),
-            before: gather_records(&self.log, &writes.log_positions),
-            after: gather_records(&self.records, &writes.indexes),
+            before: gather_records(
+                &writes.log_positions,
+                |position| prefetch_item(&self.log, position),
+                |position| self.log[position],
+            ),
+            after: gather_records(
+                &writes.indexes,
+                |index| self.records.prefetch_record(index),
+                |index| self.records.get_record(index),
+            ),
         }
     }
 
@@ -181,20 +265,20 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
     pub fn clear_log(&mut self) {
         self.log.clear();
         self.log_indexes.clear();
-        (self.savepoint, self.old_length) = (0, self.records.len() as u32);
+        (self.savepoint, self.old_length) = (0, self.records.get_length() as u32);
     }
 
     /// Undoes the latest block that has not been undone.
     pub fn revert_changes(&mut self, changes: &Changes<T>) {
         // A key may have moved between records, so all removals precede all insertions.
         for &index in &changes.indexes {
-            self.lookup.remove(index, &self.records[index as usize]);
+            self.lookup.remove(index, &self.records.get_record(index as usize));
         }
-        self.records.resize(changes.old_length as usize);
+        self.records.set_length(changes.old_length as usize);
         self.old_length = changes.old_length;
         for (&index, before) in changes.indexes.iter().zip(&changes.before) {
             if index < changes.old_length {
-                self.records[index as usize] = *before;
+                self.records.update_record(index as usize, |record| *record = *before);
                 self.lookup.insert(index, before);
             }
         }
@@ -208,16 +292,16 @@ pub trait Revertible {
     fn revert_to_savepoint(&mut self);
 }
 
-impl<T: Pod, I: Index<T>> Revertible for LoggedTable<T, I> {
+impl<T: Pod, I: Index<T>, S: Storage<T>> Revertible for LoggedTable<T, I, S> {
     fn set_savepoint(&mut self) {
-        (self.savepoint, self.savepoint_length) = (self.log.len(), self.records.len());
+        (self.savepoint, self.savepoint_length) = (self.log.len(), self.records.get_length());
     }
 
     fn revert_to_savepoint(&mut self) {
-        for index in self.savepoint_length..self.records.len() {
-            self.lookup.remove(index as u32, &self.records[index]);
+        for index in self.savepoint_length..self.records.get_length() {
+            self.lookup.remove(index as u32, &self.records.get_record(index));
         }
-        self.records.resize(self.savepoint_length);
+        self.records.set_length(self.savepoint_length);
         let (indexes, old_records) =
             (self.log_indexes.split_off(self.savepoint), self.log.split_off(self.savepoint));
         for (index, old) in indexes.into_iter().zip(old_records).rev() {

@@ -163,13 +163,11 @@ impl Feed {
         for request in requests {
             match request {
                 SampleRequest::Account(id) => {
-                    state.sampled_accounts.extend(auditor.find_account(id).map(|record| (id, *record)))
+                    state.sampled_accounts.extend(auditor.find_account(id).map(|record| (id, record)))
                 }
                 SampleRequest::Wallet(id) => {
-                    state.sampled_wallets.extend(auditor.find_wallet(id).map(|record| (id, *record)));
-                    state
-                        .sampled_accounts
-                        .extend(auditor.iter_wallet_accounts(id).map(|(id, record)| (id, *record)));
+                    state.sampled_wallets.extend(auditor.find_wallet(id).map(|record| (id, record)));
+                    state.sampled_accounts.extend(auditor.iter_wallet_accounts(id));
                 }
             }
         }

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytemuck::{Pod, cast_slice, pod_read_unaligned};
+use bytemuck::{Pod, pod_read_unaligned};
 use foldhash::quality::RandomState;
 use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo, WalletInfo};
 use mesa_auditor::records::{Account, Seat, TRADE_NONCES, TradeSequence, Wallet};
@@ -102,10 +102,9 @@ fn iter_executed_ids(block: &AuditedBlock) -> impl Iterator<Item = &Hash> {
 }
 
 /// The spare capacity is never touched until the table grows, and spares the committer a copy then.
-fn build_column<R: Pod, T>(table_bytes: &[u8], convert: impl Fn(&R) -> T) -> Vec<T> {
-    let records: &[R] = cast_slice(table_bytes);
-    let mut column = Vec::with_capacity(2 * records.len());
-    column.extend(records.iter().map(convert));
+fn build_column<T>(values: impl ExactSizeIterator<Item = T>) -> Vec<T> {
+    let mut column = Vec::with_capacity(2 * values.len());
+    column.extend(values);
     column
 }
 
@@ -153,17 +152,19 @@ impl Reference {
     pub fn new(auditor: &Auditor, handle_mismatch: MismatchHandler) -> Arc<Self> {
         let (head, hasher, mut seats) = (auditor.get_head(), RandomState::default(), HashMap::new());
         for market in 0..auditor.get_table_length(Table::Markets) {
-            let records = auditor.get_table_bytes(Table::Seats(market)).chunks_exact(size_of::<Seat>());
+            let bytes = auditor.get_table_bytes(Table::Seats(market));
+            let records = bytes.chunks_exact(size_of::<Seat>());
             seats.extend(records.map(pod_read_unaligned).map(|seat: Seat| ((market, seat.wallet), seat)));
         }
         let account_hashes =
-            build_column(auditor.get_table_bytes(Table::Accounts), |account| hash_account(&hasher, account));
-        let nonces = build_column(auditor.get_table_bytes(Table::Wallets), |wallet: &Wallet| wallet.nonce);
-        let records = auditor.get_table_bytes(Table::TradeSequences).chunks_exact(size_of::<TradeSequence>());
+            build_column(auditor.iter_accounts().map(|account| hash_account(&hasher, &account)));
+        let nonces = build_column(auditor.iter_wallets().map(|wallet| wallet.nonce));
+        let bytes = auditor.get_table_bytes(Table::TradeSequences);
+        let records = bytes.chunks_exact(size_of::<TradeSequence>());
         let trade_sequences =
             (0..).zip(records).map(|(index, bytes)| key_trade_sequence(index, bytes)).collect();
-        let mut account_counts = build_column(auditor.get_table_bytes(Table::Wallets), |_: &Wallet| 0);
-        for account in cast_slice::<_, Account>(auditor.get_table_bytes(Table::Accounts)) {
+        let mut account_counts = build_column(std::iter::repeat_n(0, nonces.len()));
+        for account in auditor.iter_accounts() {
             account_counts[account.wallet as usize] += 1;
         }
         let id_hashes =

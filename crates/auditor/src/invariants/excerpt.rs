@@ -12,6 +12,7 @@ use crate::genesis::GenesisValidators;
 use crate::receipts::Receipts;
 use crate::records::{Account, Asset, Global, Market, Policy, TRADE_NONCES, TradeSequence, Wallet};
 use crate::state::State;
+use crate::table::{Index, LoggedTable, Storage};
 use crate::transaction::Instruction;
 
 /// The length and some records of a table.
@@ -21,12 +22,12 @@ pub struct TableExcerpt<T> {
 }
 
 impl<T: Pod> TableExcerpt<T> {
-    fn new(table: &[T]) -> Self {
-        Self { length: table.len(), records: HashMap::default() }
+    fn new(table: &LoggedTable<T, impl Index<T>, impl Storage<T>>) -> Self {
+        Self { length: table.get_length(), records: HashMap::default() }
     }
 
-    fn add_record(&mut self, table: &[T], index: u32) {
-        self.records.extend(table.get(index as usize).map(|record| (index, *record)));
+    fn add_record(&mut self, table: &LoggedTable<T, impl Index<T>, impl Storage<T>>, index: u32) {
+        self.records.extend(table.copy_record(index).map(|record| (index, record)));
     }
 }
 

@@ -157,7 +157,7 @@ fn add_wallet_freeze<'a>(
 }
 
 fn get_owner(execution: Execution, account: u32) -> Verdict<u32> {
-    match execution.state.accounts.find_record(account) {
+    match execution.state.accounts.copy_record(account) {
         Some(record) => Ok(record.wallet),
         None => violate_invariant!(7, "account {account} does not exist"),
     }
@@ -266,7 +266,7 @@ fn follow_instruction(
         events.next();
     }
     let mut move_funds = |account: u32, amount: i128| {
-        let asset = execution.state.accounts.find_record(account).map(|account| account.asset);
+        let asset = execution.state.accounts.copy_record(account).map(|account| account.asset);
         let side = if asset == Some(book.market.base_asset) { SELL } else { BUY };
         let seat = book.get_seat(sender)?;
         ensure_invariant!(

@@ -104,7 +104,7 @@ fn value_is_conserved_per_asset() {
 fn held_amounts_match_holds() {
     assert_violation(2, |state| state.accounts.update_record(7, |account| account.held = 0));
     assert_violation(2, |state| state.holds.update_record(0, |hold| *hold = Hold::zeroed()));
-    assert_violation(2, |state| move_balance(state, 7, 4, state.accounts[7].balance));
+    assert_violation(2, |state| move_balance(state, 7, 4, state.accounts.get_record(7).balance));
 }
 
 #[test]

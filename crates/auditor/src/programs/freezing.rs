@@ -72,7 +72,7 @@ impl Interpreter<'_> {
         is_frozen: bool,
     ) -> Outcome {
         self.freeze_account(transaction, asset, account, is_frozen)?;
-        let (wallet, slot) = (self.state.accounts[account as usize].wallet, self.slot);
+        let (wallet, slot) = (self.state.accounts.get_record(account).wallet, self.slot);
         let (mut market, mut cancelled_count) = (0, 0);
         while let Ok(mut context) = self.get_market_context(market) {
             market += 1;

@@ -15,7 +15,7 @@ fn is_approved(policy: &Policy, is_signer: impl Fn(u32) -> bool) -> bool {
 impl Interpreter<'_> {
     pub(super) fn check_approvals(&self, transaction: &Transaction) -> Outcome {
         let sender = &transaction.sender;
-        let uses_main_key = self.state.wallets[sender.wallet as usize].key == sender.key;
+        let uses_main_key = self.state.wallets.get_record(sender.wallet).key == sender.key;
         let is_signer = |wallet| match uses_main_key || self.version < 4 {
             true => transaction.has_signer(wallet),
             false => transaction.has_cosigner(wallet),
@@ -35,7 +35,7 @@ impl Interpreter<'_> {
     ) -> Outcome {
         let (sender, wallets) = (transaction.sender.wallet, &mut self.state.wallets);
         require_condition(
-            guardians.iter().all(|id| wallets.find_record(*id).is_some()),
+            guardians.iter().all(|id| wallets.copy_record(*id).is_some()),
             Code::UnknownWallet,
         )?;
         let mut policy = Policy {
@@ -51,7 +51,7 @@ impl Interpreter<'_> {
         require_condition(is_valid, Code::InvalidParameter)?;
         let is_signer = |wallet| transaction.has_signer(wallet);
         require_condition(!requires_approval || is_approved(&policy, is_signer), Code::NotAuthorized)?;
-        match wallets[sender as usize].policy.checked_sub(1) {
+        match wallets.get_record(sender).policy.checked_sub(1) {
             Some(index) => self.state.policies.update_record(index, |record| *record = policy),
             None => {
                 let index = self.state.policies.append_record(policy);
@@ -67,7 +67,7 @@ impl Interpreter<'_> {
         wallet: u32,
         key: [u8; 32],
     ) -> Outcome {
-        self.state.wallets.find_record(wallet).ok_or(Code::UnknownWallet)?;
+        self.state.wallets.copy_record(wallet).ok_or(Code::UnknownWallet)?;
         let policy = self.state.find_policy(wallet);
         require_condition(
             policy.is_some_and(|policy| is_approved(policy, |wallet| transaction.has_signer(wallet))),

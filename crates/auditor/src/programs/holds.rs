@@ -146,7 +146,7 @@ impl Interpreter<'_> {
     fn close_hold(&mut self, index: u32, reason: CloseReason) {
         let hold = self.state.holds.update_record(index, |hold| std::mem::replace(hold, Hold::zeroed()));
         self.state.accounts.update_record(hold.from, |account| account.held -= hold.amount);
-        self.state.wallet_hold_counts.decrement_count(self.state.accounts[hold.from as usize].wallet);
+        self.state.wallet_hold_counts.decrement_count(self.state.accounts.get_record(hold.from).wallet);
         self.receipts.emit_hold_closed(&hold, reason);
     }
 }

@@ -85,7 +85,7 @@ impl Interpreter<'_> {
 
     pub(super) fn revoke_trade_key(&mut self, sender: u32, key: [u8; 32]) -> Outcome {
         require_condition(
-            key != ZERO && key == self.state.wallets[sender as usize].trade_key,
+            key != ZERO && key == self.state.wallets.get_record(sender).trade_key,
             Code::InvalidKey,
         )?;
         self.replace_trade_key(sender, ZERO);

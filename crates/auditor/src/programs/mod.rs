@@ -20,10 +20,11 @@ use std::collections::BTreeSet;
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
 use crate::fault::Fault;
-use crate::prefetch::{prefetch_item, prefetch_slice};
+use crate::prefetch::prefetch_slice;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::Account;
 use crate::state::State;
+use crate::table::Storage;
 use crate::transaction::{Instruction, Transaction};
 
 const EVENT_COST: u64 = 25;
@@ -105,10 +106,10 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
 
 impl Interpreter<'_> {
     fn prefetch_records(&self, indexes: &[[u32; 4]]) {
-        let (wallets, accounts) = (&self.state.wallets[..], &self.state.accounts[..]);
+        let (wallets, accounts) = (self.state.wallets.get_storage(), self.state.accounts.get_storage());
         for &[wallet, account_ids @ ..] in indexes {
-            prefetch_item(wallets, wallet as usize);
-            account_ids.into_iter().for_each(|id| prefetch_item(accounts, id as usize));
+            wallets.prefetch_record(wallet as usize);
+            account_ids.into_iter().for_each(|id| accounts.prefetch_record(id as usize));
         }
     }
 
@@ -139,7 +140,7 @@ impl Interpreter<'_> {
         } else {
             self.state.wallets.update_record(sender, |wallet| wallet.nonce += 1);
         }
-        if self.state.wallets[sender as usize].policy != 0 || !transaction.cosigners.is_empty() {
+        if self.state.wallets.get_record(sender).policy != 0 || !transaction.cosigners.is_empty() {
             self.check_approvals(transaction)?;
         }
         self.take_fee(transaction, entry.fee_units)?;
@@ -161,13 +162,13 @@ impl Interpreter<'_> {
         let wallets = &self.state.wallets;
         require_condition(self.slot <= transaction.expiry_slot, Code::Expired)?;
         require_condition(transaction.fee >= self.compute_required_fee(fee_units), Code::FeeTooLow)?;
-        let sender = wallets.find_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
+        let sender = wallets.copy_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
         let mut cosigner_keys_match = true;
         for cosigner in &transaction.cosigners {
             cosigner_keys_match &=
-                wallets.find_record(cosigner.wallet).ok_or(Code::UnknownSigner)?.key == cosigner.key;
+                wallets.copy_record(cosigner.wallet).ok_or(Code::UnknownSigner)?.key == cosigner.key;
         }
-        let sender_key_matches = self.is_sender_key_permitted(transaction, sender, fee_units);
+        let sender_key_matches = self.is_sender_key_permitted(transaction, &sender, fee_units);
         require_condition(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
         let next_nonce = match self.has_trade_nonce(transaction) {
             true => self.get_trade_sequence(transaction.sender.wallet).nonce,
@@ -178,7 +179,7 @@ impl Interpreter<'_> {
 
     fn take_fee(&mut self, transaction: &Transaction, fee_units: u8) -> Outcome {
         let account =
-            self.state.accounts.find_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
+            self.state.accounts.copy_record(transaction.fee_account).ok_or(Code::InvalidFeeAccount)?;
         require_condition(
             account.wallet == transaction.get_fee_payer() && account.asset == 0,
             Code::InvalidFeeAccount,
@@ -268,8 +269,9 @@ impl Interpreter<'_> {
         }
     }
 
+    #[inline]
     fn get_account(&self, id: u32) -> Outcome<Account> {
-        self.state.accounts.find_record(id).copied().ok_or(Code::UnknownAccount)
+        self.state.accounts.copy_record(id).ok_or(Code::UnknownAccount)
     }
 
     // Balances wrap instead of panicking: only a bug can overflow one, and the invariants then report it.

@@ -2,10 +2,10 @@
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::fault::Fault;
-use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
+use crate::prefetch::PREFETCH_LENGTH;
 use crate::receipts::Code;
 use crate::records::{Account, Asset};
-use crate::table::Revertible;
+use crate::table::{Revertible, Storage};
 use crate::transaction::{Leg, Transaction};
 
 impl Interpreter<'_> {
@@ -45,7 +45,7 @@ impl Interpreter<'_> {
         for (index, payment) in payments.iter().enumerate() {
             if index.is_multiple_of(PREFETCH_LENGTH) {
                 for payment in payments[index..].iter().take(PREFETCH_LENGTH) {
-                    prefetch_item(&self.state.accounts, payment.to as usize);
+                    self.state.accounts.get_storage().prefetch_record(payment.to as usize);
                 }
             }
             if let Err(code) = self.run_transfer(transaction, *payment) {

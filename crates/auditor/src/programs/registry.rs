@@ -37,7 +37,7 @@ impl Interpreter<'_> {
     pub(super) fn open_wallet(&mut self, key: [u8; 32]) -> Outcome {
         require_condition(!is_weak_key(key), Code::InvalidKey)?;
         require_condition(
-            self.state.wallets.len().max(self.state.accounts.len()) < MAX_TABLE_LENGTH,
+            self.state.wallets.get_length().max(self.state.accounts.get_length()) < MAX_TABLE_LENGTH,
             Code::LimitExceeded,
         )?;
         let record = Wallet { key, trade_key: ZERO, nonce: 0, last_account: NONE, policy: 0 };
@@ -48,20 +48,20 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn open_account(&mut self, wallet: u32, asset: u32) -> Outcome {
-        let mut account_id = self.state.wallets.find_record(wallet).ok_or(Code::UnknownWallet)?.last_account;
+        let mut account_id = self.state.wallets.copy_record(wallet).ok_or(Code::UnknownWallet)?.last_account;
         self.state.assets.find_record(asset).ok_or(Code::UnknownAsset)?;
         while account_id != NONE {
-            let account = &self.state.accounts[account_id as usize];
+            let account = &self.state.accounts.get_record(account_id);
             require_condition(account.asset != asset, Code::AccountExists)?;
             account_id = account.previous_account;
         }
-        require_condition(self.state.accounts.len() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
+        require_condition(self.state.accounts.get_length() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
         self.append_account(wallet, asset);
         Ok(())
     }
 
     fn append_account(&mut self, wallet: u32, asset: u32) {
-        let previous_account = self.state.wallets[wallet as usize].last_account;
+        let previous_account = self.state.wallets.get_record(wallet).last_account;
         let record = Account { wallet, asset, balance: 0, held: 0, previous_account, status: ACTIVE };
         let account = self.state.accounts.append_record(record);
         self.state.wallets.update_record(wallet, |wallet| wallet.last_account = account);
@@ -77,7 +77,7 @@ impl Interpreter<'_> {
         is_freezable: bool,
     ) -> Outcome {
         require_condition(transaction.has_signer(self.state.global.operator), Code::NotAuthorized)?;
-        self.state.wallets.find_record(issuer).ok_or(Code::UnknownWallet)?;
+        self.state.wallets.copy_record(issuer).ok_or(Code::UnknownWallet)?;
         require_condition(decimals <= MAX_DECIMALS && is_valid_symbol(&symbol), Code::InvalidParameter)?;
         require_condition(self.state.assets.len() < MAX_ASSETS, Code::LimitExceeded)?;
         let asset = self.state.assets.append_record(Asset {

@@ -6,11 +6,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use rayon::prelude::*;
 
 use crate::auditor::Head;
-use crate::column::{Column, HUGE_PAGE_BYTES, map_address_space};
+use crate::column::{Column, map_address_space};
 use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
+use crate::compact::{CompactColumn, Compactable};
 use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
@@ -26,10 +26,9 @@ use scan::Scan;
 const MAGIC: [u8; 8] = *b"MESASNAP";
 /// Above the size of a record with 65,535 members.
 const MAX_GOVERNANCE_BYTES: usize = 32 << 20;
-const LOAD_STEP_BYTES: usize = 64 << 20;
-/// The address space of full tables of wallets and accounts with their trees: a leaf per wallet, and a third of a node per
-/// leaf of each tree.
-const PROBED_ADDRESS_BYTES: usize = (size_of::<Wallet>() + size_of::<Account>() + 54) * MAX_TABLE_LENGTH;
+const LOAD_STEP_LENGTH: usize = 512 * CHUNK_LENGTH;
+/// The address space of full tables of wallets and accounts: the whole records, their compact forms and their trees.
+const PROBED_ADDRESS_BYTES: usize = (size_of::<Wallet>() + size_of::<Account>() + 58 + 14) * MAX_TABLE_LENGTH;
 /// The streaming scan hashes one subtree of this height at a time.
 const CHUNK_HEIGHT: usize = 6;
 const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
@@ -112,26 +111,24 @@ impl<R: Read> Source<R> {
         Ok(length)
     }
 
-    fn allocate_table<T: Record>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
+    fn read_table<T: Record>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
         let mut records = Column::new(T::MAX_COUNT);
         records.try_resize(self.read_length(max_length)?)?;
-        Ok(records)
-    }
-
-    fn read_table<T: Record>(&mut self, max_length: usize) -> Result<Column<T>, SnapshotError> {
-        let mut records = self.allocate_table(max_length)?;
         self.read_records(&mut records)?;
         Ok(records)
     }
 
-    /// Like `read_table`, but takes the page faults on the rayon pool, because they cost more than the copy. It
-    /// proceeds in steps so that a false length commits little memory.
-    fn read_large_table<T: Record>(&mut self) -> Result<Column<T>, SnapshotError> {
-        let mut records = self.allocate_table(MAX_TABLE_LENGTH)?;
-        for step in bytemuck::cast_slice_mut::<T, u8>(&mut records).chunks_mut(LOAD_STEP_BYTES) {
-            step.par_chunks_mut(HUGE_PAGE_BYTES)
-                .for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));
-            self.read_records(step)?;
+    /// Reads wallets or accounts. It proceeds in steps so that a false length commits little memory.
+    fn read_compact_table<T: Compactable>(&mut self) -> Result<CompactColumn<T>, SnapshotError> {
+        let (length, mut records) = (self.read_length(MAX_TABLE_LENGTH)?, CompactColumn::create_empty());
+        let mut buffer = vec![T::zeroed(); length.min(CHUNK_LENGTH)];
+        for start in (0..length).step_by(CHUNK_LENGTH) {
+            if start.is_multiple_of(LOAD_STEP_LENGTH) {
+                records.append_prefaulted(LOAD_STEP_LENGTH.min(length - start))?;
+            }
+            let chunk = &mut buffer[..CHUNK_LENGTH.min(length - start)];
+            self.read_records(chunk)?;
+            (start..).zip(chunk).for_each(|(index, record)| records.set_record(index, record));
         }
         Ok(records)
     }
@@ -195,7 +192,7 @@ fn compute_records_root<T: Pod>(records: &[T], level_count: usize) -> Hash {
     compute_root(&leaves, level_count)
 }
 
-fn compute_commit<T: Pod>(records: &[T]) -> Commit {
+pub(crate) fn compute_commit<T: Pod>(records: &[T]) -> Commit {
     encode_commit(records.len(), compute_records_root(records, DEPTH))
 }
 
@@ -220,8 +217,10 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
             scan_result = visit();
         }
     };
-    let wallets = source.stream_table(|wallets| continue_scan(&mut || scan.visit_wallets(wallets)))?;
-    let accounts = source.stream_table(|accounts| continue_scan(&mut || scan.visit_accounts(accounts)))?;
+    let wallets =
+        source.stream_table(|wallets| continue_scan(&mut || scan.visit_wallets(wallets.iter().copied())))?;
+    let accounts = source
+        .stream_table(|accounts| continue_scan(&mut || scan.visit_accounts(accounts.iter().copied())))?;
     let assets = source.read_table(MAX_ASSETS)?;
     let holds = source.stream_table(|holds| continue_scan(&mut || scan.visit_holds(holds)))?;
     let markets = source.read_table(MAX_MARKETS)?;
@@ -260,15 +259,15 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     drop(map_address_space(PROBED_ADDRESS_BYTES)?);
     let mut source = Source(reader);
     let (version, head, global) = source.read_header()?;
-    let wallets = LoggedTable::new(source.read_large_table()?);
-    let accounts = LoggedTable::new(source.read_large_table()?);
+    let wallets = LoggedTable::new(source.read_compact_table()?);
+    let accounts = LoggedTable::new(source.read_compact_table()?);
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
     let mut scan = Scan::new(global, head.slot);
     // A book must be valid before it is indexed, and so before the state hash is known.
     let to_malformed = |error: SnapshotError| SnapshotError::Malformed(error.to_string());
-    scan.visit_wallets(&wallets).map_err(to_malformed)?;
+    scan.visit_wallets(wallets.iter_records()).map_err(to_malformed)?;
     let mut books = Vec::new();
     for (id, market) in markets.iter().enumerate() {
         let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
@@ -297,7 +296,7 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         books,
     };
     let (scan_result, commitment) = rayon::join(
-        || scan.visit_accounts(&state.accounts).and_then(|()| scan.visit_holds(&state.holds)),
+        || scan.visit_accounts(state.accounts.iter_records()).and_then(|()| scan.visit_holds(&state.holds)),
         || Commitment::from_state(&state),
     );
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
@@ -348,7 +347,11 @@ pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) ->
 }
 
 fn write_table(writer: &mut impl Write, state: &State, table: Table) -> io::Result<()> {
-    let (bytes, record_size) = state.get_table_bytes(table);
-    writer.write_all(&((bytes.len() / record_size) as u32).to_le_bytes())?;
-    writer.write_all(bytes)
+    let view = state.view_table(table);
+    let length = view.get_length();
+    writer.write_all(&(length as u32).to_le_bytes())?;
+    for start in (0..length).step_by(CHUNK_LENGTH) {
+        writer.write_all(&view.encode_records(start..length.min(start + CHUNK_LENGTH)))?;
+    }
+    Ok(())
 }

@@ -1,13 +1,15 @@
 //! The full-state check of invariants 1 to 4, and of the references between records that execution relies on.
 
+use bytemuck::{Pod, Zeroable};
 use rustc_hash::FxHashMap;
 
 use super::SnapshotError;
 use crate::ZERO;
+use crate::column::Column;
 use crate::invariants::ensure_invariant;
 use crate::records::{
-    ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, Market, NONE, Order, Policy, SELL, Seat,
-    TRADE_NONCES, TradeSequence, Wallet, is_vacant,
+    ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, MAX_TABLE_LENGTH, Market, NONE, Order,
+    Policy, SELL, Seat, TRADE_NONCES, TradeSequence, Wallet, is_vacant,
 };
 
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
@@ -19,6 +21,8 @@ macro_rules! ensure_consistent {
     };
 }
 
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct AccountList {
     last_account: u32,
     latest_visited: u32,
@@ -30,7 +34,7 @@ struct AccountList {
 pub struct Scan {
     global: Global,
     slot: u64,
-    lists: Vec<AccountList>,
+    lists: Column<AccountList>,
     /// (wallet, asset) of the accounts that `asset_mask` does not cover.
     high_asset_accounts: Vec<(u32, u32)>,
     account_count: u32,
@@ -55,7 +59,7 @@ impl Scan {
         Self {
             global,
             slot,
-            lists: Vec::new(),
+            lists: Column::new(MAX_TABLE_LENGTH),
             high_asset_accounts: Vec::new(),
             account_count: 0,
             totals: Vec::new(),
@@ -80,27 +84,28 @@ impl Scan {
         Ok(())
     }
 
-    pub fn visit_wallets(&mut self, wallets: &[Wallet]) -> Result<(), SnapshotError> {
-        self.lists.reserve(wallets.len());
-        for wallet in wallets {
+    pub fn visit_wallets(
+        &mut self,
+        wallets: impl ExactSizeIterator<Item = Wallet>,
+    ) -> Result<(), SnapshotError> {
+        let start = self.lists.len();
+        self.lists.try_resize(start + wallets.len())?;
+        for (id, wallet) in (start..).zip(wallets) {
             if wallet.policy != 0 {
-                self.policy_owners.push((wallet.policy, self.lists.len() as u32));
+                self.policy_owners.push((wallet.policy, id as u32));
             }
             if wallet.trade_key != ZERO {
-                self.trade_key_owners.push(self.lists.len() as u32);
+                self.trade_key_owners.push(id as u32);
             }
-            self.lists.push(AccountList {
-                last_account: wallet.last_account,
-                latest_visited: NONE,
-                asset_mask: 0,
-            });
+            self.lists[id] =
+                AccountList { last_account: wallet.last_account, latest_visited: NONE, asset_mask: 0 };
         }
         Ok(())
     }
 
-    pub fn visit_accounts(&mut self, accounts: &[Account]) -> Result<(), SnapshotError> {
+    pub fn visit_accounts(&mut self, accounts: impl Iterator<Item = Account>) -> Result<(), SnapshotError> {
         for account in accounts {
-            let (id, &Account { wallet, asset, balance, held, previous_account, status }) =
+            let (id, Account { wallet, asset, balance, held, previous_account, status }) =
                 (self.account_count, account);
             ensure_consistent!(
                 matches!(status, ACTIVE | FROZEN) && (wallet as usize) < self.lists.len(),

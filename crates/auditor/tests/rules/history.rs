@@ -104,7 +104,7 @@ fn finalized_blocks_cannot_be_rolled_back() {
 #[test]
 fn last_changes_carry_prior_values() {
     let mut chain = Chain::new();
-    let prior_record = chain.auditor.get_record(Table::Accounts, 4).map(<[u8]>::to_vec);
+    let prior_record = chain.auditor.get_record(Table::Accounts, 4);
     chain.apply_instruction(1, encode_deposit(4, 1));
     let changes = chain.auditor.list_last_changes();
     let locations: Vec<_> = changes.iter().map(|change| (change.table, change.index)).collect();

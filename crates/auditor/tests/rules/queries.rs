@@ -55,5 +55,8 @@ fn result_lists_written_and_changed_records() {
     assert_eq!((wallets.table, wallets.indexes), (Table::Wallets, &[1][..]));
     assert_eq!((accounts.table, accounts.indexes), (Table::Accounts, &[0, 3, 4][..]));
     let expected = [0, 3].map(|index| (index, chain.auditor.get_record(Table::Accounts, index).unwrap()));
-    assert_eq!(accounts.iter_changed_records().collect::<Vec<_>>(), expected);
+    assert_eq!(
+        Vec::from_iter(accounts.iter_changed_records().map(|(index, bytes)| (index, bytes.to_vec()))),
+        expected
+    );
 }

@@ -21,7 +21,7 @@ pub fn encode_order_event(tag: u8, wallet: u32, (id, side, price, quantity): Quo
 
 /// The wallets from 1 have taken their seats in order.
 pub fn get_seat(chain: &Chain, wallet: u32) -> Seat {
-    bytemuck::pod_read_unaligned(chain.auditor.get_record(Table::Seats(0), wallet - 1).unwrap())
+    bytemuck::pod_read_unaligned(&chain.auditor.get_record(Table::Seats(0), wallet - 1).unwrap())
 }
 
 #[test]

@@ -144,11 +144,7 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
         );
     }
     (values.into_iter().filter(|(_, (primary, auditor))| primary != auditor))
-        .map(|(key, (primary, auditor))| RecordDifference {
-            key,
-            primary: primary.into(),
-            auditor: auditor.into(),
-        })
+        .map(|(key, (primary, auditor))| RecordDifference { key, primary: primary.into(), auditor })
         .collect()
 }
 
