@@ -80,6 +80,15 @@ fn hold_fee_grows_with_lifetime_and_with_the_holds_of_the_wallet() {
 }
 
 #[test]
+fn version_5_lowers_the_hold_fee_and_charges_it_for_added_slots() {
+    let chain = &mut Chain { version: 5, ..create_chain(262_144) };
+    assert_fee_units(chain, 1 << 28, 256);
+    let extension = encode_extend_hold(4, 1, 0, 0, 1000 + (1 << 27));
+    let fees = [128 * MIN_FEE - 1, 128 * MIN_FEE, MIN_FEE];
+    assert_eq!(fees.map(|fee| run_with_fee(chain, 1, extension.clone(), fee)), [112, 0, 0]);
+}
+
+#[test]
 fn new_encodings_are_malformed_in_version_2() {
     let encode_reference =
         |length: u8| [encode![1u8, 4u32, 7u32, 1u64, length], vec![b'x'; length.into()]].concat();
