@@ -231,7 +231,8 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         side: random.draw_below(2) as u8,
         ..Order::default()
     });
-    let market = Market { tick_size: height, ..Market::default() };
+    let mut market = Market::default();
+    market.set_next_sequence(height);
     // The fixture's heights have no record of snapshot version 2.
     let is_due = |period| height > 20 && height.is_multiple_of(period);
     let sequence_index = (state.trade_sequences.len() as u32).min(height as u32 % 7);
