@@ -88,7 +88,7 @@ pub struct StateSample {
     account_count: u32,
     sampled_wallets: Vec<(u32, Wallet)>,
     sampled_accounts: Vec<(u32, Account)>,
-    tables: Option<SmallTables>,
+    pub(crate) tables: Option<SmallTables>,
 }
 
 /// Collects what the checker compares.
@@ -113,7 +113,7 @@ impl Feed {
     /// Starts at a new `reference`, and keeps it up to date. `is_sampled` says whether a checker runs too.
     pub fn from_reference(reference: Arc<Reference>, is_sampled: bool) -> Arc<Self> {
         let feed = Self::build_feed(Source::Local, reference.get_base_height());
-        Arc::new(Self { reference: Some(reference), is_sampled, ..feed })
+        Arc::new(Self { reference: Some(reference), is_sampled, needs_tables: is_sampled.into(), ..feed })
     }
 
     fn build_feed(source: Source, base_height: u64) -> Self {
@@ -281,7 +281,7 @@ impl Feed {
     }
 }
 
-fn copy_small_tables(auditor: &Auditor) -> SmallTables {
+pub(crate) fn copy_small_tables(auditor: &Auditor) -> SmallTables {
     let books =
         (0..auditor.get_table_length(Table::Markets)).flat_map(|id| [Table::Seats(id), Table::Orders(id)]);
     let tables = [Table::Assets, Table::Holds, Table::Markets].into_iter().chain(books);

@@ -25,6 +25,8 @@ mod records;
 mod reference;
 mod session;
 mod targets;
+#[cfg(test)]
+mod vector_tests;
 mod verdict;
 mod window;
 

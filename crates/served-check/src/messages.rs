@@ -16,6 +16,8 @@ pub(crate) struct MessageChecker<'a> {
     pub window: &'a Window,
     pub clock: &'a Clock,
     pub source: Source,
+    /// The `reference` parameter, if the message answers `findTransactions`.
+    pub requested_reference: Option<&'a str>,
 }
 
 impl MessageChecker<'_> {
@@ -49,8 +51,8 @@ impl MessageChecker<'_> {
                 let mut expected =
                     encode_record(block.head.slot, (height, index), block.get_entry(index), &receipt);
                 // `findTransactions` gives a batch the reference by which it was found.
-                if json["reference"] != expected["reference"]
-                    && let Some((text, view)) = json["reference"].as_str().zip(block.get_transaction(index))
+                if let Some(text) = self.requested_reference
+                    && let Some(view) = block.get_transaction(index)
                     && list_indexed_references(&view, &receipt).contains(&text.as_bytes())
                 {
                     expected["reference"] = text.into();

@@ -58,6 +58,9 @@ pub(crate) fn list_order_updates(block: &AuditedBlock, wallet: u32) -> Vec<Value
             };
             let part_indexes = list_part_indexes(&view, &receipt);
             for (part_index, (instruction, _)) in view.list_parts().iter().enumerate() {
+                if matches!(instruction, Instruction::Transfer(_)) {
+                    continue;
+                }
                 let events =
                     receipt.iter_events().zip(&part_indexes).filter(|(_, index)| **index == Some(part_index));
                 append_updates(

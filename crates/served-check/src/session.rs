@@ -317,7 +317,12 @@ impl Session {
     }
 
     pub fn get_message_checker(&self) -> MessageChecker<'_> {
-        MessageChecker { window: &self.window, clock: &self.clock, source: self.feed.source }
+        MessageChecker {
+            window: &self.window,
+            clock: &self.clock,
+            source: self.feed.source,
+            requested_reference: self.last_request["params"]["reference"].as_str(),
+        }
     }
 
     /// Turns the failure of the last check into a report.

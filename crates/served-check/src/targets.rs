@@ -62,14 +62,16 @@ impl Targets {
         if let Some(view) = block.get_transaction(index) {
             let sender = view.transaction.sender.wallet;
             targets.wallets.push(sender);
-            match view.transaction.instruction {
-                Instruction::Mint { .. } | Instruction::Burn { .. } => targets.has_registry = true,
-                Instruction::PlaceOrder(order) => targets.seats.push((order.market, sender)),
-                Instruction::Deposit { market, .. }
-                | Instruction::Withdraw { market, .. }
-                | Instruction::ReplaceQuotes { market, .. }
-                | Instruction::ScheduleCancel { market, .. } => targets.seats.push((market, sender)),
-                _ => {}
+            for (instruction, _) in view.list_parts() {
+                match instruction {
+                    Instruction::Mint { .. } | Instruction::Burn { .. } => targets.has_registry = true,
+                    Instruction::PlaceOrder(order) => targets.seats.push((order.market, sender)),
+                    Instruction::Deposit { market, .. }
+                    | Instruction::Withdraw { market, .. }
+                    | Instruction::ReplaceQuotes { market, .. }
+                    | Instruction::ScheduleCancel { market, .. } => targets.seats.push((market, sender)),
+                    _ => {}
+                }
             }
         }
         for event in select_events(block, index) {
@@ -122,8 +124,7 @@ impl Targets {
         let market = random.random_range(0..=market_count);
         let seats = window.read_table::<Seat>(Table::Seats(market), height)?;
         let seated_wallets = seats.choose(random).map(|seat| seat.wallet).into_iter().chain([wallets[0]]);
-        let holds = window.read_table::<Hold>(Table::Holds, height)?;
-        let hold = holds.iter().filter(|hold| hold.amount > 0).choose(random);
+        let hold = window.iter_live_holds(height)?.choose(random);
         Some(Self {
             hold_accounts: hold
                 .into_iter()
@@ -155,8 +156,7 @@ impl Targets {
             targets.seats.extend(draw_record::<Seat>(bytes).map(|seat| (market, seat.wallet)));
         }
         let written = hold_changes.choose(random).and_then(|bytes| draw_record::<Hold>(bytes));
-        let holds = window.read_table::<Hold>(Table::Holds, height).unwrap_or_default();
-        let live = holds.into_iter().filter(|hold| hold.amount > 0).choose(random);
+        let live = window.iter_live_holds(height).and_then(|holds| holds.choose(random));
         for hold in written.into_iter().filter(|hold| hold.amount > 0).chain(live) {
             targets.hold_accounts.push(if random.random() { hold.from } else { hold.to });
         }

@@ -2,12 +2,12 @@
 //!
 //! The small tables are copied whole. A wallet or an account is known from the last block that wrote or sampled it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_auditor::Table;
-use mesa_auditor::records::{Account, NONE, Policy, TradeSequence, Wallet};
+use mesa_auditor::records::{Account, Hold, NONE, Policy, TradeSequence, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
@@ -115,6 +115,23 @@ impl Window {
             apply_changes(&mut records, table, self.get_state(height)?);
         }
         Some(records)
+    }
+
+    /// Yields the live holds after the block at `height`, in any order. It does not copy the table, which can be large.
+    pub fn iter_live_holds(&self, height: u64) -> Option<impl Iterator<Item = Hold>> {
+        let (base_height, tables) = self.base.as_ref().filter(|(base_height, _)| *base_height <= height)?;
+        let mut written = BTreeMap::new();
+        for height in base_height + 1..=height {
+            let changes = self.get_state(height)?.result.iter_changes();
+            for changes in changes.filter(|changes| changes.table == Table::Holds) {
+                written.extend(changes.iter_records().map(|(index, _, after)| (index, after)));
+            }
+        }
+        let mut written_indexes = Vec::from_iter(written.keys().copied()).into_iter().peekable();
+        let base_records = (0..).zip(tables.get(&Table::Holds)?.chunks_exact(size_of::<Hold>()));
+        let unwritten = base_records.filter(move |(index, _)| written_indexes.next_if_eq(index).is_none());
+        let holds = unwritten.chain(written).map(|(_, bytes)| bytemuck::pod_read_unaligned::<Hold>(bytes));
+        Some(holds.filter(|hold| hold.amount > 0))
     }
 
     fn find_record<R: Pod>(

@@ -1,9 +1,9 @@
 //! `getHold` and `findWallets`, for the holds and the wallets that the auditor's recent blocks show.
 
 use mesa_api::methods::{FindWallets, GetHold};
+use mesa_auditor::Event;
 use mesa_auditor::records::Hold;
 use mesa_auditor::transaction::Instruction;
-use mesa_auditor::{Event, Table};
 use serde_json::{Value, json};
 
 use super::history::FIRST_INDEXED_RULES_VERSION;
@@ -40,11 +40,9 @@ pub(crate) fn check_hold(session: &mut Session, view: View, block: &AuditedBlock
 /// `view` includes a block of an indexed rules version that placed the hold, or after which it was live.
 pub(crate) fn check_placed_hold(session: &mut Session, view: View, from: u32, hold_id: u64) -> CheckResult {
     let answer = session.read_state::<GetHold>(view, json!({"from": from, "holdId": hold_id}))?;
-    let holds = require_known(session.window.read_table::<Hold>(Table::Holds, answer.height))?;
-    if let Some(hold) =
-        holds.iter().find(|hold| hold.amount > 0 && (hold.from, hold.hold_id) == (from, hold_id))
-    {
-        return compare_json("value", &answer.value, &json!({"hold": encode_hold(hold), "ending": null}));
+    let mut holds = require_known(session.window.iter_live_holds(answer.height))?;
+    if let Some(hold) = holds.find(|hold| (hold.from, hold.hold_id) == (from, hold_id)) {
+        return compare_json("value", &answer.value, &json!({"hold": encode_hold(&hold), "ending": null}));
     }
     compare_json("value.hold", &answer.value["hold"], &Value::Null)?;
     let ending = &answer.value["ending"];

@@ -225,10 +225,10 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
             account,
             HAS_ACCOUNT,
         )?;
-        let mut holds = require_known(session.window.read_table::<Hold>(Table::Holds, answer.height))?;
-        holds.retain(|hold| {
-            hold.amount > 0 && [hold.from, hold.to].contains(&account) && get_key(hold) > last_key
-        });
+        let mut holds = Vec::from_iter(
+            require_known(session.window.iter_live_holds(answer.height))?
+                .filter(|hold| [hold.from, hold.to].contains(&account) && get_key(hold) > last_key),
+        );
         holds.sort_by_key(get_key);
         cursor = answer.value["nextCursor"].clone();
         if !cursor.is_null() {
