@@ -99,7 +99,9 @@ impl Follower {
         let accepts_pushes = is_tip_recent && self.sources.find_unproven_set().is_none();
         let Self { sources, upstream, tip, blocks, metrics, runtime, .. } = self;
         let receive_pushed = async {
-            let (upstream, events) = upstream.as_mut().filter(|_| accepts_pushes)?;
+            let (upstream, events) = upstream
+                .as_mut()
+                .filter(|(upstream, _)| accepts_pushes && !upstream.requires_polling(tip))?;
             loop {
                 match upstream.handle_event(events.recv().await?, tip, Instant::now()) {
                     Some(Delivery::Confirmed(blocks)) => return Some(blocks),

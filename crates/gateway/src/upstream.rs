@@ -12,7 +12,7 @@ use mesa_crypto::SetHistory;
 use mesa_node::feed::protocol::{FeedMessage, FeedRequest};
 use mesa_storage::{BlockSummary, ChainPosition, StoredBlock};
 use mesa_sync::{BatchBlock, ReceiptCheck, verify_linked_blocks};
-use mesa_types::{Block, BlockHeader, BlockId, BlockResult, Confirmation};
+use mesa_types::{Block, BlockHeader, BlockId, BlockResult, Confirmation, Slot};
 
 use crate::link::{Link, LinkEvent};
 use crate::sources::check_slots;
@@ -20,6 +20,8 @@ use crate::sources::check_slots;
 const SUBSCRIPTION_COUNT: usize = 2;
 /// A source that is further ahead is subscribed at once.
 const MAX_LAG_BLOCKS: u64 = 5;
+/// A gateway that is further behind polls, because a source keeps only about 128 blocks for a new subscriber.
+const MAX_PUSH_LAG_BLOCKS: u64 = 96;
 /// A preferred source replaces the others once it is at most this far behind.
 const MAX_PREFERRED_LAG_BLOCKS: u64 = 2;
 /// A source with this many consecutive samples ahead of the subscriptions is faster than they are.
@@ -68,6 +70,8 @@ pub(crate) struct Upstream {
     /// that would credit only the first of several equally near sources, and none of them consecutively.
     subscribed_height: u64,
     next_replacement_time: Option<Instant>,
+    /// The slot of the last verified sample that was over [`MAX_PUSH_LAG_BLOCKS`] ahead.
+    catch_up_slot: Slot,
 }
 
 impl Upstream {
@@ -87,7 +91,20 @@ impl Upstream {
             }
         };
         let sources = links.into_iter().map(build_source).collect();
-        Self { sets, sources, blocks: HashMap::new(), subscribed_height: 0, next_replacement_time: None }
+        Self {
+            sets,
+            sources,
+            blocks: HashMap::new(),
+            subscribed_height: 0,
+            next_replacement_time: None,
+            catch_up_slot: Slot(0),
+        }
+    }
+
+    /// Whether the caller must only poll. Each pushed block cancels a poll, so a source that pushes old blocks slowly
+    /// could otherwise prevent the catch-up.
+    pub fn requires_polling(&self, tip: &ChainPosition) -> bool {
+        tip.slot < self.catch_up_slot
     }
 
     pub fn handle_event(
@@ -222,6 +239,13 @@ impl Upstream {
         tip: &ChainPosition,
         now: Instant,
     ) {
+        // A confirmation signs its slot, but not its height.
+        if height > tip.height + MAX_PUSH_LAG_BLOCKS
+            && confirmation.vote.slot.0 > tip.slot.max(self.catch_up_slot).0 + MAX_PUSH_LAG_BLOCKS
+            && self.sets.verify_confirmation(confirmation).is_ok()
+        {
+            self.catch_up_slot = confirmation.vote.slot;
+        }
         let mut subscribed =
             Vec::from_iter((0..self.sources.len()).filter(|index| self.sources[*index].is_subscribed));
         subscribed.sort_by_key(|index| self.sources[*index].delivered_height);

@@ -195,3 +195,28 @@ fn a_near_source_replaces_a_distant_one_although_none_is_always_first() {
     }
     assert_eq!(fixture.list_subscribed(), [1, near_indexes[0]]);
 }
+
+#[test]
+fn a_gateway_that_is_too_far_behind_to_subscribe_polls_although_a_source_pushes() {
+    let (mut fixture, height) = (Fixture::new(&[false; 2]), MAX_PUSH_LAG_BLOCKS + 1);
+    fixture.send_confirmation(0, 0);
+    let mut send_sample = |confirmation_height: u64, slot| {
+        let (_, result, mut confirmation) = fixture.chain[confirmation_height as usize].clone();
+        confirmation.vote.slot = Slot(slot);
+        fixture.send_message(
+            1,
+            FeedMessage::Confirmed { height, result, confirmation: Some(confirmation.into()) },
+        );
+        fixture.send_message(1, FeedMessage::Unsubscribed);
+        fixture.upstream.requires_polling(&fixture.tip)
+    };
+    assert_eq!(
+        [send_sample(1, 1), send_sample(1, height), send_sample(height, height)],
+        [false, false, true]
+    );
+    for height in 1..=height {
+        assert!(fixture.upstream.requires_polling(&fixture.tip));
+        assert!(fixture.send_block(0, height) && fixture.send_confirmation(0, height));
+    }
+    assert!(!fixture.upstream.requires_polling(&fixture.tip));
+}
