@@ -31,8 +31,10 @@ const RESUBSCRIPTION_DELAY: Duration = Duration::from_millis(500);
 /// The limits on one source's unconfirmed blocks.
 const MAX_UNCONFIRMED_BLOCKS: usize = 128;
 const MAX_UNCONFIRMED_BYTES: usize = 64 << 20;
-/// A source's blocks are executed early only while it has fewer unconfirmed and recently abandoned ones than this.
+/// A source's block is executed early only if it then has at most this many unconfirmed and recently abandoned ones.
 const MAX_SPECULATIVE_BLOCKS: usize = 24;
+/// For that limit, a block counts once for each started multiple of this payload size.
+const SPECULATIVE_BLOCK_BYTES: usize = 512 << 10;
 /// One abandoned block of each source is forgotten per this many heights.
 const ABANDONMENT_DECAY_HEIGHTS: u64 = 64;
 
@@ -145,9 +147,10 @@ impl Upstream {
     pub fn advance_tip(&mut self, confirmed: &[StoredBlock]) {
         let Some(height) = confirmed.last().map(|last| last.block.get_header().height) else { return };
         confirmed.iter().for_each(|stored| drop(self.blocks.remove(&stored.block.get_id())));
-        for (_, (index, _)) in self.blocks.extract_if(|_, (_, block)| block.get_header().height <= height) {
+        for (_, (index, block)) in self.blocks.extract_if(|_, (_, block)| block.get_header().height <= height)
+        {
             let end_height = &mut self.sources[index].penalty_end_height;
-            *end_height = height.max(*end_height) + ABANDONMENT_DECAY_HEIGHTS;
+            *end_height = height.max(*end_height) + ABANDONMENT_DECAY_HEIGHTS * compute_weight(&block) as u64;
         }
         for source in &mut self.sources {
             source.results.retain(|result_height, _| *result_height > height);
@@ -169,8 +172,9 @@ impl Upstream {
             return Ok(None);
         }
         let own_blocks = self.blocks.values().filter(|(sender_index, _)| *sender_index == index);
-        let (block_count, byte_count) =
-            own_blocks.fold((0, 0), |(count, sum), (_, block)| (count + 1, sum + block.get_payload().len()));
+        let (block_count, byte_count) = own_blocks
+            .clone()
+            .fold((0, 0), |(count, sum), (_, block)| (count + 1, sum + block.get_payload().len()));
         ensure!(
             is_near_tip(header.height, tip)
                 && block_count < MAX_UNCONFIRMED_BLOCKS
@@ -181,8 +185,10 @@ impl Upstream {
         let block = Block::new(&chain_id, header, payload)?;
         let abandoned_count =
             source.penalty_end_height.saturating_sub(tip.height) / ABANDONMENT_DECAY_HEIGHTS;
+        let weight =
+            compute_weight(&block) + own_blocks.map(|(_, block)| compute_weight(block)).sum::<usize>();
         self.blocks.insert(block.get_id(), (index, block.clone()));
-        if block_count + abandoned_count as usize >= MAX_SPECULATIVE_BLOCKS {
+        if weight + abandoned_count as usize > MAX_SPECULATIVE_BLOCKS {
             return Ok(None);
         }
         let find_parent = |child: &Block| Some(self.blocks.get(&child.get_header().parent_id)?.1.clone());
@@ -293,6 +299,10 @@ impl Upstream {
         source.next_subscription_time = Some(now + RESUBSCRIPTION_DELAY);
         source.link.send_request(FeedRequest::Sample);
     }
+}
+
+fn compute_weight(block: &Block) -> usize {
+    block.get_payload().len().div_ceil(SPECULATIVE_BLOCK_BYTES).max(1)
 }
 
 fn is_near_tip(height: u64, tip: &ChainPosition) -> bool {

@@ -158,16 +158,24 @@ fn validators_are_subscribed_only_while_the_preferred_source_lags() {
 
 #[test]
 fn a_source_of_invented_blocks_causes_a_bounded_number_of_executions() {
-    let (mut fixture, mut execution_count) = (Fixture::new(&[false; 2]), 0);
-    (0..2).for_each(|index| _ = fixture.send_confirmation(index, 0));
-    for height in 1..=200 {
-        let header = BlockHeader { timestamp_ms: 1, ..fixture.chain[height as usize].0 };
-        execution_count +=
-            usize::from(fixture.send_message(0, FeedMessage::Block { header, payload: Bytes::new() }));
-        assert!(fixture.send_block(1, height) && fixture.send_confirmation(1, height));
+    let entry = vec![1; 1000];
+    for (entry_count, max_count) in [(0, MAX_SPECULATIVE_BLOCKS + 4), (4000, 3)] {
+        let (mut fixture, mut execution_count) = (Fixture::new(&[false; 2]), 0);
+        let payload = Bytes::from([&1000_u16.to_le_bytes()[..], &entry].concat().repeat(entry_count));
+        let payload_hash = Hash::digest(&[&payload]);
+        (0..2).for_each(|index| _ = fixture.send_confirmation(index, 0));
+        for height in 1..=200 {
+            let header = BlockHeader { timestamp_ms: 1, payload_hash, ..fixture.chain[height as usize].0 };
+            execution_count +=
+                usize::from(fixture.send_message(0, FeedMessage::Block { header, payload: payload.clone() }));
+            assert!(fixture.send_block(1, height) && fixture.send_confirmation(1, height));
+        }
+        assert!(
+            (1..=max_count).contains(&execution_count),
+            "{execution_count} blocks of {entry_count} entries"
+        );
+        assert!(fixture.upstream.blocks.is_empty());
     }
-    assert!(execution_count <= MAX_SPECULATIVE_BLOCKS + 4, "{execution_count}");
-    assert!(fixture.upstream.blocks.is_empty());
 }
 
 #[test]
