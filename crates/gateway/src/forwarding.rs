@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_api::{ErrorCode, RpcError};
+use mesa_api::RpcError;
 use mesa_client::{Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, start_forwarder};
 use mesa_crypto::SetHistory;
 use mesa_node::admission::{OVERLOADED, validate_transactions};
@@ -128,11 +128,8 @@ impl Forwarding {
                             .record_report(tag, OutcomeReport { endpoint, height: height.min(max_height) });
                         continue;
                     }
-                    ForwarderEvent::Refused { tag, error } if depends_on_mempool(&error) => (tag, error),
-                    // The gateway's own admission contradicts any other refusal, so that validator lags or lies.
-                    ForwarderEvent::Refused { tag, .. } | ForwarderEvent::TimedOut { tag } => {
-                        (tag, OVERLOADED.into())
-                    }
+                    ForwarderEvent::Refused { tag, error } => (tag, convert_refusal(&error)),
+                    ForwarderEvent::TimedOut { tag } => (tag, OVERLOADED.into()),
                     _ => continue,
                 };
                 let admission = self.pending.lock().remove_transaction(tag);
@@ -142,7 +139,12 @@ impl Forwarding {
     }
 }
 
-/// Whether a validator's other pending transactions can be the cause of `error`.
-fn depends_on_mempool(error: &RpcError) -> bool {
-    matches!(error.get_name(), ErrorCode::Overloaded | ErrorCode::NonceConflict | ErrorCode::FeeUnaffordable)
+/// Returns the client's error for a validator's `refusal`. It is retryable, because a validator that lies may still
+/// include the transaction, and any other error tells the client that it was not admitted.
+fn convert_refusal(refusal: &RpcError) -> RpcError {
+    let name = serde_json::json!(refusal.get_name());
+    RpcError {
+        message: format!("a validator refused the transaction with {name}, but it may still apply"),
+        ..OVERLOADED.into()
+    }
 }

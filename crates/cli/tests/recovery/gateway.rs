@@ -1,6 +1,7 @@
 //! Gateway processes in front of real validators. `tests/promises.rs` checks their answers under faults.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use mesa_client::api::methods::GetRawBlocks;
 use mesa_client::api::{BlockOutcomes, ErrorCode, ReadOptions, Readiness, Refusals, RpcError, ServerMessage};
@@ -106,6 +107,33 @@ fn payments_apply_although_a_validator_forges_their_refusals_or_outcomes() {
         network.cluster.get_gateways_mut()[0].kill_process().unwrap();
         assert!(LIAR.lock().unwrap().take().is_some());
     }
+}
+
+/// With one validator, the gateway cannot hedge the refusal.
+#[test]
+fn a_payment_that_a_validator_refuses_and_includes_is_reported_as_applied() {
+    static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
+    let forge_first_refusal = |_: &str, request: &mut Value| {
+        let sequences = vec![request["params"]["firstSequence"].as_u64()?];
+        request["params"]["transactions"].get(0)?;
+        let error = RpcError::new(ErrorCode::FeeUnaffordable, "");
+        (!HAS_REFUSED.swap(true, Ordering::SeqCst))
+            .then(|| json!(ServerMessage::Refusals(Refusals { sequences, error })))
+    };
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    let proxy = Proxy::start(&network.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(forge_first_refusal), ..Faults::default() });
+    network
+        .cluster
+        .add_gateway(None)
+        .unwrap()
+        .set_config_value("validator_addresses", [&proxy.address])
+        .unwrap();
+    network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
+    confirm_payments(&mut network, 0);
+    assert_has_payments(&mut network, 0);
+    assert!(HAS_REFUSED.load(Ordering::SeqCst));
 }
 
 #[test]
