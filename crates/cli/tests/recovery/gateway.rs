@@ -3,11 +3,16 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use mesa_client::api::methods::GetRawBlocks;
+use anyhow::Context;
+use futures_util::{SinkExt, StreamExt};
+use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetTransaction};
 use mesa_client::api::{BlockOutcomes, ErrorCode, ReadOptions, Readiness, Refusals, RpcError, ServerMessage};
-use mesa_client::{ClientError, Connection};
+use mesa_client::{Client, ClientError, Connection, Wallet};
+use mesa_node::feed::protocol::{FeedMessage, decode_message, encode_message};
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
+use mesa_types::{Hash, Instruction, Leg};
 use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::archive::forged_reports::proxy::{Faults, Proxy};
 use crate::replacement::{schedule_change, wait_for_set};
@@ -134,6 +139,69 @@ fn a_payment_that_a_validator_refuses_and_includes_is_reported_as_applied() {
     confirm_payments(&mut network, 0);
     assert_has_payments(&mut network, 0);
     assert!(HAS_REFUSED.load(Ordering::SeqCst));
+}
+
+/// Relays the feed of `upstream`, and precedes each block with a sibling that has `payload`.
+async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>) -> anyhow::Result<()> {
+    let mut client = tokio_tungstenite::accept_async(socket).await?;
+    let (url, socket) = (format!("ws://{upstream}/?follow"), TcpStream::connect(&upstream).await?);
+    let (mut server, _) = tokio_tungstenite::client_async(url, socket).await?;
+    loop {
+        tokio::select! {
+            request = client.next() => server.send(request.context("the gateway closed it")??).await?,
+            message = server.next() => {
+                let message = message.context("the validator closed it")??;
+                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data()) {
+                    header.payload_hash = Hash::digest(&[&payload]);
+                    let sibling = FeedMessage::Block { header, payload: payload.clone().into() };
+                    client.send(encode_message(&sibling).into()).await?;
+                }
+                client.send(message).await?;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_payment_in_an_invented_block_is_executed_but_never_served() {
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    let (upstream, key_file) =
+        (network.cluster.get_rpc_address(0), network.cluster.get_directory().read_wallet("bob").unwrap());
+    let (listener, transaction) = network.runtime.block_on(async {
+        let client = Client::connect(&[&upstream], Default::default()).await.unwrap();
+        let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
+        let transfer = Instruction::Transfer {
+            leg: Leg { from: BOB_USD, to: ALICE_USD, amount: 7 },
+            reference: Default::default(),
+        };
+        (
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+            wallet.sign_instructions(vec![transfer]).await.unwrap().remove(0),
+        )
+    });
+    let (source, id) = (listener.local_addr().unwrap().to_string(), transaction.id);
+    let payload = [&(transaction.bytes.len() as u16).to_le_bytes()[..], &transaction.bytes].concat();
+    network.runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay_forged_feed(socket, upstream.clone(), payload.clone()));
+        }
+    });
+    network.cluster.add_gateway(None).unwrap().set_config_value("source_addresses", [source]).unwrap();
+    network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
+    let (address, runtime) = (network.cluster.get_gateways()[0].get_rpc_address(), &network.runtime);
+    let connection = runtime.block_on(Connection::connect(&address)).unwrap();
+    // The chain has no transaction yet, so each executed one is of an invented block.
+    let has_executed = |status: &mesa_api::Status| {
+        let account =
+            runtime.block_on(connection.read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED));
+        let record = runtime.block_on(connection.read(&GetTransaction { id }, ReadOptions::CONFIRMED));
+        assert_eq!((account.unwrap().value.balance, record.unwrap().value), (INITIAL_BALANCE, None));
+        status.node.executed_transaction_count >= 10
+    };
+    network.cluster.wait_until_gateway_status(0, has_executed).unwrap();
+    confirm_payments(&mut network, 0);
+    assert_has_payments(&mut network, 0);
 }
 
 #[test]
