@@ -7,7 +7,7 @@ use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
 use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetTransaction};
 use mesa_client::api::{BlockOutcomes, ErrorCode, ReadOptions, Readiness, Refusals, RpcError, ServerMessage};
-use mesa_client::{Client, ClientError, Connection, Wallet};
+use mesa_client::{Client, ClientError, Connection, SignedTransaction, StreamEvent, Wallet, open_stream};
 use mesa_node::feed::protocol::{FeedMessage, decode_message, encode_message};
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
 use mesa_types::{Hash, Instruction, Leg};
@@ -114,9 +114,22 @@ fn payments_apply_although_a_validator_forges_their_refusals_or_outcomes() {
     }
 }
 
+/// Signs a payment from Bob without submitting it.
+fn sign_payment(network: &PaymentCluster) -> SignedTransaction {
+    let key_file = network.cluster.get_directory().read_wallet("bob").unwrap();
+    let leg = Leg { from: BOB_USD, to: ALICE_USD, amount: 7 };
+    network.runtime.block_on(async {
+        let client =
+            Client::connect(&network.cluster.list_rpc_addresses(), Default::default()).await.unwrap();
+        let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
+        let transfer = Instruction::Transfer { leg, reference: Default::default() };
+        wallet.sign_instructions(vec![transfer]).await.unwrap().remove(0)
+    })
+}
+
 /// With one validator, the gateway cannot hedge the refusal.
 #[test]
-fn a_payment_that_a_validator_refuses_and_includes_is_reported_as_applied() {
+fn a_payment_that_a_validator_refuses_and_includes_gets_a_retryable_error() {
     static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
     let forge_first_refusal = |_: &str, request: &mut Value| {
         let sequences = vec![request["params"]["firstSequence"].as_u64()?];
@@ -136,9 +149,17 @@ fn a_payment_that_a_validator_refuses_and_includes_is_reported_as_applied() {
         .set_config_value("validator_addresses", [&proxy.address])
         .unwrap();
     network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
-    confirm_payments(&mut network, 0);
-    assert_has_payments(&mut network, 0);
-    assert!(HAS_REFUSED.load(Ordering::SeqCst));
+    let (address, transaction) =
+        (network.cluster.get_gateways()[0].get_rpc_address(), sign_payment(&network));
+    let event = network.runtime.block_on(async {
+        let (mut sender, mut receiver) = open_stream(&address).await.unwrap();
+        sender.send_transactions(0, [&transaction.bytes]).await.unwrap();
+        receiver.receive_event().await.unwrap()
+    });
+    let StreamEvent::Refusals(Refusals { error, .. }) = event else { panic!("{event:?} is not a refusal") };
+    assert_eq!(error.get_name(), ErrorCode::Overloaded);
+    assert!(error.message.contains("fee_unaffordable"), "{error}");
+    network.cluster.wait_until_status(0, |status| status.node.executed_transaction_count > 0).unwrap();
 }
 
 /// Relays the feed of `upstream`, and precedes each block with a sibling that has `payload`.
@@ -166,23 +187,13 @@ async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>
 fn a_payment_in_an_invented_block_is_executed_but_never_served() {
     let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
-    let (upstream, key_file) =
-        (network.cluster.get_rpc_address(0), network.cluster.get_directory().read_wallet("bob").unwrap());
-    let (listener, transaction) = network.runtime.block_on(async {
-        let client = Client::connect(&[&upstream], Default::default()).await.unwrap();
-        let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
-        let transfer = Instruction::Transfer {
-            leg: Leg { from: BOB_USD, to: ALICE_USD, amount: 7 },
-            reference: Default::default(),
-        };
-        (
-            TcpListener::bind("127.0.0.1:0").await.unwrap(),
-            wallet.sign_instructions(vec![transfer]).await.unwrap().remove(0),
-        )
-    });
+    let (upstream, transaction) = (network.cluster.get_rpc_address(0), sign_payment(&network));
+    // `network.runtime` runs only during `block_on`.
+    let source_runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = source_runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let (source, id) = (listener.local_addr().unwrap().to_string(), transaction.id);
     let payload = [&(transaction.bytes.len() as u16).to_le_bytes()[..], &transaction.bytes].concat();
-    network.runtime.spawn(async move {
+    source_runtime.spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             tokio::spawn(relay_forged_feed(socket, upstream.clone(), payload.clone()));
         }
@@ -191,6 +202,10 @@ fn a_payment_in_an_invented_block_is_executed_but_never_served() {
     network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
     let (address, runtime) = (network.cluster.get_gateways()[0].get_rpc_address(), &network.runtime);
     let connection = runtime.block_on(Connection::connect(&address)).unwrap();
+    // After a slow start, a ready node marks its answers as stale until it has verified its chain.
+    let is_verified =
+        |_: &_| runtime.block_on(connection.read(&GetTransaction { id }, ReadOptions::CONFIRMED)).is_ok();
+    network.cluster.wait_until_gateway_status(0, is_verified).unwrap();
     // The chain has no transaction yet, so each executed one is of an invented block.
     let has_executed = |status: &mesa_api::Status| {
         let account =
