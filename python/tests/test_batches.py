@@ -1,7 +1,10 @@
 """Runs batches, card holds and cancel-only markets against a real validator."""
 
+from typing import Any
+
 import pytest
 from conftest import Cluster
+from test_faults import open_wallet
 
 from mesa_client import Client, Wallet, instructions, is_applied, models
 from mesa_client.instructions import Payment, Quote
@@ -22,6 +25,20 @@ async def test_each_payment_has_its_result_and_its_reference(client: Client, ali
     assert codes == ["applied"] * 200 + ["asset_mismatch"] + ["applied"] * 199
     for index, expected_nonces in [(0, [0]), (200, []), (201, [1]), (399, [2])]:
         assert [record.nonce async for record in client.iter_by_reference(f"{index:036}")] == expected_nonces
+
+
+async def test_failed_payment_is_proven(cluster: Cluster) -> None:
+    def report_failed_payment(results: list[dict[str, Any]]) -> None:
+        if receipt := results[0].get("receipt"):
+            failure = {"type": "payment_failed", "index": 0, "code": "frozen"}
+            receipt.update(index=124, events=[receipt["events"][0], failure])
+
+    async with open_wallet(cluster, 2) as (wallet, proxies):
+        batch = instructions.transfer_batch(ALICE_EUR, [Payment(BOB_EUR, 1)])
+        transactions = await wallet.sign_instructions([batch])
+        proxies[wallet.client.endpoints.active_index].alterations["submitAndWait"] = report_failed_payment
+        [outcome] = await wallet.submit_transactions(transactions, "confirmed")
+        assert is_applied(outcome) and outcome.receipt.list_payment_codes(1) == ["applied"]
 
 
 async def test_subscriptions_follow_each_instruction_of_a_batch(

@@ -44,7 +44,8 @@ impl SignedTransaction {
 /// after [`crate::Wallet::resolve_transaction`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// It consumed its nonce. The receipt's code tells whether it applied or failed. A failure is proven.
+    /// It consumed its nonce. The receipt's code tells whether it applied or failed. A failure is proven, and so is
+    /// each failed payment of a batch.
     Executed(Box<TransactionRecord>),
     /// A proof shows that another transaction consumed its nonce. It had no effect.
     Superseded,
@@ -56,7 +57,7 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Returns the record if the transaction applied.
+    /// Returns the record if the transaction applied. A batch may still have failed payments: see [`Receipt::list_payment_codes`].
     pub fn get_applied(&self) -> Option<&TransactionRecord> {
         match self {
             Self::Executed(record) if record.receipt.code == Code::Applied => Some(record),
@@ -94,7 +95,8 @@ pub enum Resolution {
 }
 
 impl Resolution {
-    /// If this is false, the transaction has not applied and never will.
+    /// If this is false, the transaction has not applied and never will. If it is true, a batch may still have failed
+    /// payments: see [`Receipt::list_payment_codes`].
     pub fn is_applied(&self) -> bool {
         matches!(self, Self::Executed(proven) if proven.value.code == Code::Applied)
     }

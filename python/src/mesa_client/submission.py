@@ -74,7 +74,7 @@ class _ResultId(msgspec.Struct):
 
 
 def is_applied(outcome: Outcome) -> TypeGuard[Executed]:
-    """Whether the transaction had its effect."""
+    """Whether the transaction applied. For a batch's payments, see `Receipt.list_payment_codes`."""
     return isinstance(outcome, Executed) and outcome.receipt.code == "applied"
 
 

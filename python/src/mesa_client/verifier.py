@@ -17,6 +17,7 @@ from .models import (
     Executed,
     Expired,
     GenesisInfo,
+    PaymentFailed,
     PredecessorTip,
     Receipt,
     ReceiptProof,
@@ -48,6 +49,13 @@ def compute_record_id(chain_id: str, wallet: int, nonce: int, record: Transactio
         if (found.wallet, found.nonce) == (wallet, nonce):
             return found.id
     raise InvalidProofError(f"no transaction with nonce {nonce} of wallet {wallet} was shown")
+
+
+def _list_failed_payments(receipt: Receipt) -> list[int] | None:
+    """Returns the indexes of a batch's failed payments, or `None` if the whole transaction failed."""
+    if receipt.code != "applied":
+        return None
+    return [event.index for event in receipt.events if isinstance(event, PaymentFailed)]
 
 
 class Verifier:
@@ -181,7 +189,7 @@ class Verifier:
             if isinstance(status, Executed):
                 require_equal("the receipt's id", status.receipt.id, transaction.id)
                 check_records(self.genesis.chain_id, response.context, [status], lambda _: True)
-                if status.receipt.code != "applied":
+                if _list_failed_payments(status.receipt) != []:
                     unapplied.append((transaction, status))
             elif isinstance(status, Superseded | Expired):
                 unapplied.append((transaction, status))
@@ -210,8 +218,9 @@ class Verifier:
         if isinstance(status, Executed):
             receipt = await self._read_receipt(connection, transaction.id, context)
             require(
-                receipt.code != "applied",
-                f"transaction {transaction.id} is reported as failed, but it applied",
+                _list_failed_payments(receipt) == _list_failed_payments(status.receipt),
+                f"transaction {transaction.id} or one of its payments is reported as failed, "
+                "but its proven receipt differs",
             )
             return
         subject = f"transaction {transaction.id} is reported as {status}, but"

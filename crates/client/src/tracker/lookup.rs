@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetTransactionByNonce, GetTransactionStatuses};
 use mesa_api::{
-    Context, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord, TransactionStatus,
+    Context, EventInfo, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord, TransactionStatus,
 };
 use mesa_types::{Code, Envelope};
 
@@ -13,6 +13,15 @@ use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
 pub(crate) const CONCURRENT_PROOFS: usize = 64;
 /// The events of this many payment batches fit in one response.
 pub(super) const MAX_LOOKUP_COUNT: usize = 64;
+
+/// Lists the indexes of a batch's failed payments. Returns `None` if the whole transaction failed.
+fn list_failed_payments(receipt: &Receipt) -> Option<Vec<u8>> {
+    let indexes = receipt.events.iter().filter_map(|event| match *event {
+        EventInfo::PaymentFailed { index, .. } => Some(index),
+        _ => None,
+    });
+    (receipt.code == Code::Applied).then(|| indexes.collect())
+}
 
 impl Client {
     /// Returns the finalized outcome of each of `transactions`, or `None` if it can still apply.
@@ -96,7 +105,9 @@ impl Client {
         let (id, Envelope { wallet, nonce, expiry_slot, .. }) = (transaction.id, transaction.envelope);
         let proof_options = ReadOptions::from(context.commitment).with_min_slot(context.slot);
         let is_superseded = match status {
-            TransactionStatus::Executed(record) if record.receipt.code != Code::Applied => {
+            TransactionStatus::Executed(record)
+                if list_failed_payments(&record.receipt).is_none_or(|indexes| !indexes.is_empty()) =>
+            {
                 let proven = match self.read_proven_receipt(connection, id, proof_options).await {
                     Err(error) if self.is_withheld(&error) => {
                         return Box::pin(self.confirm_records(&[record], proof_options)).await;
@@ -104,8 +115,8 @@ impl Client {
                     proven => proven?,
                 };
                 require!(
-                    proven.value.code != Code::Applied,
-                    "transaction {id} is reported as failed, but its proven receipt differs: it applied"
+                    list_failed_payments(&proven.value) == list_failed_payments(&record.receipt),
+                    "transaction {id} or one of its payments is reported as failed, but its proven receipt differs"
                 );
                 return Ok(());
             }

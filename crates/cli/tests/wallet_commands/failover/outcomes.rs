@@ -235,3 +235,23 @@ fn sponsor_signs_for_no_other_wallet_with_its_key() {
         }
     });
 }
+
+#[test]
+fn failed_payment_of_a_batch_is_proven() {
+    let shell = Shell::start(1);
+    let proxies: [_; 1] = start_proxies(&shell);
+    proxies[0].alter_values("submitAndWait", |results| {
+        let Some(receipt) = results[0].get_mut("receipt") else { return };
+        let failure = json!({ "type": "payment_failed", "index": 0, "code": "frozen" });
+        receipt["events"] = json!([receipt["events"][0], failure]);
+        receipt["index"] = json!(mesa_types::Code::Frozen as u16);
+    });
+    run_test(async {
+        let wallet = open_wallet(&shell, &proxies, TEST_TIMEOUT).await;
+        let payments = [mesa_types::batch::Payment { to: BOB_EUR, amount: 1, reference: Default::default() }];
+        let batch = mesa_types::batch::split_payments(AccountId(4), &payments, 0).next().unwrap();
+        let error = wallet.execute_instruction(batch, Commitment::Confirmed).await.unwrap_err();
+        assert!(format!("{error:?}").contains("its proven receipt differs"), "{error:?}");
+    });
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000000.01");
+}
