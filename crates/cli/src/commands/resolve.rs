@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use anyhow::{Context, ensure};
 use mesa_api::{ReadOptions, Receipt, Response};
 use mesa_client::Resolution;
-use mesa_types::{ChainId, Code, Slot, TransactionId};
+use mesa_types::{ChainId, Slot, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::select_action;
-use crate::user::execution::{KeyArguments, Sender};
-use crate::user::format::format_name;
+use crate::user::execution::{KeyArguments, Sender, get_receipt_status};
+use crate::user::format::{describe_failed_payments, format_name};
 use crate::user::journal::{Action, Ending, Journal};
 use crate::user::network::NetworkArguments;
 use crate::user::predecessors::find_earlier_record;
@@ -32,7 +32,7 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Report {
     id: TransactionId,
-    /// `applied`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent.
+    /// `applied`, `partial`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent.
     status: &'static str,
     slot: Option<Slot>,
     /// The proven receipt of the transaction that consumed the nonce.
@@ -45,8 +45,7 @@ struct Report {
 impl Report {
     fn new((id, resolution): (TransactionId, Option<Resolution>)) -> Self {
         let (status, Response { context, value }) = match resolution {
-            Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => ("applied", proven),
-            Some(Resolution::Executed(proven)) => ("failed", proven),
+            Some(Resolution::Executed(proven)) => (get_receipt_status(&proven.value), proven),
             Some(Resolution::Superseded(proven)) => ("superseded", proven),
             Some(Resolution::Expired(context)) => {
                 return Self {
@@ -75,6 +74,9 @@ impl Report {
         };
         let slot =
             earlier_chain_id.map_or(slot.to_string(), |chain_id| format!("{slot} of chain {chain_id}"));
+        if let Some(failures) = describe_failed_payments(receipt) {
+            return format!("Transaction {id} executed in slot {slot}, but {failures}");
+        }
         match *status {
             "applied" => format!("Transaction {id} applied in slot {slot}"),
             "failed" => format!(

@@ -8,7 +8,7 @@ use mesa_types::{Code, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::user::catalog::Catalog;
-use crate::user::execution::{check_against_proof, get_outcome_name};
+use crate::user::execution::{check_against_proof, get_outcome_name, get_receipt_status};
 use crate::user::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
@@ -242,6 +242,7 @@ async fn format_record(
             )
         }
         (Code::Unknown, None) => "failed with an unknown code".into(),
+        (Code::Applied, _) => get_receipt_status(receipt).into(),
         (code, _) => format_name(&code),
     };
     let time = format_time(record.timestamp_ms);

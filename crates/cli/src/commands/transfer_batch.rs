@@ -55,7 +55,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             let payment = resolve_payment(text, &sender, asset).await;
             payments.push(payment.with_context(|| format!("--payment {text} is invalid"))?);
         }
-        let (actual, limit) = (payments.len(), count_fitting_payments(&payments, 0));
+        let (actual, limit) =
+            (payments.len(), count_fitting_payments(&payments, sender.wallet.count_cosigners()));
         ensure!(
             actual == limit,
             "there are {actual} payments, but only {limit} fit in a batch; use `mesa payout`"

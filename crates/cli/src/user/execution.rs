@@ -13,7 +13,7 @@ use mesa_types::{
 };
 
 use super::catalog::{Catalog, find_verified_account};
-use super::format::format_events;
+use super::format::{describe_failed_payments, format_events};
 use super::journal::{Journal, StateDirectory};
 use super::keys::{IdPolicy, WalletArgument, read_cosigner, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
@@ -104,7 +104,7 @@ impl KeyArguments {
 #[derive(serde::Serialize)]
 pub struct ExecutionReport {
     id: TransactionId,
-    /// `applied`, `failed`, `superseded`, `expired` or `refused`.
+    /// `applied`, `partial`, `failed`, `superseded`, `expired` or `refused`.
     status: &'static str,
     confirm_ms: Option<f64>,
     finalize_ms: Option<f64>,
@@ -132,10 +132,18 @@ struct RevocationReport {
     is_applied: bool,
 }
 
+/// Returns `applied`, `failed`, or `partial` for a batch that has a failed payment.
+pub fn get_receipt_status(receipt: &mesa_api::Receipt) -> &'static str {
+    match receipt.code {
+        Code::Applied if describe_failed_payments(receipt).is_some() => "partial",
+        Code::Applied => "applied",
+        _ => "failed",
+    }
+}
+
 pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
     match outcome {
-        Outcome::Executed(record) if record.receipt.code == Code::Applied => "applied",
-        Outcome::Executed(_) => "failed",
+        Outcome::Executed(record) => get_receipt_status(&record.receipt),
         Outcome::Superseded => "superseded",
         Outcome::Expired => "expired",
         Outcome::Refused(_) => "refused",
@@ -323,19 +331,15 @@ impl ExecutionReport {
             bail!("a validator reports that the transaction had no effect: {}", self.outcome);
         }
         self.journal.mark_reported(state);
+        if let Some(failures) =
+            self.record.as_ref().and_then(|record| describe_failed_payments(&record.receipt))
+        {
+            bail!(failures);
+        }
         match &self.record {
             Some(record) if record.receipt.code == Code::Applied => {
                 match Code::from_number(record.receipt.index) {
                     Some(Code::Applied) | None => Ok(()),
-                    Some(code) if super::format::get_instruction_name(record) == "transfer_batch" => {
-                        let is_failure =
-                            |event: &&EventInfo| matches!(event, EventInfo::PaymentFailed { .. });
-                        bail!(
-                            "{} of the batch's payments failed, the first with {}; the others are paid, so do not repeat the batch",
-                            record.receipt.events.iter().filter(is_failure).count(),
-                            super::format::format_name(&code)
-                        )
-                    }
                     Some(code) => bail!(
                         "the old orders are replaced, but a quote was skipped with {}{}",
                         super::format::format_name(&code),

@@ -76,6 +76,21 @@ pub fn escape_for_display_in_spreadsheet(text: &str) -> String {
     if is_numeric && !is_preserved && !escaped.starts_with('\'') { format!("'{escaped}") } else { escaped }
 }
 
+/// Names the index and the code of each failed payment of a batch. Returns `None` if no payment failed.
+pub fn describe_failed_payments(receipt: &mesa_api::Receipt) -> Option<String> {
+    let failures = Vec::from_iter(receipt.events.iter().filter_map(|event| match event {
+        EventInfo::PaymentFailed { index, code } => Some(format!("index {index} with {}", format_name(code))),
+        _ => None,
+    }));
+    (!failures.is_empty()).then(|| {
+        format!(
+            "{} of the batch's payments failed ({}; the first payment has index 0); every other one is paid, so do not repeat the batch",
+            failures.len(),
+            failures.join(", ")
+        )
+    })
+}
+
 /// Returns the specification's name of the record's instruction, `end_of_block` for a block receipt, or `unknown`.
 pub fn get_instruction_name(record: &TransactionRecord) -> &'static str {
     let Ok(transaction) = Transaction::decode(&record.transaction.0) else {

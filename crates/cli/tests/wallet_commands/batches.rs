@@ -56,7 +56,7 @@ fn a_failed_payment_is_reported_and_is_in_no_statement_or_search() {
     shell.assert_failure(&format!("{command} --payment bob"), "expected TO,AMOUNT");
     shell.assert_failure(
         &format!("{command} --payment bob,1,first --payment bob,2000000,second --payment bob,3,third"),
-        "1 of the batch's payments failed, the first with insufficient_funds",
+        "1 of the batch's payments failed (index 1 with insufficient_funds;",
     );
     assert_eq!(
         list_postings(&shell, "bob --asset EUR"),
@@ -64,6 +64,26 @@ fn a_failed_payment_is_reported_and_is_in_no_statement_or_search() {
     );
     assert!(shell.run_text("transaction --reference third").contains("payment 1 failed: insufficient_funds"));
     shell.assert_failure("transaction --reference second", "no confirmed transaction");
+}
+
+#[test]
+fn no_command_reports_a_batch_with_a_failed_payment_as_applied() {
+    let shell = Shell::start(1);
+    let command = "transfer-batch --key alice --payment bob,1 --payment bob,2000000 --output json";
+    let output = shell.build_command(command).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), report["status"].as_str()), (Some(1), Some("partial")));
+    let id = report["id"].as_str().unwrap();
+    assert_eq!(shell.run_json(&format!("resolve {id} --key alice"))[0]["status"], "partial");
+    assert!(shell.run_text(&format!("resolve {id} --key alice")).contains("index 1 with insufficient_funds"));
+    assert!(shell.run_text(&format!("transaction {id}")).contains(&format!("{id} partial")));
+}
+
+#[test]
+fn a_sponsor_counts_toward_the_size_of_a_batch() {
+    let shell = Shell::start(1);
+    let payments = format!(" --payment bob,1,{}", "r".repeat(64)).repeat(104);
+    shell.assert_failure(&format!("transfer-batch --key alice --sponsor carol{payments}"), "only 103 fit");
 }
 
 #[test]
