@@ -386,6 +386,7 @@ mod tests {
             has_unknown_reference: false,
             is_recent: false,
             is_live_hold: false,
+            is_capture_total: false,
             height: 0,
             earlier_position: Some((0, 5)),
             nonce: Some(0),

@@ -62,6 +62,8 @@ pub struct EarlierPayment {
     pub is_recent: bool,
     /// Whether the recipient has yet to capture it.
     pub is_live_hold: bool,
+    /// Whether it is the sum of several captures of one hold, each of which may also match a row.
+    pub is_capture_total: bool,
     /// 0 on an earlier chain.
     pub height: u64,
     /// On an earlier chain, the generation of that chain and the height there.
@@ -85,6 +87,7 @@ impl EarlierPayment {
             has_unknown_reference: false,
             is_recent: false,
             is_live_hold,
+            is_capture_total: false,
             height: record.height,
             earlier_position: None,
             nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
@@ -100,6 +103,7 @@ impl EarlierPayment {
             has_unknown_reference: true,
             is_recent: false,
             is_live_hold: true,
+            is_capture_total: false,
             height: 0,
             earlier_position: None,
             nonce: Some(hold.hold_id),
@@ -109,7 +113,7 @@ impl EarlierPayment {
     /// Returns the row that `--skip-paid` counts as paid by it. The recipient's reference never selects that row,
     /// because one capture would then pay a row of each of two files.
     pub fn get_paid_row(&self) -> Option<&Payment> {
-        (!self.has_unknown_reference).then_some(&self.payment)
+        (!self.has_unknown_reference && !self.is_capture_total).then_some(&self.payment)
     }
 
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
@@ -120,6 +124,15 @@ impl EarlierPayment {
             }
             Cutoff::Nonce(end_nonce) => self.nonce.is_some_and(|nonce| nonce < end_nonce),
         }
+    }
+}
+
+fn get_captured_hold_id(record: &TransactionRecord) -> Option<u64> {
+    match Transaction::decode(&record.transaction.0).ok()?.body.instruction {
+        Instruction::CaptureHold { hold_id, .. }
+        | Instruction::CaptureHoldPart { hold_id, .. }
+        | Instruction::CaptureHoldWithReference { hold_id, .. } => Some(hold_id),
+        _ => None,
     }
 }
 
@@ -262,6 +275,24 @@ impl Search<'_> {
         Ok(record)
     }
 
+    /// Builds the payment of a capture with its hold's reference, because the recipient chooses that of `record`.
+    async fn build_capture(
+        &self,
+        record: &TransactionRecord,
+        row: &Payment,
+        hold_id: u64,
+        needs_proof: bool,
+    ) -> anyhow::Result<EarlierPayment> {
+        let mut payment = EarlierPayment::new(record, row, self.sender.wallet.get_id(), false);
+        let hold_record = self.read_hold_record(hold_id, needs_proof).await?;
+        payment.has_unknown_reference = hold_record.is_none();
+        let reference = hold_record.map(|record| record.reference).unwrap_or_default();
+        let is_distinct = !record.reference.is_empty() && record.reference != reference;
+        payment.capture = is_distinct.then(|| payment.payment.clone());
+        payment.payment.reference = reference;
+        Ok(payment)
+    }
+
     /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or
     /// skip one.
     pub async fn list_unproven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
@@ -296,14 +327,17 @@ impl Search<'_> {
 
     /// Whether `hold` has expired by `slot`, or a proof shows that it was voided.
     async fn is_released(&self, hold: &HoldInfo, slot: Slot) -> bool {
-        let (client, HoldInfo { from, to, hold_id, amount, expiry_slot }) = (self.client, *hold);
+        let (client, HoldInfo { from, to, hold_id, expiry_slot, .. }) = (self.client, *hold);
         if expiry_slot <= slot {
             return true;
         }
         let state = client.read_once(&GetHold { from, hold_id }, self.options).await;
         let Some(ending) = state.ok().and_then(|state| state.value.ending) else { return false };
-        let event = EventInfo::HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided };
-        ending.receipt.events.contains(&event) && check_against_proof(client, &ending).await.is_ok()
+        let is_void = |event: &EventInfo| {
+            matches!(*event, EventInfo::HoldClosed { amount, reason: reason @ HoldCloseReason::Voided, .. }
+                if *event == EventInfo::HoldClosed { from, to, hold_id, amount, reason })
+        };
+        ending.receipt.events.iter().any(is_void) && check_against_proof(client, &ending).await.is_ok()
     }
 
     /// Sorts `payments`, and marks the recent ones.
@@ -376,6 +410,7 @@ impl Search<'_> {
                 // What precedes the period may be pruned.
                 height => history.read_closing_balance(height).await?,
             };
+            let mut captured_amounts = HashMap::<u64, u64>::new();
             let collect_payments = async |postings: Vec<Posting<'_>>| {
                 if verifies_records {
                     let records = list_provable_records(&postings, asset);
@@ -384,6 +419,15 @@ impl Search<'_> {
                 }
                 for Posting { record, kind, reference, other_account, amount, .. } in postings {
                     let Ok(amount) = u64::try_from(-amount) else { continue };
+                    let hold_id = (kind == "capture_hold").then(|| get_captured_hold_id(record)).flatten();
+                    if let Some((hold_id, recipient)) = hold_id.zip(other_account) {
+                        let total = captured_amounts.entry(hold_id).or_default();
+                        *total = total.saturating_add(amount);
+                        if let Some(row) = rows.get(&(recipient, *total)).filter(|_| *total > amount) {
+                            let payment = self.build_capture(record, row, hold_id, verifies_records).await?;
+                            payments.push(EarlierPayment { is_capture_total: true, ..payment });
+                        }
+                    }
                     // An unknown instruction counts as a payment if it credits a row's recipient with the debited amount.
                     let find_credited_row = |event: &EventInfo| match event {
                         EventInfo::Credit(credit) if kind == "unknown" && credit.amount == amount => {
@@ -401,23 +445,13 @@ impl Search<'_> {
                         *count -= 1;
                         continue;
                     }
-                    let mut payment = EarlierPayment::new(record, row, payer, false);
-                    payment.payment.reference = reference;
-                    // The recipient chooses the reference of a capture.
-                    if let Ok(transaction) = Transaction::decode(&record.transaction.0)
-                        && let Instruction::CaptureHold { hold_id, .. }
-                        | Instruction::CaptureHoldPart { hold_id, .. }
-                        | Instruction::CaptureHoldWithReference { hold_id, .. } =
-                            transaction.body.instruction
-                    {
-                        let hold_record = self.read_hold_record(hold_id, verifies_records).await?;
-                        payment.has_unknown_reference = hold_record.is_none();
-                        let reference = hold_record.map(|record| record.reference).unwrap_or_default();
-                        let is_distinct = !record.reference.is_empty() && record.reference != reference;
-                        payment.capture = is_distinct.then(|| payment.payment.clone());
-                        payment.payment.reference = reference;
-                    }
-                    payments.push(payment);
+                    payments.push(match hold_id {
+                        Some(hold_id) => self.build_capture(record, row, hold_id, verifies_records).await?,
+                        None => EarlierPayment {
+                            payment: Payment { reference, ..**row },
+                            ..EarlierPayment::new(record, row, payer, false)
+                        },
+                    });
                 }
                 Ok(())
             };

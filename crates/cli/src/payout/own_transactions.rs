@@ -1,6 +1,6 @@
 //! Proves that a search has seen every transaction that the payer sent: each consumed one nonce, and they are consecutive.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
@@ -41,6 +41,8 @@ pub struct OwnTransactions<'a> {
     /// The holds that match a row, with the records that placed them.
     holds: Vec<(HoldInfo, TransactionRecord)>,
     closed_holds: HashSet<(AccountId, u64)>,
+    /// The latest expiry slot of each changed hold, by source account and hold id.
+    expiry_slots: HashMap<(AccountId, u64), Slot>,
 }
 
 impl<'a> OwnTransactions<'a> {
@@ -54,6 +56,7 @@ impl<'a> OwnTransactions<'a> {
             proven_nonces: HashSet::new(),
             holds: Vec::new(),
             closed_holds: HashSet::new(),
+            expiry_slots: HashMap::new(),
         }
     }
 
@@ -62,6 +65,9 @@ impl<'a> OwnTransactions<'a> {
         for event in &record.receipt.events {
             if let EventInfo::HoldClosed { from, hold_id, .. } = *event {
                 self.closed_holds.insert((from, hold_id));
+            } else if let EventInfo::HoldChanged { from, hold_id, expiry_slot, .. } = *event {
+                let latest_slot = self.expiry_slots.entry((from, hold_id)).or_default();
+                *latest_slot = expiry_slot.max(*latest_slot);
             }
         }
         let (sender, NonceBounds { end_nonce, slot, .. }) = (self.search.sender, self.bounds);
@@ -141,9 +147,13 @@ impl<'a> OwnTransactions<'a> {
             .buffered(CONCURRENT_LOOKUPS)
     }
 
-    /// Returns the matching holds that no proven record closes.
+    /// Returns the matching holds that no proven record closes, each with its latest proven expiry slot.
     pub fn into_holds(mut self) -> Vec<(HoldInfo, TransactionRecord)> {
         self.holds.retain(|(hold, _)| !self.closed_holds.contains(&(hold.from, hold.hold_id)));
+        for (hold, _) in &mut self.holds {
+            hold.expiry_slot =
+                *self.expiry_slots.get(&(hold.from, hold.hold_id)).unwrap_or(&hold.expiry_slot);
+        }
         self.holds
     }
 }

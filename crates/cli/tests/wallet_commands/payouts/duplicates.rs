@@ -1,8 +1,15 @@
 //! A row that matches an earlier payment is sent only if the user confirmed that row against that payment.
 
+use std::time::Duration;
+
+use mesa_api::methods::GetSlot;
+use mesa_api::{Commitment, ReadOptions};
+use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_types::{AccountId, Instruction, Leg, Slot, WalletId};
 use serde_json::{Value, json};
 
 use super::{get_state_path, interrupt_payout, write_list};
+use crate::proxy::Proxy;
 use crate::shell::Shell;
 
 const PAY: &str = "payout pay.csv --key alice";
@@ -124,6 +131,65 @@ fn settlements_holds_and_rewritten_references_are_earlier_payments() {
     write_list(&shell, "pay.csv", &["2,300,EUR,deal", "3,4000,EUR,deal"]);
     shell.assert_failure(PAY, "line 3: paid at");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000308.00");
+}
+
+#[test]
+fn validator_cannot_hide_an_extended_hold_after_its_first_expiry_slot() {
+    let shell = Shell::start(1);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client =
+            Client::connect(&shell.cluster.list_client_addresses(), ClientOptions::default()).await.unwrap();
+        let key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
+        let wallet = Wallet::open(client.clone(), WalletId(1), key).await.unwrap();
+        let (from, to) = (AccountId(4), AccountId(7));
+        let expiry_slot = client.estimate_slot_after(Duration::from_secs(10)).await.unwrap();
+        let instructions = [
+            Instruction::PlaceHold {
+                leg: Leg { from, to, amount: 2000 },
+                expiry_slot,
+                reference: Default::default(),
+            },
+            Instruction::ExtendHold { from, to, hold_id: 0, added_amount: 0, expiry_slot: Slot(1 << 28) },
+        ];
+        let transactions = wallet.sign_instructions(instructions).await.unwrap();
+        let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+        assert!(outcomes.iter().all(|outcome| outcome.get_applied().is_some()), "{outcomes:?}");
+        while client.read(&GetSlot {}, ReadOptions::FINALIZED).await.unwrap().value <= expiry_slot {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    write_list(&shell, "pay.csv", &["2,20,EUR,"]);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
+    shell.assert_failure(&format!("{PAY} --rpc {}", proxy.address), "line 2: held for capture");
+    // The amount of the voided hold differs from that of its placement.
+    shell.run_text("hold extend --key alice --to bob --id 0 --add 1");
+    shell.run_text("hold void --key bob --from alice --id 0");
+    shell.run_text(PAY);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
+}
+
+#[test]
+fn partial_captures_and_applied_payments_of_a_batch_are_earlier_payments() {
+    let shell = Shell::start(1);
+    shell.run_text(
+        "hold place --key alice --to bob --amount 100 --asset EUR --reference held --expires-in 1h",
+    );
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 40 --keep-remainder");
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 60");
+    write_list(&shell, "pay.csv", &["2,100,EUR,held"]);
+    shell.assert_failure(PAY, "line 2: paid at");
+    write_list(&shell, "pay.csv", &["2,100,EUR,held", "2,40,EUR,held"]);
+    shell.assert_failure(&format!("{PAY} --skip-paid"), "line 2: paid at");
+
+    shell.assert_failure(
+        "transfer-batch --key alice --asset EUR --payment bob,999000,paid --payment carol,1000,failed",
+        "1 of the batch's payments failed",
+    );
+    shell.run_text("transfer --key bob --to alice --amount 5000 --asset EUR");
+    write_list(&shell, "batch.csv", &["2,999000,EUR,paid", "3,1000,EUR,failed"]);
+    assert_eq!(shell.run_json("payout batch.csv --key alice --skip-paid")["already_paid"], 1);
+    assert_eq!(shell.read_balance("carol", "EUR"), "1001000.00");
 }
 
 #[test]
