@@ -77,3 +77,26 @@ fn a_rising_fee_replaces_the_account_limit() {
     let executed = pair.execute_block(pair.chain.build_block(&entries), Strategy::Parallel);
     assert_eq!(list_codes(&executed), cases.map(|(.., code)| code));
 }
+
+/// Version 4 permits 16 holds per account at this table size.
+#[test]
+fn min_fee_covers_a_wallets_first_2_048_holds_of_the_longest_lifetime() {
+    let mut pair = start_pair(|tables| {
+        tables.global.min_fee = 5;
+        add_holds(tables, 1 << 21, Slot(u64::MAX));
+    });
+    let parent = pair.chain.clone();
+    let build_longest_hold = |wallet| build_hold(wallet, parent.slot.0 + 1 + MAX_HOLD_LIFETIME_SLOTS);
+    // The fee counts the holds of all the wallet's accounts, and no other wallet's.
+    let mut other_account_hold = build_longest_hold(3);
+    let Instruction::PlaceHold { leg, .. } = &mut other_account_hold.1 else { unreachable!() };
+    (leg.from, leg.to) = (get_account(3, 0), get_account(0, 0));
+    let mut instructions = vec![build_longest_hold(3); 2_049];
+    instructions.extend([other_account_hold, build_longest_hold(4)]);
+    let mut expected = vec![Code::Applied; 2_048];
+    expected.extend([Code::LimitExceeded, Code::LimitExceeded, Code::Applied]);
+    for _ in 0..2 {
+        assert_eq!(list_codes(&pair.execute_instructions(instructions.clone())), expected);
+        pair.roll_back_to(parent.clone());
+    }
+}
