@@ -63,11 +63,15 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
     let events =
         Vec::from_iter(record.receipt.events.iter().copied().filter(|event| *event != EventInfo::Unknown));
     let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
+        // A private node reports one reference for all of a payee's payments in a batch, without naming its payment.
+        let credit_count = events.iter().filter(|event| matches!(event, EventInfo::Credit(_))).count();
+        let is_ambiguous = record.transaction.0.is_empty() && credit_count > 1;
+        let reference = if is_ambiguous { "" } else { &record.reference };
         return list_group_postings(
             record,
             account,
             get_instruction_name(record),
-            record.reference.as_bytes(),
+            reference.as_bytes(),
             &events,
         );
     };

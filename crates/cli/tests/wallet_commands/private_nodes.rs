@@ -46,6 +46,22 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
 }
 
 #[test]
+fn no_payment_of_a_batch_has_the_reference_of_another() {
+    let shell = start_private_network(1);
+    shell.run_text(
+        "transfer-batch --key alice --payment bob,1,INV-1 --payment carol,2,INV-2 --payment bob,3,INV-3",
+    );
+    for (payee, expected) in [("bob", &["", ""][..]), ("carol", &["INV-2"])] {
+        let rows = shell.run_json(&format!("history {payee}"))["rows"].take();
+        assert_eq!(
+            Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["reference"].clone())),
+            expected
+        );
+    }
+    assert!(shell.run_text("transaction --reference INV-3 --access-key bob").contains("credit 3.00"));
+}
+
+#[test]
 fn gateway_follows_with_a_participants_key_and_accepts_a_validators_challenge() {
     let mut shell = start_private_network(1);
     let gateway = shell.cluster.add_gateway(None).unwrap().get_rpc_address();
