@@ -385,7 +385,7 @@ impl State {
                 RefusalAction::Ignore => continue,
                 // Any other error would tell the submitter that the transaction was not admitted.
                 RefusalAction::Report { has_other_copy: true }
-                    if !matches!(error.get_name(), ErrorCode::Overloaded | ErrorCode::InvalidSignature) =>
+                    if error.get_name() != ErrorCode::Overloaded =>
                 {
                     let message =
                         format!("one validator may hold the transaction, and another refused it: {error}");
@@ -394,6 +394,44 @@ impl State {
                 RefusalAction::Report { .. } => error.clone(),
             };
             self.events.push(ForwarderEvent::Refused { tag, error });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_types::WalletId;
+
+    use super::*;
+    use crate::routing::ProbeReply;
+
+    /// Returns the error that the submitter gets if the transaction's current validator refuses it with `code`.
+    fn report_refusal(code: ErrorCode, has_other_copy: bool) -> ErrorCode {
+        let (mut router, now) = (Router::new(2, DEFAULT_HEDGE_DELAY, Duration::MAX), Duration::ZERO);
+        for index in 0..2 {
+            router.handle_connection(index, now);
+            router.handle_reply(index, ProbeReply { height: 1, is_stale: false }, now);
+        }
+        let mut index = router.submit_transaction(WalletId(0).into(), 0, (7, Bytes::new()), now).unwrap();
+        let (key, _) = router.take_batch(index, 1, now).transactions.remove(0);
+        if has_other_copy {
+            router.handle_disconnection(index, now);
+            index = 1 - index;
+        }
+        let copies = vec![FxHashMap::from_iter([(0, (key, 7))]); 2];
+        let mut state = State { router, copies, events: Vec::new(), finalized_height: 0, tick_deadline: now };
+        state.handle_refusals(index, Refusals { sequences: vec![0], error: RpcError::new(code, "") }, now);
+        match &state.events[..] {
+            [ForwarderEvent::Refused { tag: 7, error }] => error.get_name(),
+            events => panic!("events is {events:?}, expected one refusal"),
+        }
+    }
+
+    #[test]
+    fn refusal_is_inconclusive_while_another_validator_may_hold_a_copy() {
+        for code in [ErrorCode::FeeTooLow, ErrorCode::InvalidSignature, ErrorCode::Overloaded] {
+            assert_eq!(report_refusal(code, false), code);
+            assert_eq!(report_refusal(code, true), ErrorCode::Overloaded);
         }
     }
 }
