@@ -63,6 +63,21 @@ async def test_failed_or_cancelled_signing_takes_no_nonce(cluster: Cluster, clie
         await invalid
 
 
+async def test_caller_that_is_cancelled_in_a_shared_batch_takes_no_nonce(
+    cluster: Cluster, client: Client
+) -> None:
+    wallet = await Wallet.open(client, signer := SlowSigner(cluster.read_key("alice")))
+    await client.estimate_slot_after(0)
+    calls = [asyncio.create_task(wallet.sign_instructions([PAYMENT])) for _ in range(5)]
+    while signer.call_count < 2:  # noqa: ASYNC110
+        await asyncio.sleep(0)
+    assert calls.pop(4).cancel() and calls.pop(2).cancel()
+    transactions = [(await call)[0] for call in calls] + await wallet.sign_instructions([PAYMENT])
+    assert [transaction.nonce for transaction in transactions] == [0, 1, 3, 4]
+    assert all(map(is_applied, await wallet.submit_transactions(transactions)))
+    assert await read_paid_total(client) == 4 * 5
+
+
 @pytest.fixture
 def session(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[pkcs11.Session]:
     """A new token with the key pair `treasury`."""

@@ -40,8 +40,12 @@ class SigningQueue:
         self,
         instructions: list[Instruction],
         sign_batch: Callable[[list[Instruction]], Awaitable[list[SignedTransaction]]],
+        assign_nonces: Callable[[list[SignedTransaction]], None],
     ) -> list[SignedTransaction]:
-        """Passes `instructions` to this or another caller's `sign_batch`, and returns their transactions."""
+        """Passes `instructions` to this or another caller's `sign_batch`, and returns their transactions.
+
+        `assign_nonces` gets them first, unless this call is cancelled while they are signed.
+        """
         request, max_count = _Request(instructions), _MAX_COMBINED_COUNT
         self._requests[request] = None
         try:
@@ -57,6 +61,8 @@ class SigningQueue:
                         transactions = iter(await sign_batch(combined))
                         for item in batch:
                             item.result = list(itertools.islice(transactions, len(item.instructions)))
+                            if item in self._requests:
+                                assign_nonces(item.result)
                     except (MesaError, ValueError) as error:
                         # One caller's invalid instruction must not fail the others.
                         if isinstance(error, ValueError) and len(batch) > 1:

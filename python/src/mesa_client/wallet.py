@@ -223,19 +223,20 @@ class Wallet:
         await self._check_exit_funds(instructions, await self._estimate_expiry_slot())
         start_time = time.monotonic()
         return await self._signing_queue.sign_together(
-            instructions, lambda batch: self._sign_batch(batch, start_time)
+            instructions, lambda batch: self._sign_batch(batch, start_time), self._assign_nonces
         )
 
     async def _sign_batch(
         self, instructions: list[Instruction], start_time: float
     ) -> list[SignedTransaction]:
         await self._synchronize_nonces(start_time)
-        transactions = await self._sign_instructions(dict(enumerate(instructions, self._nonces.next_nonce)))
+        return await self._sign_instructions(dict(enumerate(instructions, self._nonces.next_nonce)))
+
+    def _assign_nonces(self, transactions: list[SignedTransaction]) -> None:
         lifetime = self.client.endpoints.options.transaction_lifetime
         timeouts = min(_MAX_STORAGE_SECONDS, lifetime / 3), max(0, lifetime - _GAP_REPAIR_SECONDS)
         for transaction in transactions:
             self._nonces.register_transaction(transaction, *timeouts)
-        return transactions
 
     async def _check_exit_funds(self, instructions: Sequence[Instruction], expiry_slot: int) -> None:
         """Before a fee increase, records whether an exit needs the current fee, which can go unpaid."""

@@ -132,7 +132,11 @@ impl Wallet {
         let transactions = self.sign_before_expiry(count, lifetime, build_bodies).await?;
         let storage_deadline = compute_deadline(MAX_STORAGE_TIMEOUT.min(lifetime / 3));
         let retention_deadline = compute_deadline(lifetime.saturating_sub(GAP_REPAIR_TIME));
-        for transaction in &transactions {
+        // A cancelled caller has dropped its reference, and will never submit. Dropping `nonces` frees its nonces.
+        let has_caller = (requests.iter()).flat_map(|request| {
+            std::iter::repeat_n(Arc::strong_count(request) > 1, request.instructions.len())
+        });
+        for (transaction, _) in transactions.iter().zip(has_caller).filter(|(_, has_caller)| *has_caller) {
             self.nonces.lock().record_signed(transaction, storage_deadline, retention_deadline);
         }
         Ok(transactions)

@@ -1,6 +1,7 @@
 //! A slow signer expires no payment, and a failing one leaves no gap.
 
 use std::sync::Mutex;
+use std::task::Poll;
 
 use futures_util::future::{BoxFuture, join_all};
 use mesa_client::{ClientError, Signer, SigningMessage};
@@ -82,5 +83,28 @@ fn failed_or_cancelled_signing_frees_its_nonces() {
         let cancelled = tokio::time::timeout(Duration::from_millis(100), sign_payments(1_000));
         let (cancelled, later) = tokio::join!(biased; cancelled, sign_payments(1));
         assert_eq!((cancelled.is_err(), later.unwrap()[0].envelope.nonce), (true, 0));
+    });
+}
+
+#[test]
+fn caller_that_is_cancelled_in_a_shared_batch_frees_its_nonce() {
+    let shell = Shell::start(1);
+    run_test(async {
+        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let sign_payment = || wallet.sign_instructions([build_transfer()]);
+        // The second call signs for the third, and `join!` polls this directly after it.
+        let shared_batch = std::future::poll_fn(|_| match signer.batch_sizes.lock().unwrap().last() {
+            Some(2) => Poll::Ready(()),
+            _ => Poll::Pending,
+        });
+        let cancelled = async {
+            tokio::select! {
+                result = sign_payment() => panic!("the third call returned {result:?}, expected a shared batch"),
+                () = shared_batch => {}
+            }
+        };
+        let (first, second, ()) = tokio::join!(biased; sign_payment(), sign_payment(), cancelled);
+        let nonces = [first, second, sign_payment().await].map(|result| result.unwrap()[0].envelope.nonce);
+        assert_eq!(nonces, [0, 1, 2]);
     });
 }
