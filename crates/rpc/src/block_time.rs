@@ -89,11 +89,16 @@ impl BlockClock {
                 start = store.find_median_end(start..input_end_height.min(gap.start))?;
                 preceding_gap.end = start;
             }
-            let (mut low, mut high) = (start, gap.start);
+            // An unavailable time matters only if no higher block is dated before `timestamp_ms`.
+            let (mut low, mut high, mut preceding_result) = (start, gap.start, Ok(()));
             while low < high {
                 let middle = low.midpoint(high);
-                (low, high) = if is_reached(middle)? { (low, middle) } else { (middle + 1, high) };
+                match is_reached(middle) {
+                    Ok(true) => high = middle,
+                    result => (low, preceding_result) = (middle + 1, result.map(drop)),
+                }
             }
+            preceding_result?;
             if let Some(gap) = preceding_gap.filter(|_| low == start) {
                 return Err(StorageError::HistoryUnavailable {
                     first_height: gap.start,

@@ -2,7 +2,9 @@
 
 use mesa_api::methods::{FindHeight, GetBlock};
 use mesa_api::{ErrorCode, ReadOptions};
-use mesa_storage::StoreConfig;
+use mesa_objects::HistoryStoreOptions;
+use mesa_storage::{HistoryStoreConfig, StoreConfig};
+use mesa_types::ChainId;
 
 use crate::chain::TestChain;
 use crate::support::*;
@@ -79,4 +81,39 @@ async fn the_first_block_above_pruned_history_has_a_time() {
         answers,
         (Some(1_000 * height), Ok(Some(height + 1)), Err(Some(ErrorCode::HistoryUnavailable)))
     );
+}
+
+#[tokio::test]
+async fn a_search_for_a_retained_time_succeeds_while_the_history_store_is_unreadable() {
+    let (directory, prefix) = (tempfile::tempdir().unwrap(), ChainId([1; 32]));
+    let location = directory.path().display().to_string();
+    let options = HistoryStoreOptions { location, is_writer: true, cache_bytes: 0, ..Default::default() };
+    let config = options.build_config(prefix).unwrap();
+    let store_config = StoreConfig {
+        history_store: Some(HistoryStoreConfig { limits_pruning: true, volume_blocks: 100, ..config }),
+        history_retention_blocks: Some(400),
+        snapshot_interval_blocks: 100,
+        snapshot_period_slots: 1,
+        ..Default::default()
+    };
+    let fixture = build_chain(1, store_config).await;
+    fixture.confirm_empty_blocks(BLOCK_COUNT);
+    let store = &fixture.chain.store;
+    let get_last_height = || store.get_position(mesa_storage::ReadLevel::Confirmed).height;
+    // A search starts with the middle block, which must be pruned.
+    wait_until(|| {
+        fixture.confirm_empty_blocks(1);
+        store.get_pruned_time(1..=get_last_height() * 2 / 3).is_some()
+    })
+    .await;
+    store.prune_history().unwrap();
+    let path = directory.path().join(prefix.to_string());
+    std::fs::rename(path.join("blocks"), path.join("moved")).unwrap();
+    for height in [get_last_height() - 399, get_last_height()] {
+        assert_eq!(find_height(&fixture, 1_000 * height).await, Ok(Some(height)));
+    }
+    assert_eq!(find_height(&fixture, 1_000 * get_last_height() + 1).await, Ok(None));
+    for height in [1, 5, get_last_height() / 2] {
+        assert_eq!(find_height(&fixture, 1_000 * height).await, Err(Some(ErrorCode::HistoryUnavailable)));
+    }
 }
