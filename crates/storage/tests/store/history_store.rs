@@ -246,6 +246,19 @@ fn a_validator_prunes_only_what_it_has_read_back_and_a_writer_repairs_the_store(
 }
 
 #[test]
+fn a_merge_that_cannot_read_an_input_leaves_no_objects() {
+    let (model, objects) = (ChainModel::new(20, 150), MemoryObjects::new(0));
+    let config = HistoryStoreConfig { volume_index_entries: 1 << 20, ..objects.build_config(3) };
+    let writer = SteppedNode::start_writer(&model, config);
+    writer.finalize_to(&model, 12).stepped.run_sealing().unwrap();
+    let names = objects.list_objects("index");
+    // The last pack has the root, and the preceding one has leaves that the merge reads late.
+    objects.corrupt_object(&names[names.len() - 2], 20);
+    assert!(writer.stepped.run_merges().is_err_and(|error| error.is_damage()));
+    assert_eq!(objects.list_objects("index").len(), names.len());
+}
+
+#[test]
 fn a_store_with_another_chain_is_neither_served_nor_extended_and_permits_no_pruning() {
     let (model, fork) = (ChainModel::new(110, 6), ChainModel::new(110, 5));
     for fork_height in [50, 105] {

@@ -273,12 +273,22 @@ pub(super) struct TreeWriter<'a> {
     pack: Vec<u8>,
     /// The unfinished inner page of each level, from the lowest up.
     levels: Vec<Children>,
+    is_finished: bool,
+}
+
+/// Removes the packs of an unfinished tree, because repeated attempts would fill the store.
+impl Drop for TreeWriter<'_> {
+    fn drop(&mut self) {
+        if !self.is_finished && self.pack_number > 0 {
+            let _ = self.pages.remove_packs(&self.prefix);
+        }
+    }
 }
 
 impl<'a> TreeWriter<'a> {
     pub fn new(pages: &'a PageStore, prefix: PackPrefix) -> Self {
         let (compressor, pack, levels) = Default::default();
-        Self { pages, prefix, compressor, pack_number: 0, pack, levels }
+        Self { pages, prefix, compressor, pack_number: 0, pack, levels, is_finished: false }
     }
 
     pub fn get_page_bytes(&self) -> usize {
@@ -289,10 +299,7 @@ impl<'a> TreeWriter<'a> {
         let name = format_pack_name(&self.prefix, self.pack_number);
         self.pack_number += 1;
         let bytes = std::mem::take(&mut self.pack).into();
-        let result =
-            self.pages.config.objects.create_object(&name, bytes).add_context("write", Path::new(&name));
-        // Otherwise the attempts would keep a full store full.
-        result.inspect_err(|_| _ = self.pages.remove_packs(&self.prefix))
+        self.pages.config.objects.create_object(&name, bytes).add_context("write", Path::new(&name))
     }
 
     fn write_page(&mut self, content: &[u8], is_leaf: bool) -> Result<PageReference> {
@@ -362,6 +369,7 @@ impl<'a> TreeWriter<'a> {
         if !self.pack.is_empty() {
             self.write_pack()?;
         }
+        self.is_finished = true;
         Ok(self.levels[level][0].1)
     }
 }
