@@ -245,6 +245,30 @@ fn a_validator_prunes_only_what_it_has_read_back_and_a_writer_repairs_the_store(
     assert!(list_answers(&reader.stepped.store, &model, 100) == expected);
 }
 
+/// A store that is emptied or unmounted during a commit has only that commit's catalog.
+#[test]
+fn a_store_that_was_emptied_during_a_commit_is_not_extended_and_permits_no_pruning() {
+    let (model, objects) = (ChainModel::new(110, 6), MemoryObjects::new(0));
+    let writer = SteppedNode::start_validator(&model, &objects, true);
+    let (_, pruned_height) = writer.finalize_to(&model, 50).prune_history();
+    let intact = objects.0.lock().objects.clone();
+    let name = objects.list_objects("catalogs").pop().unwrap();
+    objects.0.lock().objects.retain(|other_name, _| *other_name == name);
+    let _ = writer.finalize_to(&model, 100).stepped.run_sealing_with_retries(100);
+    assert_eq!((writer.prune_history(), objects.list_objects("")), ((true, pruned_height), vec![name]));
+
+    // The loss of any one earlier catalog is harmless.
+    objects.0.lock().objects = intact.clone();
+    for name in objects.list_objects("catalogs").iter().rev().skip(1) {
+        objects.0.lock().objects.remove(name);
+        let reader = SteppedNode::start_reader(&model, &objects, 40);
+        reader.finalize_to(&model, 60).stepped.run_sealing().unwrap();
+        assert_eq!(reader.stepped.store.list_history_gaps(), []);
+        objects.0.lock().objects = intact.clone();
+    }
+    assert!(pruned_height > 0 && matches!(writer.prune_history(), (false, 60..80)));
+}
+
 #[test]
 fn a_merge_that_cannot_read_an_input_leaves_no_objects() {
     let (model, objects) = (ChainModel::new(20, 150), MemoryObjects::new(0));

@@ -84,6 +84,21 @@ impl HistoryStore {
         Ok(Some(catalog))
     }
 
+    /// Fails for a store that was emptied or unmounted during the commit of catalog `number`. A writer would otherwise
+    /// extend it, and validators would prune blocks that the restored store lacks.
+    fn check_earlier_catalogs(&self, number: u64) -> Result<()> {
+        let is_absent = |number| match self.read_catalog(number) {
+            Err(error) if error.is_damage() => Ok(false),
+            result => result.map(|catalog| catalog.is_none()),
+        };
+        if number > 1 && is_absent(1)? && is_absent(number - 1)? {
+            let reason =
+                format!("catalogs 1 and {} are absent, so the store has lost its content", number - 1);
+            return Err(StorageError::from_corruption(Path::new(&format_catalog_name(number)), reason));
+        }
+        Ok(())
+    }
+
     fn find_newest_catalog(&self) -> Result<Catalog> {
         for prefix_number in self.pages.list_numbers(CATALOG_PREFIX)?.into_iter().rev() {
             if let Some(number) =
@@ -105,6 +120,7 @@ impl HistoryStore {
         while let Some(next) = self.read_catalog(known.number + 1)? {
             *known = next.into();
         }
+        self.check_earlier_catalogs(known.number)?;
         Ok(known.clone())
     }
 
