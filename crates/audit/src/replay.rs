@@ -143,7 +143,6 @@ impl Replay {
         self.last_result = Some((height, result_hash));
     }
 
-    /// Whether [`Self::set_last_result`] was called.
     pub(crate) fn compute_result_hash(&self) -> Hash {
         self.auditor.get_head().compute_result_hash()
     }
@@ -155,6 +154,7 @@ impl Replay {
         self.replayed_entry_count += boundary.entry_count;
     }
 
+    /// Whether [`Self::set_last_result`] was called.
     pub(crate) fn has_last_result(&self) -> bool {
         self.last_result.is_some()
     }
