@@ -9,6 +9,7 @@ mod gateway;
 mod guard;
 mod history;
 mod log_damage;
+mod payment_queue;
 mod replacement;
 mod second_process;
 mod successor_clients;

@@ -26,9 +26,9 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const CONFIRMATION_DISTANCE: u64 = 70;
 
 /// A `mesa archive` process for the `predecessor` directory that a recovery wrote.
-struct SealedArchive {
+pub struct SealedArchive {
     child: Child,
-    address: String,
+    pub address: String,
     log_path: PathBuf,
     _port: PortReservation,
 }
@@ -36,7 +36,7 @@ struct SealedArchive {
 impl SealedArchive {
     /// Serves the predecessor in `directory`, up to the block that the genesis in `successor_directory` names.
     /// Returns the log if the process ends instead.
-    fn start(
+    pub fn start(
         directory: &Path,
         successor_directory: &Path,
         source_addresses: &[&str],
@@ -142,14 +142,14 @@ impl Shell {
     }
 }
 
-fn start_validator() -> PaymentCluster {
+pub fn start_validator() -> PaymentCluster {
     let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
     PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
 }
 
 /// Writes a successor that ends at the validator's latest block, and starts the validator again. It may replace that
 /// block, if it had only acked it.
-fn write_early_successor(network: &mut PaymentCluster, name: &str) -> PathBuf {
+pub fn write_early_successor(network: &mut PaymentCluster, name: &str) -> PathBuf {
     let directory = write_successor(network, name);
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_ready().unwrap();

@@ -1,0 +1,175 @@
+//! Signs, sends and resolves the stored payments of all workers, while this worker has the lease.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_client::Wallet;
+use mesa_types::Instruction;
+use mesa_types::batch::BATCH_RULES_VERSION;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::round::{Resolutions, group_payments, resolve_bindings, submit_bindings};
+use crate::store::Binding;
+use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker};
+
+/// The payments of one round are signed in one call of the signer, and bound in one commit.
+const MAX_ROUND_PAYMENTS: usize = 2_040;
+/// The shortest time between two rounds that are not full. A longer one saves fees and commits, and adds latency.
+const ROUND_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_OPEN_TRANSACTIONS: usize = 4_096;
+const MAX_OPEN_ROUNDS: usize = 32;
+/// The interval of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_NOOP_EXPONENT: u32 = 6;
+
+/// Competes for the lease, and dispatches while it has it. It runs until the queue is dropped.
+pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
+    loop {
+        if let Err(error) = acquire_lease(&worker).await {
+            tracing::warn!(%error, "the payment queue cannot acquire its lease");
+        } else {
+            let Err(error) = tokio::try_join!(renew_lease(&worker), dispatch_payments(&worker));
+            tracing::warn!(%error, "the payment queue's dispatcher releases its lease");
+            // After a failure, the lease times out instead.
+            worker.store.release_lease(&worker.lease_token, &error.to_string()).await.ok();
+        }
+        // Another worker may have a working connection or signer, so it gets the first chance.
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// A lease has timed out once this worker has seen one revision for `lease_timeout`, so no clocks are compared.
+async fn acquire_lease(worker: &Worker) -> Result<(), QueueError> {
+    let (mut revision, mut change_time) = (None, Instant::now());
+    loop {
+        let state = worker.read_state().await?;
+        if revision.replace(state.revision) != Some(state.revision) {
+            change_time = Instant::now();
+        }
+        let is_available = ["", &worker.lease_token].contains(&state.lease_token.as_str())
+            || change_time.elapsed() >= worker.options.lease_timeout;
+        if is_available
+            && worker.store.acquire_lease(&worker.lease_token, state.revision, state.chain_id).await?
+        {
+            return Ok(());
+        }
+        sleep(IDLE_POLL_INTERVAL).await;
+    }
+}
+
+async fn renew_lease(worker: &Worker) -> Result<Infallible, QueueError> {
+    loop {
+        sleep(worker.options.lease_timeout / 4).await;
+        worker.store.renew_lease(&worker.lease_token).await?;
+    }
+}
+
+/// Resolves what earlier dispatchers have left, and then dispatches until an error.
+async fn dispatch_payments(worker: &Worker) -> Result<Infallible, QueueError> {
+    // An earlier lease may have ended with nonces that were assigned and never stored.
+    let wallet = Arc::new(worker.wallet.copy_with_chain_nonce().await?);
+    let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
+    worker.store.record_resolutions(&worker.lease_token, &resolutions).await?;
+    let dispatcher = Dispatcher { worker, wallet, contention: Mutex::default() };
+    let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
+    Ok(tokio::try_join!(dispatcher.start_rounds(sender), dispatcher.record_rounds(receiver))?.0)
+}
+
+/// Tracks the competition with other payers on the wallet. A busy one almost always has the next nonce pending, so a
+/// repeatedly superseded round starts with `noop`s, which move its payments to nonces that are still free.
+#[derive(Default)]
+struct Contention {
+    has_unbound_payment: bool,
+    /// The rounds that have repeated a payment since one last executed.
+    retry_count: u32,
+}
+
+impl Contention {
+    fn take_noop_count(&mut self) -> usize {
+        if !std::mem::take(&mut self.has_unbound_payment) {
+            return 0;
+        }
+        self.retry_count += 1;
+        (1 << (self.retry_count - 1).min(MAX_NOOP_EXPONENT)) - 1
+    }
+}
+
+type RoundResult = (Result<Resolutions, QueueError>, OwnedSemaphorePermit);
+
+struct Dispatcher<'a> {
+    worker: &'a Worker,
+    wallet: Arc<Wallet>,
+    contention: Mutex<Contention>,
+}
+
+impl Dispatcher<'_> {
+    async fn start_rounds(&self, sender: mpsc::Sender<RoundResult>) -> Result<Infallible, QueueError> {
+        let (worker, capacity) = (self.worker, Arc::new(Semaphore::new(MAX_OPEN_TRANSACTIONS)));
+        let (mut rounds, mut round_time) = (JoinSet::new(), Instant::now());
+        loop {
+            while let Some(result) = rounds.try_join_next() {
+                result.map_err(QueueError::from_store)?;
+            }
+            let payments = worker.store.read_unbound_payments(MAX_ROUND_PAYMENTS).await?;
+            if payments.is_empty() {
+                let interval = (round_time.elapsed() / 64).clamp(POLL_INTERVAL, IDLE_POLL_INTERVAL);
+                timeout(interval, worker.new_payments.notified()).await.ok();
+                continue;
+            }
+            round_time = Instant::now();
+            let is_full = payments.len() == MAX_ROUND_PAYMENTS;
+            let uses_batches = worker.read_rules_version().await? >= BATCH_RULES_VERSION;
+            let mut groups = vec![(Instruction::Noop, Vec::new()); self.contention.lock().take_noop_count()];
+            groups.extend(group_payments(payments, uses_batches, self.wallet.count_cosigners()));
+            let weight = groups.len().max(MAX_OPEN_TRANSACTIONS / MAX_OPEN_ROUNDS);
+            let permit =
+                capacity.clone().acquire_many_owned(weight as u32).await.expect("it is never closed");
+            let bindings = self.sign_groups(groups).await?;
+            worker.store.bind_payments(&worker.lease_token, worker.get_chain_id(), &bindings).await?;
+            let (wallet, sender) = (self.wallet.clone(), sender.clone());
+            rounds.spawn(async move {
+                sender.send((submit_bindings(&wallet, bindings).await, permit)).await.ok()
+            });
+            if !is_full {
+                sleep_until(round_time + ROUND_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn sign_groups(&self, groups: Vec<(Instruction, Vec<String>)>) -> Result<Vec<Binding>, QueueError> {
+        let (instructions, id_lists): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+        let transactions = self.wallet.sign_instructions(instructions).await?;
+        let bindings = transactions.into_iter().zip(id_lists).map(|(transaction, payment_ids)| Binding {
+            transaction_id: transaction.id,
+            payment_ids,
+            encoding: transaction.bytes.into(),
+        });
+        Ok(bindings.collect())
+    }
+
+    async fn record_rounds(
+        &self,
+        mut receiver: mpsc::Receiver<RoundResult>,
+    ) -> Result<Infallible, QueueError> {
+        loop {
+            let (mut results, mut resolutions) = (Vec::new(), Vec::new());
+            receiver.recv_many(&mut results, MAX_OPEN_ROUNDS).await;
+            for (result, _) in results {
+                resolutions.extend(result?);
+            }
+            for (_, execution) in resolutions.iter().filter(|(binding, _)| !binding.payment_ids.is_empty()) {
+                let mut contention = self.contention.lock();
+                match execution {
+                    Some(_) => contention.retry_count = 0,
+                    None => contention.has_unbound_payment = true,
+                }
+            }
+            self.worker.store.record_resolutions(&self.worker.lease_token, &resolutions).await?;
+            self.worker.new_outcomes.notify_one();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Pays each payment id exactly once, from any number of workers that share one wallet and one store.
+//!
+//! Each worker inserts its payments into the store and reads their outcomes from it. The worker with the lease signs and
+//! sends for all. `docs/payment-queue.md` is the manual, and `journal/payment-queue.md` has the safety argument.
+
+mod database;
+mod dispatcher;
+mod error;
+mod intake;
+mod round;
+mod store;
+mod terms;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mesa_client::api::methods::GetStatus;
+use mesa_client::{Client, ClientError, Wallet};
+use mesa_types::batch::BATCH_RULES_VERSION;
+use mesa_types::predecessor::PredecessorTip;
+use mesa_types::{ChainId, Code, Instruction, Slot, TransactionId};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+pub use self::error::QueueError;
+use self::intake::Request;
+use self::store::{QueueState, Store};
+use self::terms::check_input;
+
+/// How often a worker that expects a change reads the store.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Further calls of one worker wait before their payments are stored.
+const MAX_WAITING_CALLS: usize = 65_536;
+/// The first rules version with references of 64 bytes.
+const MIN_RULES_VERSION: u8 = 3;
+const RULES_VERSION_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The settings of a [`PaymentQueue`].
+#[derive(Clone, Copy, Debug)]
+pub struct QueueOptions {
+    /// How long the signing worker may be silent before another one replaces it. It has no effect on safety. Use one
+    /// value for all workers.
+    pub lease_timeout: Duration,
+}
+
+impl Default for QueueOptions {
+    fn default() -> Self {
+        Self { lease_timeout: Duration::from_secs(2) }
+    }
+}
+
+/// The finalized result of a payment, which the signing worker has checked against a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct PaymentOutcome {
+    /// `Applied`, or why this payment failed. A failure is final too, so another attempt needs a new payment id.
+    pub code: Code,
+    /// The chain that executed it.
+    pub chain_id: ChainId,
+    /// The transaction, which other payments may share.
+    pub transaction_id: TransactionId,
+    /// Its index in a `transfer_batch`, and otherwise 0.
+    pub payment_index: usize,
+    /// The slot of its block.
+    pub slot: Slot,
+    /// The height of its block.
+    pub height: u64,
+}
+
+impl PaymentOutcome {
+    /// Whether the payment took effect.
+    pub fn is_applied(&self) -> bool {
+        self.code == Code::Applied
+    }
+}
+
+/// What the callers and the two tasks of a queue share.
+struct Worker {
+    wallet: Wallet,
+    store: Store,
+    options: QueueOptions,
+    lease_token: String,
+    /// The chain's rules version, and when it was read.
+    rules_version: tokio::sync::Mutex<(u8, Instant)>,
+    /// The latest error of the store or of any worker's dispatcher, or an empty string.
+    last_error: Mutex<String>,
+    new_payments: Notify,
+    new_outcomes: Notify,
+}
+
+impl Worker {
+    fn get_chain_id(&self) -> ChainId {
+        self.wallet.get_client().get_genesis().chain_id
+    }
+
+    /// Fails if another worker has moved the store to a successor chain.
+    async fn read_state(&self) -> Result<QueueState, QueueError> {
+        let (state, expected) = (self.store.read_state().await?, self.get_chain_id());
+        if state.chain_id != expected {
+            return Err(QueueError::WrongChain { stored: state.chain_id, expected });
+        }
+        Ok(state)
+    }
+
+    async fn read_rules_version(&self) -> Result<u8, ClientError> {
+        let mut reading = self.rules_version.lock().await;
+        if reading.0 < BATCH_RULES_VERSION && reading.1.elapsed() >= RULES_VERSION_LIFETIME {
+            *reading =
+                (self.wallet.get_client().call(&GetStatus {}).await?.value.rules_version, Instant::now());
+        }
+        Ok(reading.0)
+    }
+}
+
+/// Returns the last block of the chain `stored`, and fails unless the chain of `client` continues it.
+async fn find_ancestor_tip(client: &Client, stored: ChainId) -> Result<PredecessorTip, QueueError> {
+    let (expected, mut client) = (client.get_genesis().chain_id, client.clone());
+    loop {
+        if let Some(tip) =
+            client.get_genesis().genesis.get_predecessor_tip().filter(|tip| tip.chain_id == stored)
+        {
+            return Ok(tip);
+        }
+        client = client.connect_predecessor().await?.ok_or(QueueError::WrongChain { stored, expected })?;
+    }
+}
+
+/// One worker of a queue. Its methods may run concurrently. Dropping it is as safe as [`Self::close`], but the other
+/// workers then wait for its lease to time out.
+pub struct PaymentQueue {
+    worker: Arc<Worker>,
+    requests: mpsc::Sender<Request>,
+    capacity: Arc<Semaphore>,
+    tasks: JoinSet<()>,
+}
+
+impl PaymentQueue {
+    /// Opens or creates the queue of `wallet`. `store` is the path of an SQLite file, or a `postgres://` URL. A client
+    /// of a successor chain moves the store to that chain.
+    pub async fn open(wallet: Wallet, store: &str, options: QueueOptions) -> Result<Self, QueueError> {
+        let (client, lease_timeout) = (wallet.get_client(), options.lease_timeout);
+        check_input((100..=3_600_000).contains(&lease_timeout.as_millis()), || {
+            format!("lease_timeout is {lease_timeout:?}, expected 100 ms to 1 h")
+        })?;
+        let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
+        check_input(rules_version >= MIN_RULES_VERSION, || {
+            format!("the chain has rules version {rules_version}, expected at least {MIN_RULES_VERSION}")
+        })?;
+        let chain_id = client.get_genesis().chain_id;
+        let store = Store::open(store, wallet.get_id(), chain_id, lease_timeout).await?;
+        loop {
+            let stored = store.read_state().await?.chain_id;
+            if stored == chain_id {
+                break;
+            }
+            store.change_chain(find_ancestor_tip(client, stored).await?, chain_id).await?;
+        }
+        let worker = Arc::new(Worker {
+            wallet,
+            store,
+            options,
+            lease_token: hex::encode(rand::random::<[u8; 16]>()),
+            rules_version: (rules_version, Instant::now()).into(),
+            last_error: Mutex::default(),
+            new_payments: Notify::new(),
+            new_outcomes: Notify::new(),
+        });
+        let ((requests, receiver), mut tasks) = (mpsc::channel(intake::MAX_INSERT_COUNT), JoinSet::new());
+        tasks.spawn(intake::run_intake(worker.clone(), receiver));
+        tasks.spawn(dispatcher::run_dispatcher(worker.clone()));
+        Ok(Self { worker, requests, capacity: Semaphore::new(MAX_WAITING_CALLS).into(), tasks })
+    }
+
+    /// Executes `instruction` unless any worker has submitted `payment_id` before, and returns that id's one outcome.
+    /// It fails with [`QueueError::OutcomePending`] after the client's `outcome_timeout`. Neither that nor dropping the
+    /// future withdraws the payment. Concurrent calls execute in any order.
+    pub async fn submit_payment(
+        &self,
+        payment_id: &str,
+        instruction: Instruction,
+    ) -> Result<PaymentOutcome, QueueError> {
+        terms::check_payment_id(payment_id)?;
+        let (terms, min_version) = (terms::encode_terms(&instruction)?, instruction.get_min_rules_version());
+        if min_version > MIN_RULES_VERSION {
+            let version = Box::pin(self.worker.read_rules_version()).await?;
+            check_input(version >= min_version, || {
+                format!("the chain has rules version {version}, expected {min_version} for this instruction")
+            })?;
+        }
+        let wait_for_outcome = async {
+            let (reply, receiver) = oneshot::channel();
+            let _permit = self.capacity.clone().acquire_owned().await.ok()?;
+            self.requests
+                .send(Request { payment_id: payment_id.into(), terms, reply, _permit })
+                .await
+                .ok()?;
+            receiver.await.ok()
+        };
+        let timeout = self.worker.wallet.get_client().get_options().outcome_timeout;
+        tokio::time::timeout(timeout, wait_for_outcome).await.ok().flatten().unwrap_or_else(|| {
+            let last_error = self.worker.last_error.lock().clone();
+            let last_status = if last_error.is_empty() { "pending".into() } else { last_error };
+            Err(QueueError::OutcomePending { payment_id: payment_id.into(), last_status })
+        })
+    }
+
+    /// Stops this worker and releases its lease. Any other or later worker completes the stored payments.
+    pub async fn close(mut self) -> Result<(), QueueError> {
+        self.tasks.shutdown().await;
+        self.worker.store.release_lease(&self.worker.lease_token, "").await
+    }
+}

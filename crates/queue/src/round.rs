@@ -1,0 +1,102 @@
+//! Groups payments into instructions, and drives stored transactions to a proven and finalized end.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, TryStreamExt};
+use mesa_client::api::{Commitment, ReadOptions, Response};
+use mesa_client::{ClientError, Outcome, Resolution, SignedTransaction, Wallet};
+use mesa_types::batch::{Payment, split_payments};
+use mesa_types::{AccountId, Instruction};
+
+use crate::QueueError;
+use crate::store::{Binding, Execution};
+
+const CONCURRENT_PROOFS: usize = 16;
+
+/// Transactions with their executions. One with `None` has not executed and never will.
+pub(crate) type Resolutions = Vec<(Binding, Option<Execution>)>;
+
+/// Returns the instructions that make `payments`, each with the ids of its payments.
+pub(crate) fn group_payments(
+    payments: Vec<(String, Instruction)>,
+    uses_batches: bool,
+    cosigner_count: usize,
+) -> Vec<(Instruction, Vec<String>)> {
+    let (mut groups, mut transfers) = (Vec::new(), BTreeMap::<AccountId, (Vec<_>, Vec<_>)>::new());
+    for (payment_id, instruction) in payments {
+        match instruction {
+            Instruction::Transfer { leg, reference } if uses_batches => {
+                let payment = Payment { to: leg.to, amount: leg.amount, reference };
+                transfers.entry(leg.from).or_default().extend([(payment_id, payment)]);
+            }
+            instruction => groups.push((instruction, vec![payment_id])),
+        }
+    }
+    for (from, (payment_ids, payments)) in transfers {
+        let mut payment_ids = payment_ids.into_iter();
+        for batch in split_payments(from, &payments, cosigner_count) {
+            let batch_ids = payment_ids.by_ref().take(batch.get_payments().len()).collect();
+            groups.push((batch, batch_ids));
+        }
+    }
+    groups
+}
+
+fn decode_transactions(wallet: &Wallet, bindings: &[Binding]) -> Result<Vec<SignedTransaction>, ClientError> {
+    let chain_id = &wallet.get_client().get_genesis().chain_id;
+    bindings
+        .iter()
+        .map(|binding| SignedTransaction::decode(chain_id, binding.encoding.clone().into()))
+        .collect()
+}
+
+fn pair_resolutions(bindings: Vec<Binding>, resolutions: Vec<Resolution>) -> Resolutions {
+    let pair_resolution = |(binding, resolution): (Binding, _)| {
+        let execution = match resolution {
+            Resolution::Executed(Response { context, value: receipt }) => {
+                let codes = receipt.list_payment_codes(binding.payment_ids.len());
+                Some(Execution { slot: context.slot, height: context.height, codes })
+            }
+            Resolution::Superseded(_) | Resolution::Expired(_) => None,
+        };
+        (binding, execution)
+    };
+    bindings.into_iter().zip(resolutions).map(pair_resolution).collect()
+}
+
+/// Resolves transactions that may have been sent, also to a chain that has ended.
+pub(crate) async fn resolve_bindings(
+    wallet: &Wallet,
+    bindings: Vec<Binding>,
+) -> Result<Resolutions, QueueError> {
+    let transactions = decode_transactions(wallet, &bindings)?;
+    Ok(pair_resolutions(bindings, wallet.resolve_transactions(&transactions, Commitment::Finalized).await?))
+}
+
+/// Like [`resolve_bindings`] for new transactions, with fewer round trips if all execute. A refusal is an error, so that
+/// the callers learn its cause. The transactions then stay bound.
+pub(crate) async fn submit_bindings(
+    wallet: &Wallet,
+    bindings: Vec<Binding>,
+) -> Result<Resolutions, QueueError> {
+    let transactions = decode_transactions(wallet, &bindings)?;
+    let mut executed = Vec::new();
+    for outcome in wallet.submit_transactions(&transactions, Commitment::Finalized).await? {
+        match outcome {
+            Outcome::Executed(record) => executed.push((record.receipt.id, record.slot)),
+            Outcome::Refused(error) => return Err(ClientError::Rpc(error).into()),
+            Outcome::Superseded | Outcome::Expired => {}
+        }
+    }
+    if executed.len() < bindings.len() {
+        let resolutions = resolve_bindings(wallet, bindings).await?;
+        // Another payer may have consumed more nonces during the proofs.
+        wallet.refresh_nonce(ReadOptions::CONFIRMED).await?;
+        return Ok(resolutions);
+    }
+    let proofs = futures_util::stream::iter(executed).map(|(id, slot)| {
+        wallet.get_client().get_verified_receipt(id, ReadOptions::FINALIZED.with_min_slot(slot))
+    });
+    let resolutions = proofs.buffered(CONCURRENT_PROOFS).map_ok(Resolution::Executed).try_collect().await?;
+    Ok(pair_resolutions(bindings, resolutions))
+}

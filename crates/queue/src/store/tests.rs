@@ -1,0 +1,81 @@
+use mesa_types::{AccountId, Hash, Leg};
+
+use super::*;
+use crate::terms::encode_terms;
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn open_store(directory: &tempfile::TempDir, wallet: u32) -> Result<Store, QueueError> {
+    let path = directory.path().join("50% of a queue?.db");
+    let store = Store::open(path.to_str().unwrap(), WalletId(wallet), ChainId::ZERO, LOCK_TIMEOUT).await;
+    assert!(path.exists());
+    store
+}
+
+/// Returns a store with the unbound payments `a` and `b`, whose lease has the token `first`.
+async fn prepare_store(directory: &tempfile::TempDir) -> Store {
+    let store = open_store(directory, 1).await.unwrap();
+    let leg = Leg { from: AccountId(1), to: AccountId(2), amount: 3 };
+    let terms = encode_terms(&Instruction::Transfer { leg, reference: Default::default() }).unwrap();
+    assert_eq!(store.insert_payments(&[("a", &terms), ("b", &terms)]).await, Ok(2));
+    take_lease(&store, "first").await;
+    store
+}
+
+async fn take_lease(store: &Store, token: &str) {
+    let state = store.read_state().await.unwrap();
+    assert_eq!(store.acquire_lease(token, state.revision, state.chain_id).await, Ok(true));
+    assert_eq!(store.acquire_lease("late", state.revision, state.chain_id).await, Ok(false));
+}
+
+fn build_binding(seed: u8, payment_ids: &[&str]) -> Binding {
+    let payment_ids = payment_ids.iter().map(|id| id.to_string()).collect();
+    Binding { transaction_id: TransactionId(Hash([seed; 32])), payment_ids, encoding: vec![seed] }
+}
+
+#[tokio::test]
+async fn a_payment_has_one_binding_even_for_the_holder_of_the_lease() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = prepare_store(&directory).await;
+    let (first, second) = ([build_binding(1, &["a"])], [build_binding(2, &["b", "a"])]);
+    store.bind_payments("first", ChainId::ZERO, &first).await.unwrap();
+    store.bind_payments("first", ChainId::ZERO, &second).await.unwrap_err();
+    assert_eq!(store.read_open_bindings().await.unwrap(), first);
+    assert_eq!(store.read_unbound_payments(9).await.unwrap().len(), 1);
+
+    let superseded = [(first[0].clone(), None)];
+    store.record_resolutions("first", &superseded).await.unwrap();
+    store.bind_payments("first", ChainId::ZERO, &second).await.unwrap();
+    store.record_resolutions("first", &superseded).await.unwrap_err();
+    assert_eq!(store.read_open_bindings().await.unwrap(), second);
+    assert_eq!(store.read_unbound_payments(9).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_worker_that_has_lost_the_lease_commits_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, bindings) = (prepare_store(&directory).await, [build_binding(1, &["a"])]);
+    store.bind_payments("first", ChainId::ZERO, &bindings).await.unwrap();
+    take_lease(&store, "second").await;
+    store.renew_lease("first").await.unwrap_err();
+    store.bind_payments("first", ChainId::ZERO, &[build_binding(2, &["b"])]).await.unwrap_err();
+    store.record_resolutions("first", &[(bindings[0].clone(), None)]).await.unwrap_err();
+    store.release_lease("first", "an error").await.unwrap();
+    assert_eq!(store.read_open_bindings().await.unwrap(), bindings);
+    assert_eq!(store.read_state().await.unwrap().lease_token, "second");
+}
+
+#[tokio::test]
+async fn a_store_of_another_wallet_or_version_is_refused() {
+    let (directory, later_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    open_store(&directory, 1).await.unwrap();
+    let error = open_store(&directory, 2).await.err().unwrap();
+    assert_eq!(error.to_string(), "the queue's store belongs to wallet 1, expected 2");
+
+    let path = later_directory.path().join("50% of a queue?.db");
+    let row = [Integer(2), Integer(1), encode_text(ChainId::ZERO)];
+    let statements = vec![Statement::new("create_queue", []), Statement::new("insert_queue", row)];
+    Database::new(path.to_str().unwrap(), LOCK_TIMEOUT).unwrap().commit_statements(statements).await.unwrap();
+    let error = open_store(&later_directory, 1).await.err().unwrap();
+    assert_eq!(error.to_string(), "the queue's store has version 2, expected 1");
+}

@@ -1,0 +1,32 @@
+# The payment queue
+
+Four workers on one wallet had 1,392 superseded transactions for 1,049 payments, and a search before each payment made 279 duplicates in 10,000.
+The ledger keeps no idempotency keys, so a bank's payment id needs a store outside it.
+
+## Why an id pays at most once
+
+The store has one row per payment id, which holds the first instruction. A payment is either unbound or bound to one stored transaction. A stored transaction either has an outcome or has none yet. There is no other state.
+
+1. A signed transaction leaves its process only after a durable commit has stored it and has changed each of its payments from unbound to bound. The commit fails as a whole if one payment is bound already. A process that cannot tell whether its commit succeeded sends nothing.
+2. A payment becomes unbound again only on a finalized proof that its transaction has not executed and never will: another transaction consumed the nonce, the nonce was unconsumed at the expiry slot, or the chain ended first. That change names the transaction, so a late one cannot release a newer binding.
+3. A transaction executes at most once, because of its nonce, and on one chain only, because the chain id is signed.
+
+By 1 and 2, every transaction that was ever sent for a payment is its current binding or can never execute. By 3, the current binding pays at most once.
+The argument uses no clock and no lease. A worker that resumes after any pause can send only a current binding or a dead transaction. Another payer on the wallet can only supersede, which is case 2.
+
+The lease exists for throughput: one worker signs, so that the workers do not compete for nonces. Each write of the dispatcher also checks the lease in the same commit.
+That matters for correctness once. After a disaster recovery, the commit that moves the store to the successor clears the lease, and a worker of the ended chain cannot take it again, so it cannot record an outcome from a lost block.
+The same commit marks the outcomes above the predecessor's last height as lost.
+
+The assumptions are that the store keeps its commits, and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement.
+
+## Options
+
+| Design | Why not |
+| --- | --- |
+| A leased channel wallet per worker | Every worker signs, so batches are 8 times smaller. Channels must be opened and their keys kept, the treasury cosigns anyway, and `place_hold` fails through a channel. It needs the same binding rule. Not built |
+| No lease, with nonces assigned by the store | A worker that dies between assigning and sending blocks all later nonces, so the others need a timeout, which is a lease. Not built |
+| The lease as the safety argument, with a timestamp | A pause between the check and the send pays twice. Not built |
+| An outcome in each payment's row | A third write per payment. The outcome of a batch is one row, and a worker finds all of its outcomes by reading those rows |
+| Outcomes at `confirmed` | A third state, for a confirmed block that a restart drops. Not built |
+| Paying a lost payment again automatically | The id of an account that was opened in a lost block can become someone else's, and the bank may have compensated the payee already |
