@@ -30,3 +30,21 @@ The assumptions are that the store keeps its commits, and that the blocks which 
 | An outcome in each payment's row | A third write per payment. The outcome of a batch is one row, and a worker finds all of its outcomes by reading those rows |
 | Outcomes at `confirmed` | A third state, for a confirmed block that a restart drops. Not built |
 | Paying a lost payment again automatically | The id of an account that was opened in a lost block can become someone else's, and the bank may have compensated the payee already |
+
+## Measurements
+
+`measure_queue` ran with 8 workers in one process, against 4 local validators with `core_count=2`, in the dev profile. Everything shared 14 cores of a 32-core host whose load average was over 140, so the figures are noisy. Latencies are in ms, to the finalized outcome.
+
+| Path | 1,000/s for 4 s, three alternating runs, p50 | p99 | 20,000/s offered for 8 s, one run |
+| --- | --- | --- | --- |
+| No queue, no proofs | 370, 367, 360 | 425, 416, 422 | Not run |
+| PostgreSQL 15 | 381, 376, 369 | 487, 448, 489 | It kept up: p50 527, p99 905 |
+| SQLite | 481, 453, 470 | 656, 600, 694 | 9,856/s |
+
+The target of 20 ms added to p99 is missed: PostgreSQL adds 32 to 67 ms, and SQLite 184 to 272 ms. A payment waits for three durable commits, two polls and one proof.
+The probable cause for SQLite, not yet isolated, is that eight writers poll for one lock and each holds it during an fsync. The insert needs no fsync for safety, because the binding's commit covers it. That is the next thing to try.
+
+## Other payers
+
+A payer that sends one payment after another almost always has the next nonce pending, so a single transaction of the queue would rarely win it. A round that repeats a payment for the second time therefore starts with `noop`s, about twice as many each time.
+The gain of this has not been measured by itself.

@@ -1,0 +1,19 @@
+"""Pays each payment id exactly once, from any number of workers that share one wallet and one store.
+
+It shares its stores with the Rust crate `mesa-queue`, and has the same modules. `docs/payment-queue.md` is
+the manual, and `journal/payment-queue.md` has the safety argument.
+"""
+
+from .errors import OutcomeLostError, OutcomePendingError, StoreChainError, StoreError, TermsChangedError
+from .queue import PaymentQueue
+from .store import PaymentOutcome
+
+__all__ = [
+    "OutcomeLostError",
+    "OutcomePendingError",
+    "PaymentOutcome",
+    "PaymentQueue",
+    "StoreChainError",
+    "StoreError",
+    "TermsChangedError",
+]

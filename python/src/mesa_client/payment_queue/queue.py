@@ -1,0 +1,107 @@
+"""The interface of one worker."""
+
+import asyncio
+import contextlib
+import os
+from typing import Self
+
+from ..client import Client
+from ..errors import MesaError
+from ..instructions import Instruction
+from ..models import PredecessorTip
+from ..wallet import Wallet
+from .database import create_database
+from .dispatcher import BATCH_RULES_VERSION, Dispatcher
+from .errors import OutcomePendingError, StoreChainError, StoreError
+from .intake import Intake
+from .store import PaymentOutcome, Store
+from .terms import VERSION_5_TAGS, encode_payment
+
+_MIN_RULES_VERSION = 3
+"""The first with references of 64 bytes."""
+_CLOSED_MESSAGE = "the queue is closed; repeat the call on an open one"
+
+
+async def _find_ancestor_tip(client: Client, stored: str) -> PredecessorTip:
+    """Returns the last block of the chain `stored`, and raises unless the chain of `client` continues it."""
+    successor: Client | None = client
+    while successor:
+        if (tip := successor.genesis.genesis.get_predecessor_tip()) and tip.chain_id == stored:
+            return tip
+        successor = await successor.connect_predecessor()
+    raise StoreChainError(stored, client.genesis.chain_id)
+
+
+class PaymentQueue:
+    """One worker of a queue. Its methods may run concurrently."""
+
+    def __init__(self, wallet: Wallet, store: Store, lease_timeout: float) -> None:
+        self._store, self._intake = store, Intake(store)
+        self._dispatcher = Dispatcher(wallet, store, self._intake, lease_timeout)
+        self._outcome_timeout = wallet.client.endpoints.options.outcome_timeout
+        self._tasks: list[asyncio.Task[None]] = []
+
+    @classmethod
+    async def open(cls, wallet: Wallet, store: str | os.PathLike[str], *, lease_timeout: float = 2) -> Self:
+        """Opens or creates the queue of `wallet` in an SQLite file or at a `postgres://` URL.
+
+        Another worker replaces the signing one once that is silent for `lease_timeout` seconds.
+        A client of a successor chain moves the store to that chain.
+        """
+        if not 0.1 <= lease_timeout <= 3600:
+            raise ValueError(f"lease_timeout is {lease_timeout}, expected 0.1 to 3600")
+        opened = Store(create_database(os.fspath(store), lease_timeout), wallet.client.genesis.chain_id)
+        queue = cls(wallet, opened, lease_timeout)
+        try:
+            await queue._check_rules_version(_MIN_RULES_VERSION)
+            await opened.create_tables(wallet.id)
+            while (stored := (await opened.read_state()).chain_id) != opened.chain_id:
+                await opened.change_chain(await _find_ancestor_tip(wallet.client, stored))
+        except BaseException:
+            await opened.database.close()
+            raise
+        queue._tasks = [
+            *map(asyncio.create_task, (queue._intake.run_intake(), queue._dispatcher.run_dispatcher()))
+        ]
+        return queue
+
+    async def _check_rules_version(self, min_version: int) -> None:
+        if (version := await self._dispatcher.read_rules_version()) < min_version:
+            raise ValueError(f"the chain has rules version {version}, expected at least {min_version}")
+
+    async def submit_payment(self, payment_id: str, instruction: Instruction) -> PaymentOutcome:
+        """Executes `instruction` unless any worker has submitted `payment_id`, and returns that id's outcome.
+
+        It raises `OutcomePendingError` after the client's `outcome_timeout`. Neither that nor a cancellation
+        withdraws the payment. Concurrent calls execute in any order.
+        """
+        payment = encode_payment(payment_id, instruction)
+        if instruction.encoding[0] in VERSION_5_TAGS:
+            await self._check_rules_version(BATCH_RULES_VERSION)
+        if self._dispatcher.is_closed:
+            raise MesaError(_CLOSED_MESSAGE)
+        try:
+            async with asyncio.timeout(self._outcome_timeout):
+                return await self._intake.wait_for_outcome(payment)
+        except TimeoutError:
+            raise OutcomePendingError(payment_id, self._intake.last_error or "pending") from None
+
+    async def close(self) -> None:
+        """Stops this worker and releases its lease. Any other or later one completes the stored payments."""
+        if self._dispatcher.is_closed:
+            return
+        self._dispatcher.is_closed = True
+        self._intake.fail_calls(MesaError(_CLOSED_MESSAGE))
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.wait(self._tasks)
+        # After a failure, the lease times out instead.
+        with contextlib.suppress(StoreError):
+            await self._store.release_lease("")
+        await self._store.database.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

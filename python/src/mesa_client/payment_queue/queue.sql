@@ -1,0 +1,113 @@
+-- Version 1 of the payment queue's store, for SQLite and PostgreSQL (docs/payment-queue.md).
+-- The Rust crate and the Python package have equal copies of this file. Each expands three placeholders:
+-- {serial} is an ascending primary key, {rows} is the items of the JSON array $1, and {in_list} tests for one of its strings.
+
+-- name: create_queue
+CREATE TABLE IF NOT EXISTS mesa_queue (
+    id BIGINT PRIMARY KEY CHECK (id = 1),
+    version BIGINT NOT NULL,
+    wallet BIGINT NOT NULL,
+    chain_id TEXT NOT NULL,
+    -- Every commit of a dispatcher increments it.
+    revision BIGINT NOT NULL DEFAULT 0,
+    lease_token TEXT NOT NULL DEFAULT '',
+    last_error TEXT NOT NULL DEFAULT ''
+)
+
+-- name: insert_queue
+INSERT INTO mesa_queue (id, version, wallet, chain_id) VALUES (1, $1, $2, $3) ON CONFLICT DO NOTHING
+
+-- name: create_payments
+CREATE TABLE mesa_payments (
+    number {serial},
+    payment_id TEXT NOT NULL UNIQUE,
+    -- The hexadecimal encodings of the instruction, and of the lists of writes and reads that it must declare.
+    instruction TEXT NOT NULL,
+    resources TEXT NOT NULL,
+    transaction_id TEXT
+)
+
+-- name: index_payments
+CREATE INDEX mesa_unbound_payments ON mesa_payments (number) WHERE transaction_id IS NULL
+
+-- name: create_transactions
+CREATE TABLE mesa_transactions (
+    transaction_id TEXT PRIMARY KEY,
+    chain_id TEXT NOT NULL,
+    -- These four are null until the transaction has an outcome. `codes` is a JSON array with one name per payment.
+    revision BIGINT,
+    slot BIGINT,
+    height BIGINT,
+    codes TEXT,
+    is_lost BIGINT NOT NULL DEFAULT 0,
+    -- A JSON array.
+    payment_ids TEXT NOT NULL,
+    -- The hexadecimal signed transaction, until it has an outcome.
+    encoding TEXT
+)
+
+-- name: index_transactions
+CREATE INDEX mesa_transaction_revisions ON mesa_transactions (revision)
+
+-- name: read_version
+SELECT version FROM mesa_queue
+
+-- name: read_state
+SELECT wallet, chain_id, revision, lease_token, last_error FROM mesa_queue
+
+-- name: insert_payments
+INSERT INTO mesa_payments (payment_id, instruction, resources)
+SELECT value ->> 0, value ->> 1, value ->> 2 FROM {rows} WHERE true ON CONFLICT (payment_id) DO NOTHING
+
+-- name: read_payments
+SELECT payment_id, instruction, transaction_id FROM mesa_payments WHERE payment_id {in_list}
+
+-- name: read_outcomes
+SELECT transaction_id, chain_id, slot, height, codes, is_lost, payment_ids FROM mesa_transactions
+WHERE transaction_id {in_list} AND codes IS NOT NULL
+
+-- name: read_new_outcomes
+SELECT transaction_id, chain_id, slot, height, codes, is_lost, payment_ids FROM mesa_transactions
+WHERE revision > $1 AND revision <= $2
+
+-- name: acquire_lease
+UPDATE mesa_queue SET revision = revision + 1, lease_token = $1 WHERE revision = $2 AND chain_id = $3
+
+-- name: renew_lease
+UPDATE mesa_queue SET revision = revision + 1 WHERE lease_token = $1
+
+-- name: renew_lease_and_clear_error
+UPDATE mesa_queue SET revision = revision + 1, last_error = '' WHERE lease_token = $1
+
+-- name: release_lease
+UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = $2 WHERE lease_token = $1
+
+-- name: read_unbound_payments
+SELECT payment_id, instruction, resources FROM mesa_payments WHERE transaction_id IS NULL ORDER BY number LIMIT $1
+
+-- name: read_open_transactions
+SELECT transaction_id, payment_ids, encoding FROM mesa_transactions WHERE revision IS NULL
+
+-- name: insert_transaction
+INSERT INTO mesa_transactions (transaction_id, chain_id, payment_ids, encoding) VALUES ($1, $2, $3, $4)
+
+-- name: bind_payments
+-- COALESCE keeps the planner from scanning the index of unbound payments.
+UPDATE mesa_payments SET transaction_id = $2 WHERE payment_id {in_list} AND COALESCE(transaction_id, '') = ''
+
+-- name: record_outcome
+UPDATE mesa_transactions
+SET revision = (SELECT revision FROM mesa_queue), slot = $2, height = $3, codes = $4, encoding = NULL
+WHERE transaction_id = $1 AND codes IS NULL
+
+-- name: delete_transaction
+DELETE FROM mesa_transactions WHERE transaction_id = $1 AND codes IS NULL
+
+-- name: unbind_payments
+UPDATE mesa_payments SET transaction_id = NULL WHERE payment_id {in_list} AND transaction_id = $2
+
+-- name: change_chain
+UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = '', chain_id = $2 WHERE chain_id = $1
+
+-- name: mark_lost_outcomes
+UPDATE mesa_transactions SET is_lost = 1 WHERE chain_id = $1 AND height > $2
