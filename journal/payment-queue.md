@@ -48,3 +48,7 @@ The probable cause for SQLite, not yet isolated, is that eight writers poll for 
 
 A payer that sends one payment after another almost always has the next nonce pending, so a single transaction of the queue would rarely win it. A round that repeats a payment for the second time therefore starts with `noop`s, about twice as many each time.
 The gain of this has not been measured by itself.
+
+## Faults
+
+With `MESA_TEST_PAYMENT_COUNT=1000000` and PostgreSQL, eight worker processes paid 1,000,000 ids, each offered twice, in 88 s, while workers, validators and the database were killed and paused. The ledger had each id once, in the transaction that every worker reported.

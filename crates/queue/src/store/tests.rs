@@ -1,4 +1,4 @@
-use mesa_types::{AccountId, Hash, Leg};
+use mesa_types::{AccountId, Leg};
 
 use super::*;
 use crate::terms::encode_terms;
@@ -30,7 +30,7 @@ async fn take_lease(store: &Store, token: &str) {
 
 fn build_binding(seed: u8, payment_ids: &[&str]) -> Binding {
     let payment_ids = payment_ids.iter().map(|id| id.to_string()).collect();
-    Binding { transaction_id: TransactionId(Hash([seed; 32])), payment_ids, encoding: vec![seed] }
+    Binding { transaction_id: TransactionId([seed; 32]), payment_ids, encoding: vec![seed] }
 }
 
 #[tokio::test]
