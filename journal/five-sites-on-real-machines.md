@@ -3,3 +3,51 @@
 ## Question
 
 Forty validators saturate one host of 32 cores, and the simulator predicts packet loss and the loss of a site too low by half. Do substitute leaders, site collectors, site relays and hedging reach a p99 of 100 ms on 40 machines, and if not, which stage holds it?
+
+## Method
+
+Each set has 40 validators and 5 load machines of 8 vCPUs (AMD EPYC with AVX-512 IFMA), the round trips of `docs/sites.json`, and 20M accounts. Each run starts a new network, sends 100,000 tx/s unless stated, and includes its first second. Times are in ms. The hosts stole up to 0.6 vCPUs per machine, and that varied from run to run.
+
+## Set 1: the first build with all four changes
+
+| 15 s | p50 | p99 | p99 of the best and the worst site |
+| --- | --- | --- | --- |
+| `ff3b092f` with `uses_idle_scheduling` | 83 | 135 | 120, 147 |
+| New | 74 | 105 | 98, 111 |
+| Divided signature checks | 79 | 118 | 101, 133 |
+| 16 ms slots | 80 | 114 | 103, 127 |
+| 20,000 tx/s | 76 | 113 | 104, 119 |
+
+These machines are faster than those on which `ff3b092f` had 206 to 238, so only rows of one set compare. A validator used 1.8 cores. The mean stages were 5 in the lane, 26 until the block arrived, 21 until its certificate and 18 until its confirmation.
+While Frankfurt and one more validator were stopped, a second's p99 was 119 to 141, after two seconds of about 300. The longest gap was 215, and the restarted validators were ready in 4.5 to 7 s.
+The second in which most of them became ready had 194, at all sites. We presume that they led too soon, so a validator now stays unhealthy for 2 s after a catch-up.
+
+## Set 2: settings
+
+| 20 s, in the order of the runs | p50 | p99 |
+| --- | --- | --- |
+| Default | 67 | 93 |
+| Half the lane interval | 72 | 109 |
+| Up to 66% of the stake suspected, and stricter health | 70 | 99 |
+| All of this table's changes except the slots | 67 | 91 |
+| Default | 74 | 104 |
+| Two collectors per site | 72 | 97 |
+| Hedging after 4 ms instead of 10 | 73 | 108 |
+| [Early ACKs](early-ack.md) | 74 | 100 |
+| 6 ms slots, half the lane interval and early ACKs | 84 | 122 |
+| Default, 300,000 tx/s for 12 s | 95 | 166 |
+| Default, 0.1% packet loss | 78 | 110 |
+
+The two default runs differ by more than any setting, except that shorter slots lose. No default changed. The wrong guess was that one run per setting could resolve 3 ms; [switching within a run](thread-wake-ups.md#wake-up-preemption) works better.
+
+## Set 3: workloads and faults
+
+| | p50 | p99 |
+| --- | --- | --- |
+| `hot-account`, 12 s | 73 | 101 |
+| `requote-bursts`, 12 s | 70 | 104 |
+| `one-sender`, 12 s | 104 | 311 |
+| Four validators stopped for 30% of the time, 15 s | 75 | 121 |
+| Ten validators restart in 24 s, 42 s | 74 | 105 |
+
+`one-sender` waited 150 to 190 ms in its lane at the start and after each move to another origin, because an idle lane's rate rose slowly.
