@@ -30,12 +30,18 @@ fn classify_threads(uses_idle_scheduling: bool) -> io::Result<()> {
         let Ok(name) = std::fs::read_to_string(task.path().join("comm")) else { continue };
         let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix));
         let thread_id = task.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
-        if uses_idle_scheduling && has_prefix(&["worker"]) {
-            set_policy(thread_id, libc::SCHED_IDLE, Duration::ZERO)?;
+        let (policy, slice) = if uses_idle_scheduling && has_prefix(&["worker"]) {
+            (libc::SCHED_IDLE, Duration::ZERO)
         } else if has_prefix(&BATCH_THREADS) {
-            set_policy(thread_id, libc::SCHED_BATCH, Duration::ZERO)?;
+            (libc::SCHED_BATCH, Duration::ZERO)
         } else if has_prefix(&URGENT_THREADS) {
-            set_policy(thread_id, libc::SCHED_OTHER, URGENT_SLICE)?;
+            (libc::SCHED_OTHER, URGENT_SLICE)
+        } else {
+            continue;
+        };
+        match set_policy(thread_id, policy, slice) {
+            Err(error) if error.raw_os_error() == Some(libc::ESRCH) => {}
+            result => result?,
         }
     }
     Ok(())
