@@ -25,7 +25,8 @@ pub(crate) struct OldArchives {
 
 impl Client {
     /// Sets the addresses of the archives of the earlier chains, in any order. They are contacted only when needed.
-    /// An ended chain has no validators, so their word counts for what has no proof.
+    /// An ended chain has no validators, so their word counts for what has no proof. It replaces a withheld proof only
+    /// with [`ClientOptions::trusts_node`].
     pub fn set_old_archives(&self, addresses: &[impl AsRef<str>]) {
         *self.get_old_archives().addresses.lock() =
             addresses.iter().map(|address| address.as_ref().into()).collect();
@@ -55,6 +56,8 @@ impl Client {
                 chain_id: Some(chain_id),
                 trusted_set: None,
                 trusts_node: true,
+                // An archive could otherwise withhold a proof, and deny a payment that applied.
+                requires_proofs: self.get_options().requires_proofs || !self.get_options().trusts_node,
                 ..*self.get_options()
             };
             let client = Self::connect_to_chain(

@@ -172,6 +172,33 @@ fn list_references(report: &Value) -> Vec<String> {
 }
 
 #[test]
+fn old_archive_that_withholds_a_proof_needs_trust() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    shell.interrupt_command(&format_transfer(10, "KEPT"));
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let archive_proxy = Proxy::start(&archive.address, None);
+    let withhold_proof = |response: &mut Value| {
+        let error = mesa_client::api::RpcError::new(ErrorCode::Forbidden, "the proof is withheld");
+        *response = serde_json::json!({"jsonrpc": "2.0", "id": response["id"], "error": error});
+    };
+    archive_proxy.set_faults(proxy::Faults {
+        response_alteration: Some(("getAccountProof", withhold_proof)),
+        ..Default::default()
+    });
+    // The commands trust a local cluster's own address.
+    let validator_proxy = Proxy::start(&shell.rpc_address, None);
+    let shell = Shell {
+        rpc_address: validator_proxy.address.clone(),
+        ..shell.with_archives(&[&archive_proxy.address])
+    };
+    shell.assert_failure("resolve", "the proof is withheld");
+    assert!(shell.run_json("resolve --trust-node").to_string().contains("applied"));
+}
+
+#[test]
 fn commands_pay_each_payment_once_across_two_recoveries() {
     const PAYOUT: &str = "payout pay.csv --pay-again=4 --trust-old-archive";
     const ROWS: [&str; 4] = ["ALPHA", "BRAVO", "MONTHLY", "DELTA"];
