@@ -127,7 +127,9 @@ impl<'a> Viewer<'a> {
             references.push(String::from_utf8_lossy(group.reference).into_owned());
         }
         if !references.contains(&record.reference) {
-            record.reference = references.into_iter().next().unwrap_or_default();
+            // A statement would otherwise show one payment's reference for another, even another customer's.
+            references.dedup();
+            record.reference = references.pop().filter(|_| references.is_empty()).unwrap_or_default();
         }
         (record.receipt.events, record.transaction.0) = (events, Default::default());
     }

@@ -310,6 +310,11 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     let record = find_records("tip").await.remove(0);
     assert_eq!((record.receipt.events.len(), record.transaction.0.len()), (3, 0));
     assert!(!json!(record).to_string().contains(&AMOUNT.to_string()), "{record:?}");
+    let method = GetTransaction { id: record.receipt.id };
+    assert_eq!(client.call(&method).await.unwrap().value.unwrap().reference, "tip");
+    client.add_access_key(&derive_key(PAYEE), None);
+    assert_eq!(client.call(&method).await.unwrap().value.unwrap().reference, "");
+    assert_eq!(find_records("tip").await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
