@@ -164,7 +164,7 @@ impl LocalCluster {
             (self.directory.get_gateway_path(self.gateways.len()), &self.get_config(0).tuning);
         let mut gateway =
             LocalGateway::open(&self.program, directory, base_port, self.list_rpc_addresses(), tuning)?;
-        gateway.ports = ports;
+        (gateway.ports, gateway.access_key_file) = (ports, Some(self.get_config(0).key_file.clone()));
         Ok(self.gateways.push_mut(gateway))
     }
 

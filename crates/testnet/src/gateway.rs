@@ -25,6 +25,8 @@ pub struct LocalGateway {
     child: Option<Child>,
     is_paused: bool,
     pub(crate) ports: Option<PortReservation>,
+    /// A participant's key, with which it follows private validators.
+    pub(crate) access_key_file: Option<PathBuf>,
 }
 
 impl LocalGateway {
@@ -57,7 +59,15 @@ impl LocalGateway {
             mesa_files::replace_file(&path, toml::to_string(&config)?.as_bytes())?;
         }
         let config = GatewayConfig::load(&path, Role::Gateway)?;
-        Ok(Self { program: program.into(), directory, config, child: None, is_paused: false, ports: None })
+        Ok(Self {
+            program: program.into(),
+            directory,
+            config,
+            child: None,
+            is_paused: false,
+            ports: None,
+            access_key_file: None,
+        })
     }
 
     /// Returns the configuration, with resolved paths.
@@ -100,10 +110,7 @@ impl LocalGateway {
         if self.child.is_none() {
             let mut command = Command::new(&self.program);
             command.args(["gateway", "--config"]).arg(self.directory.join("config.toml"));
-            // Its validators are then private too.
-            if self.config.tuning.rpc.access == mesa_node::Access::Private {
-                command.arg("--access-key").arg(self.directory.join("../validator-0/key.json"));
-            }
+            command.envs(self.access_key_file.iter().map(|path| ("MESA_ACCESS_KEY", path)));
             self.child = Some(spawn_logged_child(command, &self.get_log_path())?);
         }
         Ok(())
