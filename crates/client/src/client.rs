@@ -102,6 +102,7 @@ struct Shared {
     chain: SelectedChain,
     sets: KnownSets,
     old_archives: OldArchives,
+    confirming_client: std::sync::OnceLock<Client>,
     endpoints: Arc<Endpoints>,
     item_limit: ItemLimit,
     subscription_sockets: SocketPool,
@@ -158,6 +159,7 @@ impl Client {
             chain,
             sets,
             old_archives,
+            confirming_client: Default::default(),
             endpoints: endpoints.into(),
             item_limit: ItemLimit::new(options.request_timeout),
             subscription_sockets,
@@ -165,6 +167,20 @@ impl Client {
             slot_read_lock,
         };
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// Returns a client of the node at `address` alone, with this client's chain, keys and other options. This client's
+    /// nodes confirm each answer whose proof that node withholds.
+    pub async fn connect_node(&self, address: &str, retry_timeout: Duration) -> Result<Self, ClientError> {
+        let (options, keyring) =
+            (ClientOptions { retry_timeout, ..self.0.options }, self.0.endpoints.keyring.clone());
+        let client = Self::connect_to_chain(&[address], options, Some(self.0.chain), keyring).await?;
+        client.0.confirming_client.get_or_init(|| self.get_confirming_client().clone());
+        Ok(client)
+    }
+
+    pub(crate) fn get_confirming_client(&self) -> &Self {
+        self.0.confirming_client.get().unwrap_or(self)
     }
 
     pub(crate) fn get_subscription_sockets(&self) -> &SocketPool {

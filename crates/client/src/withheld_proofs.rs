@@ -62,7 +62,8 @@ impl Client {
         if self.get_options().trusts_node {
             return Ok(());
         }
-        self.refresh_sets().await?;
+        let client = self.get_confirming_client();
+        client.refresh_sets().await?;
         let (is_contradicted, confirm) = (&AtomicBool::new(false), &confirm);
         let record_verdict = |connection| async move {
             confirm(connection)
@@ -70,7 +71,7 @@ impl Client {
                 .inspect(|is_confirmed| _ = is_contradicted.fetch_or(!is_confirmed, Ordering::Relaxed))
         };
         let result =
-            Box::pin(self.collect_verdicts(&format!("{subject} on a private node"), record_verdict)).await;
+            Box::pin(client.collect_verdicts(&format!("{subject} on a private node"), record_verdict)).await;
         require!(
             result.is_ok() || !is_contradicted.load(Ordering::Relaxed),
             "the listed nodes disagree on {subject}"
@@ -107,10 +108,11 @@ impl Client {
         let confirm_balance = |connection: Connection| async move {
             let options = build_options(context);
             let other = self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
-            if other.value == value || other.context.height == context.height {
+            // The account may have changed since. Only its balance can be read for a past height, so the rest must be equal.
+            let has_other_change = AccountInfo { balance: value.balance, ..other.value } != value;
+            if other.value == value || has_other_change || other.context.height == context.height {
                 return Ok(other.value == value);
             }
-            // The account may have changed since. Only its balance can be read for a past height.
             let method = GetBalancesAtHeight {
                 wallets: vec![value.wallet],
                 asset: Some(value.asset),

@@ -341,8 +341,9 @@ impl<'a> Payout<'a> {
             let account = self.find_account(wallets, payer, asset)?;
             let available = i128::from(account.balance.saturating_sub(account.held));
             let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
+            // A private node hides the balance of a sponsor with an external signer.
             ensure!(
-                available >= total,
+                available >= total || account.is_hidden,
                 "wallet {payer} has {actual} available, expected at least {expected} for the unpaid rows and fees"
             );
         }

@@ -1,7 +1,7 @@
 //! `mesa transaction`: looks up transactions by id or by payment reference.
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
+use mesa_api::methods::{FindTransactions, GetReceiptProof, GetSlot, GetTransaction};
 use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, ClientError, Outcome, Resolution};
 use mesa_types::{Code, TransactionId};
@@ -104,12 +104,18 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 read_page_across_chains(&client, options, cursor, PAGE_ITEMS, build_method).await?
             }
         };
-        ensure!(
-            !page.items.is_empty() || !is_first_page,
-            "no confirmed transaction has reference {reference:?}{}{}",
-            if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
-            describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
-        );
+        if page.items.is_empty() && is_first_page {
+            bail!(
+                "no confirmed transaction{} has reference {reference:?}{}{}",
+                if is_restricted(&client).await {
+                    " that this private node shows to --access-key"
+                } else {
+                    ""
+                },
+                if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
+                describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
+            );
+        }
         let mut paragraphs = Vec::new();
         for record in &page.items {
             paragraphs.push(format_record(&client, &catalog, record).await?);
@@ -117,6 +123,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         paragraphs.extend(describe_continuation(&page));
         output.print_result(&page, || paragraphs.join("\n\n"))
     })
+}
+
+/// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.
+async fn is_restricted(client: &Client) -> bool {
+    let result =
+        client.read_once(&GetReceiptProof { id: TransactionId([0; 32]) }, ReadOptions::CONFIRMED).await;
+    result.is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden))
 }
 
 /// Like [`Client::read`]. The inner error is a restored chain's refusal to report an absence, which no retry ends.

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use futures_util::StreamExt;
 use mesa_api::methods::{FindHeight, GetSlot};
 use mesa_api::{ErrorCode, ReadOptions};
-use mesa_client::{Client, ClientError, ClientOptions};
+use mesa_client::{Client, ClientError};
 use mesa_types::{TransactionId, ValidatorId};
 
 use super::earlier_payments::{EarlierPayment, Search};
@@ -153,10 +153,7 @@ async fn connect_node(
     search: &Search<'_>,
     address: &str,
 ) -> anyhow::Result<(Client, Option<ValidatorId>, ReadOptions)> {
-    let chain_id = Some(search.client.get_genesis().chain_id);
-    let options =
-        ClientOptions { chain_id, retry_timeout: NODE_RETRY_TIMEOUT, ..*search.client.get_options() };
-    let client = Client::connect(&[address], options).await?;
+    let client = search.client.connect_node(address, NODE_RETRY_TIMEOUT).await?;
     // The quorum round excludes the state of a halted or lagging node.
     let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
     let options = search.options.with_min_slot(search.options.min_context_slot.unwrap_or_default().max(slot));

@@ -1,7 +1,11 @@
 //! The commands, an audit and a gateway on a network whose nodes are all private.
 
+use mesa_client::api::ReadOptions;
+use mesa_client::{Client, ClientOptions};
 use mesa_testnet::TestNetwork;
+use mesa_types::AccountId;
 
+use crate::proxy::Proxy;
 use crate::shell::Shell;
 
 fn start_private_network(validator_count: usize) -> Shell {
@@ -24,6 +28,7 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
     assert!(shell.run_text("statement bob --asset USD").contains("rent"));
     let text = shell.run_text("transaction --reference rent --access-key alice");
     assert!(text.contains("12.50") && !text.contains("1000012.50"), "{text}");
+    shell.assert_failure("transaction --reference rent", "that this private node shows to --access-key");
     // The submitter of a draft has no party's key.
     shell.run_text("transfer --key alice --to bob --amount 1 --draft paid.json");
     shell.run_text("draft submit paid.json");
@@ -78,4 +83,47 @@ fn gateway_follows_with_a_participants_key_and_accepts_a_validators_challenge() 
     let audit = format!("audit --rpc {gateway} --genesis mesa-data/genesis.json");
     shell.assert_failure(&audit, "needs an access token");
     shell.run_text(&format!("{audit} --access-key mesa-data/validator-0/key.json"));
+}
+
+#[test]
+fn gateway_of_a_cluster_follows_validators_that_listen_beyond_loopback() {
+    let network =
+        TestNetwork { rpc_bind: std::net::Ipv4Addr::UNSPECIFIED.into(), ..TestNetwork::new_local(1) };
+    Shell::start_network(network).with_gateway().run_text("transfer --key alice --to bob --amount 1");
+}
+
+/// The commands trust a local cluster's own addresses, but not those of proxies.
+#[test]
+fn validators_confirm_a_payouts_search_and_the_held_amount() {
+    let shell = start_private_network(4);
+    let proxies =
+        Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| proxy.address.as_str()));
+    let options = format!("--key alice --rpc {}", addresses.join(","));
+    for name in ["rows.csv", "copy.csv"] {
+        shell.write_file(name, "wallet,amount,asset,reference\n2,1,USD,first\n");
+    }
+    shell.run_text(&format!("payout rows.csv {options}"));
+    shell.assert_failure(&format!("payout copy.csv {options} --state-dir other"), "already shows 1 of the 1");
+
+    shell.run_text("hold place --key alice --to bob --amount 5 --expires-in 1h");
+    // The delay gives the other validators a later block, for which they report only a past balance.
+    proxies[0].set_faults(crate::proxy::Faults {
+        alteration: Some(("getBalance", |account| account["held"] = "0".into())),
+        delay: std::time::Duration::from_millis(100),
+        ..Default::default()
+    });
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&addresses, ClientOptions::default()).await.unwrap();
+        client.add_access_key(&shell.cluster.get_directory().read_wallet("alice").unwrap().key, None);
+        let read_held = async |address| {
+            let node = client.connect_node(address, std::time::Duration::from_secs(3)).await.unwrap();
+            node.get_verified_balance(AccountId(3), ReadOptions::FINALIZED)
+                .await
+                .map(|account| account.value.held)
+        };
+        assert_eq!(read_held(addresses[1]).await.unwrap(), 500);
+        let error = read_held(addresses[0]).await.unwrap_err().to_string();
+        assert!(error.contains("disagree on the balance"), "{error}");
+    });
 }

@@ -216,7 +216,9 @@ impl SetState {
 /// Fails unless `sender` could pay for a change that corrects the minimum fee of `next`.
 async fn check_fee_funds(sender: &Sender, next: &ValidatorSet) -> anyhow::Result<()> {
     let (payer, asset) = (sender.wallet.get_fee_payer(), sender.catalog.get_asset(AssetId::FEE)?);
-    let balance = find_account(sender.get_client(), payer, asset).await?.balance;
+    let mesa_api::AccountInfo { balance, is_hidden, .. } =
+        find_account(sender.get_client(), payer, asset).await?;
+    ensure!(!is_hidden, "the node is private; for the balance of wallet {payer}, pass --access-key");
     let member_count = next.list_stakes().iter().filter(|stake| **stake > 0).count() as u64;
     let cost =
         next.min_fee.saturating_mul(member_count * u64::from(1 + Instruction::APPROVE_CHANGE_FEE_UNITS));
