@@ -118,7 +118,11 @@ impl Connection for SocketConnection {
     fn receive_text(&mut self, timeout: Duration) -> io::Result<Option<Bytes>> {
         let socket = self.socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         match self.runtime.block_on(async { tokio::time::timeout(timeout, socket.next()).await }) {
-            Ok(Some(Ok(Message::Text(text)))) => Ok(Some(text.into())),
+            Ok(Some(Ok(Message::Text(text)))) => {
+                // Only a new handshake renews the token.
+                self.socket.take_if(|_| text.contains(r#""name":"unauthorized""#));
+                Ok(Some(text.into()))
+            }
             Ok(Some(Ok(_))) | Err(_) => Ok(None),
             Ok(_) => {
                 self.socket = None;
@@ -145,6 +149,25 @@ mod tests {
         let mut connection = Runtime::new().unwrap().block_on(async { SocketConnection::new(&address) });
         connection.send_text("request".into()).unwrap();
         assert_eq!(connection.receive_text(SWEEP_TIMEOUT).unwrap(), Some("request".into()));
+        server.join().unwrap();
+    }
+
+    #[test]
+    fn the_check_reconnects_after_its_token_expires() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut connection = SocketConnection::new(&listener.local_addr().unwrap().to_string());
+        let server = std::thread::spawn(move || {
+            for stream in listener.incoming().take(2) {
+                let mut socket = tokio_tungstenite::tungstenite::accept(stream.unwrap()).unwrap();
+                let message = socket.read().unwrap();
+                socket.send(message).unwrap();
+            }
+        });
+        let error = mesa_api::RpcError::new(mesa_api::ErrorCode::Unauthorized, "the token expired");
+        for text in [serde_json::to_string(&error).unwrap(), "request".into()] {
+            connection.send_text(text.clone()).unwrap();
+            assert_eq!(connection.receive_text(SWEEP_TIMEOUT).unwrap(), Some(text.into()));
+        }
         server.join().unwrap();
     }
 }
