@@ -54,6 +54,11 @@ async fn abandoned_nonces_are_filled_and_a_refused_one_is_reused() {
     let fixture = start_fixture().await;
     let wallet = open_wallet(&fixture.connect_client().await).await;
     let abandoned = wallet.sign_instructions([build_transfer(1, 100), build_transfer(1, 100)]).await.unwrap();
+    // The wallet keeps a nonce while the program refers to its bytes, so only stored copies remain.
+    let chain_id = wallet.get_client().get_genesis().chain_id;
+    let abandoned = Vec::from_iter(abandoned.into_iter().map(|transaction| {
+        mesa_client::SignedTransaction::decode(&chain_id, transaction.bytes.to_vec().into()).unwrap()
+    }));
     assert_eq!(pay_amount(&fixture, &wallet, 5).await.get_applied().unwrap().nonce, Some(2));
     assert_eq!(
         wallet.resubmit_transactions(&abandoned, Commitment::Confirmed).await.unwrap(),
