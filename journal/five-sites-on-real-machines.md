@@ -51,3 +51,8 @@ The two default runs differ by more than any setting, except that shorter slots 
 | Ten validators restart in 24 s, 42 s | 74 | 105 |
 
 `one-sender` waited 150 to 190 ms in its lane at the start and after each move to another origin, because an idle lane's rate rose slowly.
+
+## Set 4: without AVX-512
+
+[`docs/performance.md`](../docs/performance.md#five-sites) has these runs. A validator used 3.8 cores, of which signature checks took 2, and its threads waited for a core for longer than they ran.
+Certification and voting then took 27 and 24 ms, against 19 and 16 in the best run of set 2. The next question is whether dividing the signature checks from 62,500 tx/s, instead of 125,000, recovers that time.
