@@ -66,7 +66,14 @@ pub(super) async fn monitor_validator(
     address: String,
     mut stop_signal: watch::Receiver<()>,
 ) -> ValidatorRecord {
-    let usage = ValidatorUsage { address: address.clone(), is_complete: true, ..ValidatorUsage::default() };
+    // A gateway that is stopped from the start answers no status.
+    let is_gateway = !context.upstream_addresses.is_empty() && context.addresses.contains(&address);
+    let usage = ValidatorUsage {
+        address: address.clone(),
+        is_gateway,
+        is_complete: true,
+        ..ValidatorUsage::default()
+    };
     let mut record = ValidatorRecord { usage, ..ValidatorRecord::default() };
     let mut connection = Endpoint::open_connection(&address).await.ok().map(|endpoint| endpoint.connection);
     let mut previous_status: Option<Status> = None;
