@@ -162,7 +162,8 @@ fn a_payment_that_a_validator_refuses_and_includes_gets_a_retryable_error() {
     network.cluster.wait_until_status(0, |status| status.node.executed_transaction_count > 0).unwrap();
 }
 
-/// Relays the feed of `upstream`, and precedes each block with a sibling that has `payload`.
+/// Relays the feed of `upstream`, and precedes every 64th block with a sibling that has `payload`. With more abandoned
+/// blocks, the gateway would stop executing this source's blocks early.
 async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>) -> anyhow::Result<()> {
     let mut client = tokio_tungstenite::accept_async(socket).await?;
     let (url, socket) = (format!("ws://{upstream}/?follow"), TcpStream::connect(&upstream).await?);
@@ -172,7 +173,9 @@ async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>
             request = client.next() => server.send(request.context("the gateway closed it")??).await?,
             message = server.next() => {
                 let message = message.context("the validator closed it")??;
-                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data()) {
+                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data())
+                    && header.height.is_multiple_of(64)
+                {
                     header.payload_hash = Hash::digest(&[&payload]);
                     let sibling = FeedMessage::Block { header, payload: payload.clone().into() };
                     client.send(encode_message(&sibling).into()).await?;

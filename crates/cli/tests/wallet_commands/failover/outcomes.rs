@@ -253,5 +253,6 @@ fn failed_payment_of_a_batch_is_proven() {
         let error = wallet.execute_instruction(batch, Commitment::Confirmed).await.unwrap_err();
         assert!(format!("{error:?}").contains("its proven receipt differs"), "{error:?}");
     });
-    assert_eq!(shell.read_balance("bob", "EUR"), "1000000.01");
+    let balances = shell.run_json("balance bob --asset EUR --commitment confirmed");
+    assert_eq!(balances["accounts"][0]["balance"], "1000000.01");
 }
