@@ -56,3 +56,17 @@ The two default runs differ by more than any setting, except that shorter slots 
 
 [`docs/performance.md`](../docs/performance.md#five-sites) has these runs. A validator used 3.8 cores, of which signature checks took 2, and its threads waited for a core for longer than they ran.
 Certification and voting then took 27 and 24 ms, against 19 and 16 in the best run of set 2. The next question is whether dividing the signature checks from 62,500 tx/s, instead of 125,000, recovers that time.
+
+The run that lost Frankfurt for 30 s had a certification of 36 ms and a voting stage of 33, because a quorum then needs 27 of 31 validators in four sites. Two restarted validators took 31 and 38 s, because they replayed the missed blocks while the load continued. The seconds of their catch-up had a p99 of 140 to 223.
+
+## Set 5: divided signature checks
+
+This set had AVX-512 again, so the question of set 4 is still open. Its signature checks took 1.8 times the CPU time of set 2, and its hosts stole more.
+
+| 12 s, alternating | p50 | p99 |
+| --- | --- | --- |
+| Default | 100; 89; 85 | 151; 131; 119 |
+| `min_divided_signatures=1000` | 93; 85; 93 | 142; 125; 136 |
+| Default, 150,000 tx/s for 15 s | 99 | 152 |
+
+The division saves 0.3 cores and no measurable latency. Sets 4 and 5 ran a later build than sets 1 to 3, with the [compact auditor](auditor-memory.md) and the new thread policies. No set ran both, so a regression between them is not excluded.
