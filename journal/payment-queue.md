@@ -17,6 +17,7 @@ The argument uses no clock and no lease. A worker that resumes after any pause c
 The lease exists for throughput: one worker signs, so that the workers do not compete for nonces. Each write of the dispatcher also checks the lease in the same commit.
 That matters for correctness once. After a disaster recovery, the commit that moves the store to the successor clears the lease, and a worker of the ended chain cannot take it again, so it cannot record an outcome from a lost block.
 The same commit marks the outcomes above the predecessor's last height as lost.
+Each payment also stores the chain of the worker that submitted it. A dispatcher that finds an unbound payment of another chain binds it to a final row without a transaction, and its callers get `PaymentAbandoned`.
 
 The assumptions are that the store keeps its commits, and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement.
 
@@ -29,6 +30,8 @@ The assumptions are that the store keeps its commits, and that the blocks which 
 | The lease as the safety argument, with a timestamp | A pause between the check and the send pays twice. Not built |
 | An outcome in each payment's row | A third write per payment. The outcome of a batch is one row, and a worker finds all of its outcomes by reading those rows |
 | Outcomes at `confirmed` | A third state, for a confirmed block that a restart drops. Not built |
+| Sending an unexecuted payment on the successor | The first version did. It pays a stranger if a lost block opened the payee's account and the successor assigns that id again |
+| Abandoning payments in the commit that moves the store | It misses bound payments, and the late insert of a paused worker. Not built |
 | Paying a lost payment again automatically | The id of an account that was opened in a lost block can become someone else's, and the bank may have compensated the payee already |
 
 ## Measurements

@@ -15,8 +15,9 @@ from conftest import REPOSITORY, Cluster, reserve_ports
 from test_successors import run_node, write_successor
 
 from mesa_client import Client, ClientOptions, Wallet, instructions
-from mesa_client.payment_queue import PaymentQueue, StoreChainError, TermsChangedError
+from mesa_client.payment_queue import PaymentAbandonedError, PaymentQueue, StoreChainError, TermsChangedError
 from mesa_client.payment_queue.store import Binding, Resolutions
+from mesa_client.payment_queue.terms import encode_payment
 
 ALICE_EUR, BOB_EUR, INITIAL_BALANCE = 4, 7, 100_000_000
 PAYMENT = instructions.transfer(ALICE_EUR, BOB_EUR, 1)
@@ -140,6 +141,11 @@ async def test_unrecorded_payment_is_not_repeated_after_a_recovery(
                 await PaymentQueue.open(await Wallet.open(client, cluster.read_key("alice")), store) as queue,
             ):
                 assert (await queue.submit_payment("kept", PAYMENT)).chain_id == cluster.chain_id
+                # A worker of the ended chain resumes between its check of the chain and its insert.
+                await old_queue._store.insert_payments([encode_payment("unsent", PAYMENT)])
+                for _ in range(2):
+                    with pytest.raises(PaymentAbandonedError):
+                        await queue.submit_payment("unsent", PAYMENT)
                 assert (await queue.submit_payment("new", PAYMENT)).chain_id == client.genesis.chain_id
                 assert await read_paid_amount(client) == 2
         with pytest.raises(StoreChainError):

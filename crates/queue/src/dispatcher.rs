@@ -114,7 +114,10 @@ impl Dispatcher<'_> {
             while let Some(result) = rounds.try_join_next() {
                 result.map_err(QueueError::from_store)?;
             }
-            let payments = worker.store.read_unbound_payments(MAX_ROUND_PAYMENTS).await?;
+            let payments = worker
+                .store
+                .select_payments(&worker.lease_token, worker.get_chain_id(), MAX_ROUND_PAYMENTS)
+                .await?;
             if payments.is_empty() {
                 let interval = (round_time.elapsed() / 64).clamp(POLL_INTERVAL, IDLE_POLL_INTERVAL);
                 timeout(interval, worker.new_payments.notified()).await.ok();

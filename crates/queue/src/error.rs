@@ -16,6 +16,11 @@ pub enum QueueError {
          check the payee's account, and submit the payment with a new id"
     )]
     OutcomeLost { payment_id: String, transaction_id: TransactionId },
+    #[error(
+        "payment {payment_id:?} was submitted before a disaster recovery, is not paid and never will be; \
+         look up the payee's account again, and submit the payment with a new id"
+    )]
+    PaymentAbandoned { payment_id: String },
     #[error("the queue's store belongs to chain {stored}, expected {expected} or a chain that it continues")]
     WrongChain { stored: ChainId, expected: ChainId },
     #[error("{0}")]

@@ -87,7 +87,8 @@ impl Intake {
             payments.entry(request.payment_id.as_str()).or_insert(&request.terms);
         }
         let payment_ids = Vec::from_iter(payments.keys().copied());
-        let inserted_count = store.insert_payments(&Vec::from_iter(payments)).await?;
+        let inserted_count =
+            store.insert_payments(self.worker.get_chain_id(), &Vec::from_iter(payments)).await?;
         self.worker.new_payments.notify_one();
         let (mut stored_instructions, mut results) = (HashMap::new(), Vec::new());
         if inserted_count < requests.len() {

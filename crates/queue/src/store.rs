@@ -120,10 +120,15 @@ impl Store {
 
     /// Inserts those of `payments` whose id is new, and returns their number. The ids must be sorted, or two
     /// PostgreSQL sessions could deadlock.
-    pub(crate) async fn insert_payments(&self, payments: &[(&str, &Terms)]) -> Result<usize, QueueError> {
+    pub(crate) async fn insert_payments(
+        &self,
+        chain_id: ChainId,
+        payments: &[(&str, &Terms)],
+    ) -> Result<usize, QueueError> {
         let rows =
             Vec::from_iter(payments.iter().map(|(id, terms)| [*id, &terms.instruction, &terms.resources]));
-        Ok(self.0.execute_statement(Statement::new("insert_payments", [encode_json(rows)])).await? as usize)
+        let statement = Statement::new("insert_payments", [encode_json(rows), encode_text(chain_id)]);
+        Ok(self.0.execute_statement(statement).await? as usize)
     }
 
     /// Returns the id, the hexadecimal instruction and the bound transaction's id of each of `payment_ids`.
@@ -153,16 +158,22 @@ impl Store {
     }
 
     async fn fetch_results(&self, statement: Statement) -> Result<Vec<PaymentResult>, QueueError> {
-        let rows = self.0.fetch_rows::<(String, String, i64, i64, String, i64, String)>(statement).await?;
+        let rows = self.0.fetch_rows::<(String, String, i64, i64, String, String, String)>(statement).await?;
         let mut results = Vec::new();
-        for (transaction_id, chain_id, slot, height, codes, is_lost, payment_ids) in rows {
+        for (transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids) in rows {
+            let payment_ids = decode_json::<Vec<String>>(&payment_ids)?.into_iter();
+            if recovery_status == "abandoned" {
+                results.extend(
+                    payment_ids.map(|id| (id.clone(), Err(QueueError::PaymentAbandoned { payment_id: id }))),
+                );
+                continue;
+            }
             let (transaction_id, chain_id) = (parse_text(&transaction_id)?, parse_text(&chain_id)?);
             let (slot, height) = (Slot(slot as u64), height as u64);
-            let payments =
-                decode_json::<Vec<String>>(&payment_ids)?.into_iter().zip(decode_json::<Vec<_>>(&codes)?);
+            let payments = payment_ids.zip(decode_json::<Vec<_>>(&codes)?);
             results.extend(payments.enumerate().map(|(payment_index, (payment_id, code))| {
-                let result = match is_lost {
-                    0 => Ok(PaymentOutcome { code, chain_id, transaction_id, payment_index, slot, height }),
+                let result = match recovery_status.as_str() {
+                    "" => Ok(PaymentOutcome { code, chain_id, transaction_id, payment_index, slot, height }),
                     _ => Err(QueueError::OutcomeLost { payment_id: payment_id.clone(), transaction_id }),
                 };
                 (payment_id, result)
@@ -193,17 +204,40 @@ impl Store {
         self.0.execute_statement(Statement::new("release_lease", parameters)).await.map(drop)
     }
 
-    /// Returns the oldest payments that are bound to no transaction.
-    pub(crate) async fn read_unbound_payments(
+    /// Reads the `limit` oldest unbound payments, and returns those that were submitted on `chain_id`. It abandons the
+    /// others, because an id from a lost block can name another account, wallet or hold on this chain.
+    pub(crate) async fn select_payments(
         &self,
+        token: &str,
+        chain_id: ChainId,
         limit: usize,
     ) -> Result<Vec<(String, Instruction)>, QueueError> {
         let statement = Statement::new("read_unbound_payments", [Integer(limit as i64)]);
-        let decode_row = |(payment_id, instruction, _): (String, String, String)| {
-            let bytes = hex::decode(instruction).map_err(QueueError::from_store)?;
-            Ok((payment_id, borsh::from_slice(&bytes).map_err(QueueError::from_store)?))
-        };
-        self.0.fetch_rows(statement).await?.into_iter().map(decode_row).collect()
+        let rows = self.0.fetch_rows::<(String, String, String, String)>(statement).await?;
+        let (chain_id, mut payments, mut abandoned_ids) = (chain_id.to_string(), Vec::new(), Vec::new());
+        for (payment_id, instruction, _, payment_chain_id) in rows {
+            if payment_chain_id == chain_id {
+                let bytes = hex::decode(instruction).map_err(QueueError::from_store)?;
+                payments.push((payment_id, borsh::from_slice(&bytes).map_err(QueueError::from_store)?));
+            } else {
+                abandoned_ids.push(payment_id);
+            }
+        }
+        if !abandoned_ids.is_empty() {
+            self.abandon_payments(token, &abandoned_ids).await?;
+        }
+        Ok(payments)
+    }
+
+    async fn abandon_payments(&self, token: &str, payment_ids: &[String]) -> Result<(), QueueError> {
+        let row_id = TransactionId(rand::random());
+        let statements = vec![
+            Statement::new("renew_lease", [encode_text(token)]).expect_rows(1),
+            Statement::new("insert_abandonment", [encode_text(row_id), encode_json(payment_ids)]),
+            Statement::new("bind_payments", [encode_json(payment_ids), encode_text(row_id)])
+                .expect_rows(payment_ids.len()),
+        ];
+        check_lease(self.0.commit_statements(statements).await?)
     }
 
     /// Returns the transactions without an outcome.

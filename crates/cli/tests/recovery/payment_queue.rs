@@ -313,13 +313,17 @@ fn a_disaster_recovery_repeats_no_payment_and_reports_the_lost_ones() {
     );
     let archive = SealedArchive::start(&successor_directory, &successor_directory, &[]).unwrap();
     successor.old_archives.push(archive.address.clone());
-    let repeated = pay_once(&successor, "paused").unwrap();
+    for _ in 0..2 {
+        let expected = QueueError::PaymentAbandoned { payment_id: "paused".into() };
+        assert_eq!(pay_once(&successor, "paused"), Err(expected));
+    }
+    let repeated = pay_once(&successor, "repeated").unwrap();
     assert_eq!(pay_once(&successor, "kept"), Ok(kept));
     let expected = QueueError::OutcomeLost { payment_id: "lost".into(), transaction_id: lost.transaction_id };
     assert_eq!(pay_once(&successor, "lost"), Err(expected));
     let expected = QueueError::WrongChain { stored: repeated.chain_id, expected: kept.chain_id };
     assert_eq!(paused_worker.resume_worker(), Err(expected));
-    run_future(successor.assert_ledger([("paused", repeated)]));
+    run_future(successor.assert_ledger([("repeated", repeated)]));
 
     let unrelated_network = start_validator();
     let unrelated = Treasury { store: treasury.store, ..Treasury::new(&unrelated_network) };

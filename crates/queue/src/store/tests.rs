@@ -17,7 +17,7 @@ async fn prepare_store(directory: &tempfile::TempDir) -> Store {
     let store = open_store(directory, 1).await.unwrap();
     let leg = Leg { from: AccountId(1), to: AccountId(2), amount: 3 };
     let terms = encode_terms(&Instruction::Transfer { leg, reference: Default::default() }).unwrap();
-    assert_eq!(store.insert_payments(&[("a", &terms), ("b", &terms)]).await, Ok(2));
+    assert_eq!(store.insert_payments(ChainId::ZERO, &[("a", &terms), ("b", &terms)]).await, Ok(2));
     take_lease(&store, "first").await;
     store
 }
@@ -41,14 +41,14 @@ async fn a_payment_has_one_binding_even_for_the_holder_of_the_lease() {
     store.bind_payments("first", ChainId::ZERO, &first).await.unwrap();
     store.bind_payments("first", ChainId::ZERO, &second).await.unwrap_err();
     assert_eq!(store.read_open_bindings().await.unwrap(), first);
-    assert_eq!(store.read_unbound_payments(9).await.unwrap().len(), 1);
+    assert_eq!(store.select_payments("first", ChainId::ZERO, 9).await.unwrap().len(), 1);
 
     let superseded = [(first[0].clone(), None)];
     store.record_resolutions("first", &superseded).await.unwrap();
     store.bind_payments("first", ChainId::ZERO, &second).await.unwrap();
     store.record_resolutions("first", &superseded).await.unwrap_err();
     assert_eq!(store.read_open_bindings().await.unwrap(), second);
-    assert_eq!(store.read_unbound_payments(9).await.unwrap(), []);
+    assert_eq!(store.select_payments("first", ChainId::ZERO, 9).await.unwrap(), []);
 }
 
 #[tokio::test]
@@ -63,6 +63,25 @@ async fn a_worker_that_has_lost_the_lease_commits_nothing() {
     store.release_lease("first", "an error").await.unwrap();
     assert_eq!(store.read_open_bindings().await.unwrap(), bindings);
     assert_eq!(store.read_state().await.unwrap().lease_token, "second");
+}
+
+#[tokio::test]
+async fn no_payment_of_an_ended_chain_is_selected_on_its_successor() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = prepare_store(&directory).await;
+    let (_, instruction) = store.select_payments("first", ChainId::ZERO, 1).await.unwrap().remove(0);
+    let (terms, successor) = (encode_terms(&instruction).unwrap(), "01".repeat(32).parse().unwrap());
+    store.insert_payments(successor, &[("b", &terms), ("new", &terms)]).await.unwrap();
+    let expected = Ok(vec![("new".to_owned(), instruction)]);
+    assert_eq!(store.select_payments("first", successor, 9).await, expected);
+    // A worker of the ended chain resumes between its check of the chain and its insert.
+    store.insert_payments(ChainId::ZERO, &[("late", &terms)]).await.unwrap();
+    assert_eq!(store.select_payments("first", successor, 9).await, expected);
+
+    let expected = ["a", "b", "late"]
+        .map(|id| (id.to_owned(), Err(QueueError::PaymentAbandoned { payment_id: id.into() })));
+    assert_eq!(store.read_new_results(1, 3).await.unwrap(), expected);
+    assert_eq!(store.read_open_bindings().await.unwrap(), []);
 }
 
 #[tokio::test]

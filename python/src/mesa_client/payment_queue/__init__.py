@@ -4,13 +4,21 @@ It shares its stores with the Rust crate `mesa-queue`, and has the same modules.
 the manual, and `journal/payment-queue.md` has the safety argument.
 """
 
-from .errors import OutcomeLostError, OutcomePendingError, StoreChainError, StoreError, TermsChangedError
+from .errors import (
+    OutcomeLostError,
+    OutcomePendingError,
+    PaymentAbandonedError,
+    StoreChainError,
+    StoreError,
+    TermsChangedError,
+)
 from .queue import PaymentQueue
 from .store import PaymentOutcome
 
 __all__ = [
     "OutcomeLostError",
     "OutcomePendingError",
+    "PaymentAbandonedError",
     "PaymentOutcome",
     "PaymentQueue",
     "StoreChainError",

@@ -102,7 +102,7 @@ class Dispatcher:
         while True:
             while len(round_sizes) >= _MAX_OPEN_ROUNDS or sum(round_sizes.values()) >= _MAX_OPEN_TRANSACTIONS:
                 await asyncio.wait(round_sizes, return_when=asyncio.FIRST_COMPLETED)
-            if not (rows := await store.read_unbound_payments(_MAX_ROUND_PAYMENTS)):
+            if not (rows := await store.select_payments(_MAX_ROUND_PAYMENTS)):
                 interval = min(max((time.monotonic() - round_time) / 64, POLL_SECONDS), _IDLE_POLL_SECONDS)
                 await wait_for_event(self._intake.has_new_payments, interval)
                 continue

@@ -35,6 +35,16 @@ class OutcomeLostError(MesaError):
         self.transaction_id = transaction_id
 
 
+class PaymentAbandonedError(MesaError):
+    """The payment was submitted on a chain that a disaster recovery has ended, and no kept block has it."""
+
+    def __init__(self, payment_id: str) -> None:
+        super().__init__(
+            f"payment {payment_id!r} was submitted before a disaster recovery, is not paid and never will "
+            "be; look up the payee's account again, and submit the payment with a new id"
+        )
+
+
 class StoreChainError(MesaError):
     """The store belongs to a successor of the client's chain, or to an unrelated chain."""
 

@@ -24,6 +24,8 @@ CREATE TABLE mesa_payments (
     -- The hexadecimal encodings of the instruction, and of the lists of writes and reads that it must declare.
     instruction TEXT NOT NULL,
     resources TEXT NOT NULL,
+    -- The chain of the worker that submitted it. It is signed for no other chain.
+    chain_id TEXT NOT NULL,
     transaction_id TEXT
 )
 
@@ -39,7 +41,9 @@ CREATE TABLE mesa_transactions (
     slot BIGINT,
     height BIGINT,
     codes TEXT,
-    is_lost BIGINT NOT NULL DEFAULT 0,
+    -- Empty, 'lost' if a recovery lost its block, or 'abandoned' for a row with a random id and without a transaction,
+    -- which ends unexecuted payments of an earlier chain.
+    recovery_status TEXT NOT NULL DEFAULT '',
     -- A JSON array.
     payment_ids TEXT NOT NULL,
     -- The hexadecimal signed transaction, until it has an outcome.
@@ -56,18 +60,18 @@ SELECT version FROM mesa_queue
 SELECT wallet, chain_id, revision, lease_token, last_error FROM mesa_queue
 
 -- name: insert_payments
-INSERT INTO mesa_payments (payment_id, instruction, resources)
-SELECT value ->> 0, value ->> 1, value ->> 2 FROM {rows} WHERE true ON CONFLICT (payment_id) DO NOTHING
+INSERT INTO mesa_payments (payment_id, instruction, resources, chain_id)
+SELECT value ->> 0, value ->> 1, value ->> 2, $2 FROM {rows} WHERE true ON CONFLICT (payment_id) DO NOTHING
 
 -- name: read_payments
 SELECT payment_id, instruction, transaction_id FROM mesa_payments WHERE payment_id {in_list}
 
 -- name: read_outcomes
-SELECT transaction_id, chain_id, slot, height, codes, is_lost, payment_ids FROM mesa_transactions
+SELECT transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids FROM mesa_transactions
 WHERE transaction_id {in_list} AND codes IS NOT NULL
 
 -- name: read_new_outcomes
-SELECT transaction_id, chain_id, slot, height, codes, is_lost, payment_ids FROM mesa_transactions
+SELECT transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids FROM mesa_transactions
 WHERE revision > $1 AND revision <= $2
 
 -- name: acquire_lease
@@ -83,13 +87,18 @@ UPDATE mesa_queue SET revision = revision + 1, last_error = '' WHERE lease_token
 UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = $2 WHERE lease_token = $1
 
 -- name: read_unbound_payments
-SELECT payment_id, instruction, resources FROM mesa_payments WHERE transaction_id IS NULL ORDER BY number LIMIT $1
+SELECT payment_id, instruction, resources, chain_id FROM mesa_payments
+WHERE transaction_id IS NULL ORDER BY number LIMIT $1
 
 -- name: read_open_transactions
 SELECT transaction_id, payment_ids, encoding FROM mesa_transactions WHERE revision IS NULL
 
 -- name: insert_transaction
 INSERT INTO mesa_transactions (transaction_id, chain_id, payment_ids, encoding) VALUES ($1, $2, $3, $4)
+
+-- name: insert_abandonment
+INSERT INTO mesa_transactions (transaction_id, chain_id, revision, slot, height, codes, recovery_status, payment_ids)
+SELECT $1, chain_id, revision, 0, 0, '[]', 'abandoned', $2 FROM mesa_queue
 
 -- name: bind_payments
 -- COALESCE keeps the planner from scanning the index of unbound payments.
@@ -110,4 +119,4 @@ UPDATE mesa_payments SET transaction_id = NULL WHERE payment_id {in_list} AND tr
 UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = '', chain_id = $2 WHERE chain_id = $1
 
 -- name: mark_lost_outcomes
-UPDATE mesa_transactions SET is_lost = 1 WHERE chain_id = $1 AND height > $2
+UPDATE mesa_transactions SET recovery_status = 'lost' WHERE chain_id = $1 AND height > $2

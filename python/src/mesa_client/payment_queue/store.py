@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from ..models import PredecessorTip
 from .database import Database, Statement
-from .errors import OutcomeLostError, StoreChainError, StoreError
+from .errors import OutcomeLostError, PaymentAbandonedError, StoreChainError, StoreError
 from .terms import PaymentRow
 
 SCHEMA_VERSION = 1
@@ -60,14 +60,18 @@ class Execution(NamedTuple):
 
 Resolutions = list[tuple[Binding, Execution | None]]
 """A transaction with `None` has a finalized proof that it has not executed and never will."""
-PaymentResults = Iterator[tuple[str, PaymentOutcome | OutcomeLostError]]
+PaymentResults = Iterator[tuple[str, PaymentOutcome | OutcomeLostError | PaymentAbandonedError]]
 
 
 def _iter_results(rows: list[Any]) -> PaymentResults:
-    for transaction_id, chain_id, slot, height, codes, is_lost, payment_ids in rows:
+    for transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids in rows:
+        if recovery_status == "abandoned":
+            for payment_id in json.loads(payment_ids):
+                yield payment_id, PaymentAbandonedError(payment_id)
+            continue
         payments = zip(json.loads(payment_ids), json.loads(codes), strict=True)
         for index, (payment_id, code) in enumerate(payments):
-            if is_lost:
+            if recovery_status:
                 yield payment_id, OutcomeLostError(payment_id, transaction_id)
             else:
                 yield payment_id, PaymentOutcome(code, chain_id, transaction_id, index, slot, height)
@@ -112,7 +116,9 @@ class Store:
 
     async def insert_payments(self, rows: Iterable[PaymentRow]) -> int:
         """Inserts those whose id is new, and returns their number. Sorting prevents a PostgreSQL deadlock."""
-        return await self.database.execute_statement("insert_payments", json.dumps(sorted(rows)))
+        return await self.database.execute_statement(
+            "insert_payments", json.dumps(sorted(rows)), self.chain_id
+        )
 
     async def read_payments(self, payment_ids: Iterable[str]) -> list[tuple[str, str, str | None]]:
         """Returns the id, the hexadecimal instruction and the bound transaction's id of each payment."""
@@ -146,8 +152,17 @@ class Store:
         ):
             raise StoreError("another worker has taken the lease")
 
-    async def read_unbound_payments(self, limit: int) -> list[PaymentRow]:
-        return [PaymentRow(*row) for row in await self.database.fetch_rows("read_unbound_payments", limit)]
+    async def select_payments(self, limit: int) -> list[PaymentRow]:
+        """Reads the `limit` oldest unbound payments, and returns those that were submitted on this chain.
+
+        It abandons the others, because an id from a lost block can name another account, wallet or hold here.
+        """
+        rows = await self.database.fetch_rows("read_unbound_payments", limit)
+        if abandoned_ids := [payment_id for payment_id, *_, chain_id in rows if chain_id != self.chain_id]:
+            row_id, id_list = secrets.token_hex(32), json.dumps(abandoned_ids)
+            update = Statement("bind_payments", (id_list, row_id), len(abandoned_ids))
+            await self._commit_with_lease([Statement("insert_abandonment", (row_id, id_list)), update])
+        return [PaymentRow(*columns) for *columns, chain_id in rows if chain_id == self.chain_id]
 
     async def read_open_bindings(self) -> list[Binding]:
         rows = await self.database.fetch_rows("read_open_transactions")
