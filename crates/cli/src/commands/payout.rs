@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
-use mesa_api::{AccountInfo, Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_api::{AccountInfo, Commitment, ErrorCode, EventInfo, ReadOptions, WalletInfo};
 use mesa_client::Outcome;
 use mesa_types::{AssetId, Instruction, Leg, WalletId};
 
@@ -19,7 +19,7 @@ use crate::payout::file_arguments::FileArguments;
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
-    Summary, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
+    Summary, Totals, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
 };
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::user::account_history::parse_time;
@@ -96,7 +96,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let choices = Choices::new(&payout.rows, journal.get_contents(), pay_again, arguments.skip_paid)?;
         payout.check_sent_rows(journal.get_contents())?;
         if arguments.dry_run {
-            let (plan, _) = payout.plan_transfers(journal.get_contents(), &choices, &mut summary).await?;
+            let (plan, totals, _) = payout.plan_transfers(journal.get_contents(), &choices).await?;
+            summary.set_totals(&payout.sender.catalog, &totals);
             let unpaid_rows = UnpaidRows::Matched(HashMap::new());
             count_rows(&payout.rows, &journal.get_contents().index_rows(), &unpaid_rows, &mut summary);
             summary.unpaid -= plan.skipped.len();
@@ -106,7 +107,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             });
         }
         journal.mark_pending(&payout.sender.state)?;
-        let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary).await;
+        let mut totals = Totals::default();
+        let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary, &mut totals).await;
+        summary.set_totals(&payout.sender.catalog, &totals);
         if !journal.get_contents().has_begun() {
             journal.mark_reported(&payout.sender.state);
             return result;
@@ -254,8 +257,7 @@ impl<'a> Payout<'a> {
         &'r self,
         contents: &Contents,
         choices: &Choices<'r>,
-        summary: &mut Summary,
-    ) -> anyhow::Result<(Plan<'r>, u64)> {
+    ) -> anyhow::Result<(Plan<'r>, Totals, u64)> {
         let (rows, wallets) = self.read_unsent_rows(contents).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
@@ -273,8 +275,8 @@ impl<'a> Payout<'a> {
         verify_owners(self.sender.get_client(), transfers.iter().flat_map(list_owners)).await?;
         let (plan, nonce) = self.check_ledger(&transfers, contents, choices).await?;
         self.check_transfers(&plan.transfers, &wallets).await?;
-        self.check_funds(&plan.transfers, &wallets, summary).await?;
-        Ok((plan, nonce))
+        let totals = self.check_funds(&plan.transfers, &wallets).await?;
+        Ok((plan, totals, nonce))
     }
 
     /// Refuses the `transfers` that may name a stranger, or that the network would not execute.
@@ -320,24 +322,20 @@ impl<'a> Payout<'a> {
         Ok(fees)
     }
 
-    /// Checks that the payer and the sponsor can afford `transfers`, and adds their totals to `summary`.
-    async fn check_funds(
-        &self,
-        transfers: &[Transfer<'_>],
-        wallets: &Wallets,
-        summary: &mut Summary,
-    ) -> anyhow::Result<()> {
-        let (Sender { catalog, wallet, .. }, mut totals) = (&self.sender, BTreeMap::<_, i128>::new());
-        for Transfer { row, leg, .. } in transfers {
-            *totals.entry((wallet.get_id(), row.payment.asset)).or_default() += i128::from(leg.amount);
+    /// Checks that the payer and the sponsor can afford `transfers`, and returns their totals.
+    async fn check_funds(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<Totals> {
+        let (Sender { catalog, wallet, .. }, fees) = (&self.sender, self.compute_fees(transfers).await?);
+        let mut totals = Totals { fees, ..Totals::default() };
+        for transfer in transfers {
+            totals.add_row(transfer.row);
         }
-        let fees = self.compute_fees(transfers).await?;
-        let formatted_totals =
-            totals.iter().map(|((_, asset), total)| catalog.format_funds(*asset, *total)).collect();
+        let mut debits = BTreeMap::from_iter(
+            totals.amounts.iter().map(|(asset, total)| ((wallet.get_id(), *asset), *total)),
+        );
         if fees > 0 {
-            *totals.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
+            *debits.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
         }
-        for ((payer, asset), total) in totals {
+        for ((payer, asset), total) in debits {
             let account = self.find_account(wallets, payer, asset)?;
             let available = i128::from(account.balance.saturating_sub(account.held));
             let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
@@ -347,8 +345,7 @@ impl<'a> Payout<'a> {
                 "wallet {payer} has {actual} available, expected at least {expected} for the unpaid rows and fees"
             );
         }
-        (summary.totals, summary.fees) = (formatted_totals, catalog.format_funds(AssetId::FEE, fees));
-        Ok(())
+        Ok(totals)
     }
 
     /// Returns the lowest height that a search needs for rows with `cutoffs`.
@@ -481,6 +478,7 @@ impl<'a> Payout<'a> {
         batch: &[Transfer<'_>],
         expected_nonce: u64,
         summary: &mut Summary,
+        totals: &mut Totals,
     ) -> anyhow::Result<()> {
         let wallet = &self.sender.wallet;
         let transactions = wallet.sign_batch(batch.iter().map(build_instruction).collect()).await?;
@@ -508,6 +506,16 @@ impl<'a> Payout<'a> {
         let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));
         journal.append_record(Record::Ended(endings.collect()))?;
         summary.paid += records.len();
+        for (outcome, transfer) in outcomes.iter().zip(batch) {
+            if let Outcome::Executed(record) = outcome
+                && let Some(EventInfo::Fee(fee)) = record.receipt.events.first()
+            {
+                totals.fees += i128::from(fee.amount);
+            }
+            if outcome.get_applied().is_some() {
+                totals.add_row(transfer.row);
+            }
+        }
         records.last().inspect(|record| self.sender.state.log_nonce(record));
         // Later rows would fail for the same cause, and each failure costs a fee.
         if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
@@ -524,13 +532,14 @@ impl<'a> Payout<'a> {
         choices: &Choices<'r>,
         result_path: &Path,
         summary: &mut Summary,
+        totals: &mut Totals,
     ) -> anyhow::Result<()> {
         let Sender { wallet, state, .. } = &self.sender;
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_contents()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
-        let (Plan { transfers, skipped, decisions }, first_nonce) =
-            self.plan_transfers(journal.get_contents(), choices, summary).await?;
+        let (Plan { transfers, skipped, decisions }, _, first_nonce) =
+            self.plan_transfers(journal.get_contents(), choices).await?;
         // Another machine may have begun during the search.
         self.check_result_file(journal.get_contents(), result_path)?;
         journal.append_record(Record::Decisions(decisions))?;
@@ -550,7 +559,7 @@ impl<'a> Payout<'a> {
         let (mut unpaid, mut expected_nonce) = (&transfers[..], first_nonce);
         // These rows are signed, journaled and confirmed together.
         while let Some(batch) = unpaid.chunks(wallet.get_client().get_batch_limit()).next() {
-            self.pay_batch(journal, batch, expected_nonce, summary).await?;
+            self.pay_batch(journal, batch, expected_nonce, summary, totals).await?;
             progress.inc(batch.len() as u64);
             (unpaid, expected_nonce) = (&unpaid[batch.len()..], expected_nonce + batch.len() as u64);
         }

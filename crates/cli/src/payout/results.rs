@@ -1,10 +1,10 @@
 //! The summary and the result file of a payout.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 use std::path::Path;
 
-use mesa_types::{Slot, TransactionId, WalletId};
+use mesa_types::{AssetId, Slot, TransactionId, WalletId};
 
 use crate::user::PendingFile;
 use crate::user::amount::format_amount;
@@ -22,10 +22,30 @@ pub struct Summary {
     pub unpaid: usize,
     /// Sent without a known outcome, or matched by a payment that another run or command made.
     pub unresolved: usize,
-    /// The amounts that this run sends, and its fees.
+    /// The amounts of the rows that `paid` counts, and the fees of the executed rows. A dry run has those of `unpaid`.
     pub totals: Vec<String>,
     pub fees: String,
     pub result_file: Option<String>,
+}
+
+/// The amounts and the fees of some rows, in minor units.
+#[derive(Default)]
+pub struct Totals {
+    pub amounts: BTreeMap<AssetId, i128>,
+    pub fees: i128,
+}
+
+impl Totals {
+    pub fn add_row(&mut self, row: &RowKey) {
+        *self.amounts.entry(row.payment.asset).or_default() += i128::from(row.payment.amount);
+    }
+}
+
+impl Summary {
+    pub fn set_totals(&mut self, catalog: &Catalog, Totals { amounts, fees }: &Totals) {
+        self.totals = amounts.iter().map(|(asset, amount)| catalog.format_funds(*asset, *amount)).collect();
+        self.fees = catalog.format_funds(AssetId::FEE, *fees);
+    }
 }
 
 #[derive(serde::Serialize)]

@@ -4,6 +4,7 @@ mod checks;
 mod duplicates;
 mod model;
 mod omissions;
+mod other_payers;
 mod reservations;
 
 use std::path::PathBuf;
