@@ -15,8 +15,6 @@ use crate::peer_status::{Heartbeat, PeerStatus, convert_to_micros};
 const TICKS_PER_WINDOW_TIMEOUT: u32 = 40;
 const HEARTBEAT_TICKS: u64 = 8;
 const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
-/// A validator that was far behind stays unhealthy for this long, because it lacks recent batches and has cold caches.
-const RECOVERY_TICKS: u64 = 10 * TICKS_PER_WINDOW_TIMEOUT as u64;
 /// A longer burst of pings would measure its own queue.
 const MAX_INITIAL_PINGS_PER_TICK: usize = 2;
 
@@ -37,8 +35,6 @@ pub(super) struct PeerMonitor {
     own_heartbeat: Heartbeat,
     /// When our delays were last near the median.
     last_normal_tick: u64,
-    /// Until this tick, we count as far behind.
-    recovery_end_tick: u64,
     /// Indexed by validator, like the next two fields. All three are empty until the first tick.
     records: Vec<PeerRecord>,
     statuses: Vec<PeerStatus>,
@@ -121,16 +117,16 @@ impl Core {
         if !delays.exceeds_median(peer_delays, was_unhealthy) {
             self.monitor.last_normal_tick = self.monitor.tick;
         }
-        if self.is_backlogged() || self.is_distant(self.state.highest_certificate.get_slot()) {
-            self.monitor.recovery_end_tick = self.monitor.tick + RECOVERY_TICKS;
-        }
         // Peers that shared a stall report it within this time.
         let is_slow = self.monitor.last_normal_tick + SILENCE_TICKS < self.monitor.tick;
         let nearby =
             self.monitor.records.iter().enumerate().filter(|(_, record)| record.round_trip.is_nearby());
         let heartbeat = Heartbeat {
             delays,
-            is_unhealthy: !self.can_sign() || self.monitor.tick < self.monitor.recovery_end_tick || is_slow,
+            is_unhealthy: !self.can_sign()
+                || self.is_backlogged()
+                || self.is_distant(self.state.highest_certificate.get_slot())
+                || is_slow,
             nearby_mask: nearby.map(|(index, _)| get_mask_bit(index)).sum(),
             certified_slot: self.state.get_certified_slot(),
             quorum_round_trip_us: self.compute_quorum_round_trip().map(convert_to_micros),

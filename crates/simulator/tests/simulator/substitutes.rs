@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use mesa_simulator::{Fault, Machine, Simulation, from_millis};
-use mesa_types::ValidatorId;
 
 use crate::peer_status::start_network;
 
@@ -36,17 +35,4 @@ fn a_lost_site_costs_no_window_after_its_detection_and_leads_again_after_its_ret
     simulation.run_for(from_millis(5_000)).unwrap();
     assert_eq!(collect_leaders(&mut simulation, 19), Vec::from_iter(0..12));
     assert_eq!(simulation.list_missed_windows(), missed_windows);
-}
-
-#[test]
-fn a_validator_stays_unhealthy_for_two_seconds_after_its_catch_up() {
-    let mut simulation = start_network(vec![Machine::TYPICAL; 10], 10_000);
-    simulation.inject_fault(Fault::Kill(vec![0])).unwrap();
-    simulation.run_for(from_millis(2_000)).unwrap();
-    simulation.inject_fault(Fault::Start(vec![0])).unwrap();
-    for (duration_ms, expected) in [(1_500, true), (4_000, false)] {
-        simulation.run_for(from_millis(duration_ms)).unwrap();
-        assert!(simulation.get_status(0).unwrap().last_voted_slot.is_some());
-        assert_eq!(simulation.get_peer_status(9, ValidatorId(0)).unwrap().is_unhealthy, expected);
-    }
 }
