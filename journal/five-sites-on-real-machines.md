@@ -20,7 +20,7 @@ Each set has 40 validators and 5 load machines of 8 vCPUs (AMD EPYC with AVX-512
 
 These machines are faster than those on which `ff3b092f` had 206 to 238, so only rows of one set compare. A validator used 1.8 cores. The mean stages were 5 in the lane, 26 until the block arrived, 21 until its certificate and 18 until its confirmation.
 While Frankfurt and one more validator were stopped, a second's p99 was 119 to 141, after two seconds of about 300. The longest gap was 215, and the restarted validators were ready in 4.5 to 7 s.
-The second in which most of them became ready had 194, at all sites. We presume that they led too soon, so a validator now stays unhealthy for 2 s after a catch-up.
+The second in which most of them became ready had 194, at all sites. We presume that they led too soon. In sets 4 and 5 a validator stayed unhealthy for 2 s after a catch-up; no run showed a gain from that, so it was reverted.
 
 ## Set 2: settings
 
