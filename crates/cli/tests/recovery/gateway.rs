@@ -162,20 +162,21 @@ fn a_payment_that_a_validator_refuses_and_includes_gets_a_retryable_error() {
     network.cluster.wait_until_status(0, |status| status.node.executed_transaction_count > 0).unwrap();
 }
 
-/// Relays the feed of `upstream`, and precedes every 64th block with a sibling that has `payload`. With more abandoned
-/// blocks, the gateway would stop executing this source's blocks early.
+/// Relays the feed of `upstream`, and precedes each block with a sibling that has `payload`.
 async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>) -> anyhow::Result<()> {
+    // The gateway first fetches its token's challenge over JSON-RPC.
+    let mut request_start = [0; 6];
+    socket.peek(&mut request_start).await?;
+    let query = if &request_start == b"GET /?" { "?follow" } else { "" };
     let mut client = tokio_tungstenite::accept_async(socket).await?;
-    let (url, socket) = (format!("ws://{upstream}/?follow"), TcpStream::connect(&upstream).await?);
+    let (url, socket) = (format!("ws://{upstream}/{query}"), TcpStream::connect(&upstream).await?);
     let (mut server, _) = tokio_tungstenite::client_async(url, socket).await?;
     loop {
         tokio::select! {
             request = client.next() => server.send(request.context("the gateway closed it")??).await?,
             message = server.next() => {
                 let message = message.context("the validator closed it")??;
-                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data())
-                    && header.height.is_multiple_of(64)
-                {
+                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data()) {
                     header.payload_hash = Hash::digest(&[&payload]);
                     let sibling = FeedMessage::Block { header, payload: payload.clone().into() };
                     client.send(encode_message(&sibling).into()).await?;
