@@ -70,3 +70,7 @@ This set had AVX-512 again, so the question of set 4 is still open. Its signatur
 | Default, 150,000 tx/s for 15 s | 99 | 152 |
 
 The division saves 0.3 cores and no measurable latency. Sets 4 and 5 ran a later build than sets 1 to 3, with the [compact auditor](auditor-memory.md) and the new thread policies. No set ran both, so a regression between them is not excluded.
+
+## Set 6: the two builds on the same machines
+
+Is the build of sets 4 and 5 slower than that of sets 1 to 3 (4d88b03e), and how does the latency grow with the load? One host cannot run 40 validators at these rates.
