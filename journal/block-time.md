@@ -18,7 +18,7 @@ Without a rule change, the time had to be a function of stored headers. These op
 | Extrapolating by heights, and the maximum of the last window's medians | Chosen then, and still read for those blocks |
 
 A median of past headers cannot tell an outage from a wrong clock, and counts blocks, not stake. Each repair added a mechanism: empty blocks after outages, corrected clocks, and an ACK rule with four waivers
-(`bug-outage-misdates-payments.md`, `bug-wrong-clock-sets-block-times.md`, `bug-forged-timestamps.md`). That came to 636 lines with 825 of tests, and five expected failures remained.
+(`bugs/outage-misdates-payments.md`, `bugs/wrong-clock-sets-block-times.md`, `bugs/forged-timestamps.md`). That came to 636 lines with 825 of tests, and five expected failures remained.
 Recurring pauses misdated payments by over 10 s, and recurring restarts kept blocks empty. A record also needed up to 513 headers, which a recovered chain may lack.
 
 ### Rules version 5: the ACK quorum checks the header

@@ -47,7 +47,7 @@ Two assumptions cannot be checked against a document:
   the last partial 4 KiB block, as the page cache would. A device that breaks this damages a synced batch, which the scan reports
   as damage if the watermark or a later batch survives.
 - Pages that are written again after a failed `fdatasync` reach the device with the next successful one. A start
-  [relies on that](bug-failed-sync-trusted-after-restart.md).
+  [relies on that](bugs/failed-sync-trusted-after-restart.md).
 
 ## TLS (`rustls` 0.23.49)
 

@@ -1,7 +1,7 @@
 # Rules version 4
 
-It only corrects rules: [fills after a scheduled cancellation](bug-fill-after-scheduled-cancel.md), [expired orders that fail a post-only one](bug-expired-order-fails-post-only.md),
-[a trade key as a guardian](bug-trade-key-approves-as-guardian.md) and [exits with four guardians](bug-four-guardians-prevent-exit.md).
+It only corrects rules: [fills after a scheduled cancellation](bugs/fill-after-scheduled-cancel.md), [expired orders that fail a post-only one](bugs/expired-order-fails-post-only.md),
+[a trade key as a guardian](bugs/trade-key-approves-as-guardian.md) and [exits with four guardians](bugs/four-guardians-prevent-exit.md).
 One constraint chose among the designs: the clients of 0.3.0 check each receipt against its instruction, and must accept every new one. So there is no new code, event or record.
 
 ## On processes

@@ -2,7 +2,7 @@
 
 ## A trade key could outrun its revocation
 
-A trade key shared its wallet's nonces. [The earlier fix](bug-busy-trade-key.md) gave key changes priority in the outbox and the packer, and made the clients sign up to 16,384 nonces ahead.
+A trade key shared its wallet's nonces. [The earlier fix](bugs/busy-trade-key.md) gave key changes priority in the outbox and the packer, and made the clients sign up to 16,384 nonces ahead.
 A faster key still won, an abandoned revocation could remove a later key, and a key could spend the funds for the revocation's fee.
 
 **Rule.** A wallet has two nonce sequences, and its trade key can use exactly one. `grant_trade_key` gives it the trade nonces. A key from `set_trade_key` keeps the wallet nonces, and the owner then signs `revoke_trade_key` with a trade nonce.
@@ -64,7 +64,7 @@ The last row is 15 runs of the mempool tests' `Network` with 1,000 transactions 
 ## Left as limits
 
 - **A stolen key of a wallet that requires approval consumes nonces**, of either sequence, if a faulty leader packs it. Only a rejection would keep the nonce. Leaders would have to track every policy, and `set_guardians` would become a barrier in the makers' order, which is part of the lanes' wire format. No other record changes, and the guardians recover the wallet with their own nonces.
-- **Replays raise a lane's limit**, and **many wallets fill half of the hold table**: see [bug-unpaid-work.md](bug-unpaid-work.md). Each now has a passing test of its bound.
+- **Replays raise a lane's limit**, and **many wallets fill half of the hold table**: see [bugs/unpaid-work.md](bugs/unpaid-work.md). Each now has a passing test of its bound.
 
 ## Found by the second reader
 

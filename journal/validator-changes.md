@@ -58,7 +58,7 @@ Each fault was first shown by a failing test.
 | Fault | Fix |
 | --- | --- |
 | A lagging validator counted the read and R3 replies of reassigned ids with the stake of their former holders. 3% of the current stake gave it a stale finalized read, and a fence of 2 | A set with two adopted successors has no quorum |
-| If the certificate of a scheduling block was withheld, timeout certificates used up its windows without C4. Once it appeared, the change could never be proven | C4 also follows acked blocks. Unexecuted ones were [covered later](bug-unexecuted-block-loses-its-windows.md) |
+| If the certificate of a scheduling block was withheld, timeout certificates used up its windows without C4. Once it appeared, the change could never be proven | C4 also follows acked blocks. Unexecuted ones were [covered later](bugs/unexecuted-block-loses-its-windows.md) |
 | A child of an unsupported version kept a certified block from being executed, so C3 and C4 could restrict a network without any change | Also execute the highest certified block |
 | In an overlay, a joining validator has no share to retry, so it never obtained a lost entry proof | Each rebroadcast goes to one random neighbor |
 | Shares went only to the genesis columns, so a row whose ids in those were all vacant formed no sum | Round 3 includes the extra columns |

@@ -1,5 +1,5 @@
 //! Records where the block times of rules versions 1 to 4 fall, so that a search can tell whether it has one answer
-//! (`journal/bug-unsorted-stored-times.md`). The record is derived from the history, and is rebuilt if it is lost.
+//! (`journal/bugs/unsorted-stored-times.md`). The record is derived from the history, and is rebuilt if it is lost.
 
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;

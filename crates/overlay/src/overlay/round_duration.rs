@@ -2,7 +2,7 @@
 //!
 //! Retries replace silent aggregators, but they multiply the work of a network that is only short of CPU time. A late
 //! certificate does not tell the two apart. The time from a block's certificate to our own vote does, because no peer
-//! takes part in it (`journal/bug-overloaded-overlay.md`).
+//! takes part in it (`journal/bugs/overloaded-overlay.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;

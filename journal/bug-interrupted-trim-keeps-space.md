@@ -1,10 +1,0 @@
-# An interrupted trim does not free backfilled blocks (open)
-
-- **Found by** reading an [earlier fix](bug-trim-keeps-backfilled-blocks.md), and reproduced on the files that such a crash leaves.
-- **Symptom.** After a crash between freeing the rows and freeing their data, 684,032 of 733,184 backfilled bytes stay allocated until the volume expires. No answer is wrong.
-- **Cause.** Only the freed rows named those ranges of `data`.
-- **Fixes rejected by reading.** Each risks stored blocks to regain space.
-  - Freeing the data first lets a start take the remaining rows for a repair, and keep them without their data.
-  - A file that lists the ranges is a new format, which 0.3.0 would leave [outdated](bug-outdated-trim-record.md).
-  - Freeing every range that no kept row names makes each start read all rows, and deletes the data of a row that is only temporarily unreadable.
-- **Test.** `known_issue_an_interrupted_trim_does_not_free_the_backfilled_blocks`, an expected failure.
