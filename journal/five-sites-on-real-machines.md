@@ -74,3 +74,15 @@ The division saves 0.3 cores and no measurable latency. Sets 4 and 5 ran a later
 ## Set 6: the two builds on the same machines
 
 Is the build of sets 4 and 5 slower than that of sets 1 to 3 (4d88b03e), and how does the latency grow with the load? One host cannot run 40 validators at these rates.
+
+| AVX-512, 20 s, alternating | p50 | p99 | p99 of the worst site |
+| --- | --- | --- | --- |
+| 4d88b03e | 77; 78; 82 | 112; 114; 118 | 118; 132; 127 |
+| c04b1145 | 73; 75; 70 | 103; 107; 100 | 109; 113; 110 |
+| c04b1145 with `min_divided_signatures=1000` | 71 | 96 | 99 |
+| c04b1145, 25,000 tx/s, 15 s | 73 | 99 | 103 |
+| c04b1145, 150,000 tx/s, 15 s | 75 | 106 | 111 |
+| c04b1145, 300,000 tx/s, 15 s | 86 | 134 | 149 |
+
+The later build is about 10 ms faster, so the slow sets were slow machines. A quarter of the load gains only 4 ms: with AVX-512, distance and not CPU time holds the p99.
+The mean stages are 5 in the lane, 25 until the block arrives, 21 until its certificate and 18 until its confirmation. In the slowest 1%, the second stage doubles and the others hardly change.

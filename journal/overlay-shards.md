@@ -62,3 +62,7 @@ We gave it the mesh's share of the blocks' spare capacity. The table has one wal
 
 It shortens the ramp, but with seed 1 the latency diverges. An origin sends all pending entries to each new leader, so one that lags probably adds to its own load. The reference load's busiest lane has about 700 tx/s, where the present limit meets the target.
 The first runs also showed stalls of 8 s. They came from the simulator's outbox of 2,000 transactions, and not from the lane.
+
+## Real machines
+
+The model's margin is CPU time, and its cost per byte is fitted. Do three validators fit on one real core at 5,000 tx/s with the 320 ms slots of 3,000 validators? 100 machines can answer that, and a use above 70% of a core predicts a miss on 1,000.
