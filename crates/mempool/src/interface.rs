@@ -14,6 +14,8 @@ use crate::Layout;
 const LOADED_BLOCK_DIVISOR: usize = 3;
 /// If all lanes together carry less per block, sending it inside the proposal takes fewer frames and less time.
 const INLINE_BLOCK_BYTES: usize = 16 << 10;
+/// In an overlay, every frame is relayed and signed, and one leader receives those of all origins.
+const MAX_OVERLAY_BATCHES_PER_SLOT: u32 = 8;
 
 /// The settings of one validator's mempool. None of them affects results.
 pub struct MempoolConfig {
@@ -64,6 +66,15 @@ impl MempoolConfig {
         let interval = compute_broadcast_interval(self.committee.get_validator_count());
         self.forward_interval
             .max(self.broadcast_interval.unwrap_or(interval.mul_f64((1.0 + load.min(1.0)) / 2.0)))
+    }
+
+    /// Returns the time between two batches that go to the next leaders only.
+    pub(crate) fn get_forward_interval(&self) -> Duration {
+        if self.is_mesh() {
+            self.forward_interval
+        } else {
+            self.forward_interval.max(self.slot_duration / MAX_OVERLAY_BATCHES_PER_SLOT)
+        }
     }
 
     /// Whether every validator is connected to every other. An overlay never broadcasts a batch.

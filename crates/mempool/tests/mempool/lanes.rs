@@ -1,5 +1,7 @@
 //! Broadcast batches, compact proposals and faulty origins.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use mesa_mempool::is_lane_frame;
 use mesa_types::*;
@@ -32,6 +34,20 @@ fn earlier_rules_versions_and_overlays_send_no_lane_frame() {
             [false]
         );
     }
+}
+
+#[test]
+fn an_origin_of_an_overlay_forwards_eight_batches_per_slot() {
+    let mut network = Network::new(65, LANE_VERSION);
+    let mut frame_count = 0;
+    for wallet in 0..100 {
+        network.submit_nonces(0, wallet, 0..1);
+        let origin = &mut network.mempools[0];
+        origin.handle_deadline(Duration::from_secs(1) + SLOT_DURATION * wallet / 100);
+        frame_count += std::iter::from_fn(|| origin.poll_action()).count();
+    }
+    // An idle lane has saved one token.
+    assert_eq!(frame_count, 8 + 1);
 }
 
 /// Returns how many copies of its lane the only busy origin of 40 sends.

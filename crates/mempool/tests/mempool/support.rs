@@ -21,7 +21,7 @@ pub const FORWARDING_VERSION: u8 = 2;
 pub const LANE_VERSION: u8 = 3;
 /// A block holds about 1,500 transactions of [`build_transaction`].
 const BLOCK_COST_TARGET: u64 = 400_000;
-const SLOT_DURATION: Duration = Duration::from_millis(16);
+pub const SLOT_DURATION: Duration = Duration::from_millis(16);
 
 pub struct Network {
     pub mempools: Vec<Mempool>,
