@@ -35,7 +35,8 @@ def wait_until(description: str, condition: Callable[[], object], timeout_s: flo
 def find_base_port() -> int:
     """Returns the first of PORT_COUNT free ports below the ephemeral range."""
     while True:
-        base_port = 5000 + PORT_COUNT * secrets.randbelow(100)
+        # The browser tests run at the same time, on ports from 7,000.
+        base_port = 5000 + PORT_COUNT * secrets.randbelow(60)
         with contextlib.suppress(OSError):
             for port in range(base_port, base_port + PORT_COUNT):
                 socket.create_server(("127.0.0.1", port)).close()
