@@ -6,7 +6,7 @@ On 40 real machines, the tail belonged to the clients of a few slow validators: 
 
 ## Options
 
-Only the last one was built. [The manual](../docs/validator-selection.md) has its rules.
+Only the last one was built. [The manual](../docs/clients.md#selecting-nodes) has its rules.
 
 | Signal for a second copy | Why not |
 | --- | --- |

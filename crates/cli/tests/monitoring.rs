@@ -11,7 +11,8 @@ use serde_json::Value;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 const ALERT_RULES: &str = include_str!("../../../deploy/prometheus/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../deploy/grafana/dashboard.json");
-const MANUAL: &str = include_str!("../../../docs/operations.md");
+const MONITORING_PAGE: &str = include_str!("../../../docs/monitoring.md");
+const CONFIGURATION_PAGE: &str = include_str!("../../../docs/configuration.md");
 
 fn build_network(validator_count: usize) -> TestNetwork {
     let mut network = TestNetwork::new_local(validator_count);
@@ -90,7 +91,7 @@ fn the_alerts_the_dashboard_and_the_manual_match_the_exported_metrics() {
     let histogram_suffixes = ["_bucket", "_sum", "_count"];
     let remove_suffix =
         |name| histogram_suffixes.iter().find_map(|suffix| str::strip_suffix(name, suffix)).unwrap_or(name);
-    assert_eq!(list_metric_names(MANUAL), exported.into_iter().map(remove_suffix).collect());
+    assert_eq!(list_metric_names(MONITORING_PAGE), exported.into_iter().map(remove_suffix).collect());
     assert_eq!(metrics.matches("# TYPE mesa_stage_seconds ").count(), 1);
 }
 
@@ -106,7 +107,10 @@ fn the_manual_lists_every_configuration_key() {
             if value.is_object() {
                 tables.push(value.clone());
             } else {
-                assert!(MANUAL.contains(&format!("`{key}`")), "docs/operations.md does not list {key}");
+                assert!(
+                    CONFIGURATION_PAGE.contains(&format!("`{key}`")),
+                    "docs/configuration.md does not list {key}"
+                );
             }
         }
     }

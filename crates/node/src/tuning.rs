@@ -1,4 +1,4 @@
-//! The table `[tuning]` of a node's configuration. `docs/operations.md` lists every key.
+//! The table `[tuning]` of a node's configuration. `docs/configuration.md` lists every key.
 
 use mesa_guard::Strategy;
 use mesa_network::TransportOptions;

@@ -18,7 +18,7 @@ use crate::hosts::{classify_host, read_text};
 use crate::state::{append_wallet, build_asset, build_global};
 use crate::{ChainParameters, NetworkDirectory};
 
-/// The TOML file from which every operator builds the same genesis. `docs/networks.md` has an example.
+/// The TOML file from which every operator builds the same genesis. `docs/deployment.md` has an example.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NetworkDescription {

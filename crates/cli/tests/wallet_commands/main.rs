@@ -41,7 +41,13 @@ fn manual_runs_through_a_gateway() {
 }
 
 fn run_manual(shell: &Shell) {
-    let page = include_str!("../../../../docs/cli.md");
+    let page = concat!(
+        include_str!("../../../../docs/payments.md"),
+        include_str!("../../../../docs/payouts.md"),
+        include_str!("../../../../docs/statements.md"),
+        include_str!("../../../../docs/trading.md"),
+        include_str!("../../../../docs/wallets.md"),
+    );
     shell.write_file("payroll.csv", list_code_blocks(page, "csv").next().unwrap());
     for line in list_code_blocks(page, "sh").flat_map(str::lines) {
         assert!(!shell.run_text(line.strip_prefix("mesa ").unwrap()).is_empty());

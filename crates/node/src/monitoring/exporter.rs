@@ -1,4 +1,4 @@
-//! Reads the metrics that every node has, and encodes them as OpenMetrics text. `docs/operations.md` lists the names.
+//! Reads the metrics that every node has, and encodes them as OpenMetrics text. `docs/monitoring.md` lists the names.
 
 use std::collections::HashSet;
 use std::time::{Duration, SystemTime};

@@ -1,4 +1,4 @@
-//! Reads the metrics that only a validator has. `docs/operations.md` lists the names.
+//! Reads the metrics that only a validator has. `docs/monitoring.md` lists the names.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

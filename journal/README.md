@@ -1,0 +1,137 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their measurements, and what failed. An entry describes the code of its time. The [manual](../docs/README.md) describes the present.
+
+[bugs/](bugs/) has one entry per bug, named for its symptom, with the cause and the fix.
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Following the bottleneck on 40 machines](speed.md)
+- [Toward 500,000 tx/s and a p99 of 40 ms](top-rate.md)
+- [Measuring latency across sites](wide-area-measurement.md)
+- [Five sites on real machines](five-sites-on-real-machines.md)
+- [One gateway's capacity](gateway-capacity.md)
+- [The load generator](load-generator.md)
+- [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
+
+## Consensus
+
+- [Consensus core](consensus.md)
+- [One replica for the validator and the simulator](replica.md)
+- [Ed25519 or BLS certificates](certificate-scheme.md)
+- [Sending ACKs and votes through collectors](collectors.md)
+- [A collector in each site](site-collectors.md)
+- [Acking a window's first block before its parent is certified](early-ack.md)
+- [Slot deadlines from measured delay](slot-deadlines.md)
+- [Routing around slow validators](slow-validators.md)
+- [Replacing leaders before their windows](substitute-leaders.md)
+- [Censoring leaders](censoring-leaders.md)
+- [Five attacks on the liveness defenses](liveness-variants.md)
+- [Block times and stale answers](block-time.md)
+- [Finalized reads beside the reference load](finalized-reads.md)
+- [Evidence and the naming of faulty validators](evidence.md)
+
+## Network and mempool
+
+- [The peer transport and block dissemination](transport.md)
+- [Socket writes and the lane timer](socket-writes.md)
+- [Packet loss between sites](packet-loss.md)
+- [One accounting rule for peers](peer-accounting.md)
+- [Getting a transaction to the right leader, in nonce order](mempool.md)
+- [Lanes](lanes.md)
+- [Faulty origins](faulty-origins.md)
+- [Cancels and quotes before takers](maker-priority.md)
+- [The overlay for thousands of validators](overlay.md)
+- [5,000 tx/s on 3,000 validators](overlay-shards.md)
+
+## Execution
+
+- [Scheduling a block's transactions](scheduler.md)
+- [The primary's CPU time per transaction](execution-cost.md)
+- [Packed wallets and accounts](compact-state.md)
+- [Growing the primary's tables](table-growth.md)
+- [The prefaulted heap](heap-prefault.md)
+- [Signature verification](signature-verification.md)
+- [Verification on arrival](verification-on-arrival.md)
+- [Dividing the signature checks](signature-division.md)
+
+## The guard and the auditor
+
+- [The guard's pipeline, undo and evidence](guard.md)
+- [The auditor's design](auditor.md)
+- [Invariants against a bug that both executors share](auditor-invariants.md)
+- [The auditor's memory](auditor-memory.md)
+- [The auditor's batch verifier](auditor-signatures.md)
+- [The auditor's verdict cache](auditor-verdict-cache.md)
+- [Checking what clients are served](served-answers.md)
+- [Checking outcomes and balances before they are sent](check-before-sending.md)
+- [The completeness of a history page](page-completeness.md)
+- [Planted bugs between the executors and the screen](planted-bugs.md)
+- [Ten rare bugs against the checks before sending](rare-planted-bugs.md)
+
+## Ledger rules
+
+- [Rules version 2](rules-version.md)
+- [Rules for banks, market makers and validator changes](rules-version-3.md)
+- [Rules version 4](rules-version-4.md)
+- [Rules version 5: trade nonces, one freeze, and client fields](rules-version-5.md)
+- [Operators approve a rules version](rules-approval.md)
+- [Batches, card holds and cancel-only markets](batches.md)
+- [The hold fee](hold-fee.md)
+
+## Storage and history
+
+- [The block log](block-log.md)
+- [Snapshots and state sync](snapshots-and-sync.md)
+- [The history index](history-index.md)
+- [Finding and repairing damaged history](history-repair.md)
+- [Only history that hashes link to a trusted result is stored](linked-history.md)
+- [Old history is in an object store, with one index across volumes](history-store.md)
+- [The cost of storage per transaction](storage-cost.md)
+- [Stored data that is zeroed, deleted or another node's](storage-identity.md)
+- [The disk growth of an idle validator](idle-growth.md)
+
+## Serving clients
+
+- [Gateways](gateways.md)
+- [Archives](archive.md)
+- [Access control](access-control.md)
+- [Fairness among RPC clients](rpc-fairness.md)
+- [JSON or a binary submission stream](submission-stream.md)
+- [Answering clients without waiting for a slow machine's executors](early-outcomes.md)
+- [Subscriptions and history reads](subscriptions.md)
+- [A wallet's order events](order-events.md)
+- [The postings feed](postings.md)
+- [Balances at one height](past-balances.md)
+
+## Clients and commands
+
+- [Paying once, and showing the right result](payment-safety.md)
+- [How a client learns that a transaction has ended](transaction-outcomes.md)
+- [One outcome tracker per client library](outcome-tracker.md)
+- [The payment queue](payment-queue.md)
+- [Clients select validators and hedge](validator-selection.md)
+- [External signers](signers.md)
+- [Sponsors outside the executors](sponsors-and-drafts.md)
+- [Wallet addresses](wallet-addresses.md)
+- [Commands accept only what they understand or can verify](understood-input.md)
+- [Values of later versions in clients](later-versions.md)
+- [Clients across a disaster recovery](successor-clients.md)
+
+## Operations
+
+- [Monitoring](monitoring.md)
+- [One definition of health, durable files, and the upgrade from ff3b092f](health.md)
+- [Changing the validator set](validator-changes.md)
+- [How a validator process joins and leaves](joining-validators.md)
+- [Disaster recovery through a successor chain](disaster-recovery.md)
+- [What a restart derives, and what it refuses](restart-derivation.md)
+- [What the code assumes about its libraries and the operating system](library-assumptions.md)
+
+## Testing
+
+- [What the simulator and the model checker run](simulator-fidelity.md)
+- [Simulating the shipped storage](storage-simulation.md)
+- [The benchmark's history checker](history-checker.md)
+- [The promise checker](promise-checker.md)
