@@ -21,6 +21,7 @@ from cluster import DEFAULT_FAULTS, OPTIONAL_FAULTS, Cluster
 from disaster import recover_from_disaster
 from encoding import compute_chain_id
 from model import check_vector_file
+from store import STORE_TYPES
 from workload import Client, Workload, encode_base64
 
 CLONE_NEWNET = 0x40000000
@@ -43,13 +44,25 @@ def parse_options():
     parser.add_argument("--seconds", type=float, default=60, help="duration of the workload (default 60)")
     parser.add_argument("--seed", type=int, default=1, help="determines the keys, but not the timing")
     parser.add_argument(
-        "--base-port", type=int, default=12000, help="first of 80 ports in a new network namespace"
+        "--base-port", type=int, default=12000, help="first of 88 ports in a new network namespace"
     )
     parser.add_argument(
         "--stakes", default="", help="comma-separated stakes of the first validators; the others have 1000"
     )
     parser.add_argument(
         "--archive", action="store_true", help="also runs an archive, and sends it reads and subscriptions"
+    )
+    parser.add_argument(
+        "--gateways",
+        type=int,
+        choices=range(4),
+        default=0,
+        help="also runs this many gateways, which get half of the submissions",
+    )
+    parser.add_argument(
+        "--history-store",
+        choices=STORE_TYPES,
+        help="validators prune to this store, and gateways serve it. s3 needs SeaweedFS (weed)",
     )
     parser.add_argument(
         "--changes", action="store_true", help="changes the validators and the minimum fee during the faults"
@@ -145,11 +158,18 @@ def parse_options():
     ]
     if unknown_faults := set(options.faults) - set(DEFAULT_FAULTS + OPTIONAL_FAULTS):
         parser.error(f"--faults has the unknown faults {unknown_faults}")
-    if not options.archive and (
-        "archive-fault" in options.faults
-        or any(setting.startswith("history_retention_blocks=") for setting in options.tuning)
+    for fault, option in (
+        ("archive-fault", "archive"),
+        ("gateway-fault", "gateways"),
+        ("store-outage", "history-store"),
     ):
-        parser.error("the fault archive-fault and the tuning key history_retention_blocks require --archive")
+        if fault in options.faults and not getattr(options, option.replace("-", "_")):
+            parser.error(f"the fault {fault} requires --{option}")
+    has_retention = any(setting.startswith("history_retention_blocks=") for setting in options.tuning)
+    if has_retention and not (options.archive or options.history_store):
+        parser.error("the tuning key history_retention_blocks requires --archive or --history-store")
+    if options.history_store and not (has_retention and options.gateways):
+        parser.error("--history-store requires --gateways and the tuning key history_retention_blocks")
     if options.presigned and options.padding:
         parser.error("--presigned and --padding together exceed the size limit of a message")
     if not 4 <= options.validators <= 16:
@@ -215,6 +235,8 @@ async def record_history(options, directory):
                 await recover_from_disaster(cluster, workload)
                 await workload.continue_on_successor(await start_chain(cluster))
             await workload.audit_network(cluster.is_recovered)
+            if cluster.store:
+                await cluster.audit_store()
             if cluster.is_recovered:
                 await cluster.wait_until_recovered("end of the run")
             await cluster.record_diagnostics(is_final=True)

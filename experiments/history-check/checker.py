@@ -32,6 +32,7 @@ from encoding import (
     decode_transaction,
     encode_receipt,
     is_trade_nonce,
+    list_instructions,
     read_set,
     split_payload,
     verify_signature,
@@ -45,6 +46,12 @@ from model import (
     has_approvals,
     has_authorized_keys,
     list_guardians,
+)
+from postings import (
+    get_instruction_reference,
+    list_postings,
+    list_search_references,
+    pair_events_with_instructions,
 )
 
 # Each check has the numbers of its promises in docs/promises.md.
@@ -90,7 +97,9 @@ CHECKS = {
     "history_availability": "21",
     "history_pages": "16",
     "fill_pages": "16",
+    "posting_pages": "16",
     "subscriptions": "17",
+    "posting_feed": "17",
     "heartbeats": "17",
     "order_events": "17",
     "topic_snapshots": "17",
@@ -100,6 +109,7 @@ CHECKS = {
     "status_availability": "12",
     "history_repair": "21 28",
     "validator_sets": "18 25",
+    "store_audit": "25",
     "removal": "20",
     "successor": "1 8",
 }
@@ -164,6 +174,10 @@ EVENT_FIELDS = {
     "wallet_recovered": "wallet",
     "order_reduced": ORDER_FIELDS,
     "order_expired": ORDER_FIELDS,
+    "payment_failed": "index code",
+    "instruction_started": "index",
+    "hold_changed": "from to holdId #amount expirySlot",
+    "market_status_set": "market isCancelOnly",
 }
 Block = namedtuple("Block", "header id result result_hash state executions")
 Execution = namedtuple("Execution", "height index entry transaction receipt order_updates")
@@ -177,6 +191,8 @@ def format_fields(field_names, values):
     for name, labels in (
         ("side", SIDES),
         ("isFrozen", [False, True]),
+        ("isCancelOnly", [False, True]),
+        ("code", CODE_NAMES),
         ("reason", ["captured", "voided", "expired"]),
     ):
         if name in fields:
@@ -242,23 +258,23 @@ def list_wallet_accounts(state, wallet):
 
 
 def is_taker(transaction):
-    return transaction.name in ("place_order", "place_expiring_order") and transaction.arguments[5] != 2
+    return any(
+        name in ("place_order", "place_expiring_order") and arguments[5] != 2
+        for name, arguments in list_instructions(transaction)
+    )
 
 
 def is_maker(transaction):
-    return not is_taker(transaction) and transaction.name in (
-        "cancel_order",
-        "reduce_order",
-        "replace_quotes",
-        "place_order",
-        "place_expiring_order",
-    )
+    names = {name for name, _ in list_instructions(transaction)}
+    maker_names = {"cancel_order", "reduce_order", "replace_quotes", "place_order", "place_expiring_order"}
+    return bool(names) and names <= maker_names and not is_taker(transaction)
 
 
 def is_immutable_read(method, params):
     """Returns whether a sealed archive answers the read without minContextSlot."""
     return (method == "getBlock" and "height" in params) or method in (
         "getRawBlocks",
+        "getHeaders",
         "getReceiptProof",
         "getTransactionStatuses",
         "lookUpTransaction",
@@ -308,17 +324,9 @@ def format_account(state, account):
     )
 
 
-def get_reference_bytes(transaction):
-    return (
-        transaction.arguments[-1]
-        if transaction
-        and transaction.name in ("transfer", "settle", "place_hold", "capture_hold_with_reference")
-        else b""
-    )
-
-
 def get_reference(transaction):
-    return get_reference_bytes(transaction).decode(errors="replace")
+    reference = get_instruction_reference(transaction.name, transaction.arguments) if transaction else b""
+    return reference.decode(errors="replace")
 
 
 def remove_fields(value, *names):
@@ -403,7 +411,7 @@ class Chain:
         while len(self.blocks) in raw_blocks and len(self.blocks) != max_height:
             report.line, raw_block = raw_blocks[len(self.blocks)]
             self.replay_block(model, raw_block, send_times, report)
-        self.send_times = send_times
+        self.send_times, self.postings = send_times, {}
         self.slots = [block.header.slot for block in self.blocks]
         self.heights_by_id = {block.id: height for height, block in enumerate(self.blocks)}
 
@@ -541,7 +549,25 @@ class Chain:
                 self.by_id[transaction.id.hex()] = self.by_nonce[transaction.wallet, transaction.nonce] = (
                     execution
                 )
-                self.by_reference[get_reference_bytes(transaction)].append(execution)
+                for reference in list_search_references(execution):
+                    self.by_reference[reference].append(execution)
+
+    def select_postings(self, filters, after_height, max_height):
+        """Yields the postings that match filters, whose guardian must have a fixed set of wallets."""
+        state = self.blocks[-1].state
+        wallets = "guardian" in filters and {
+            index
+            for index, wallet in enumerate(state.wallets)
+            if wallet.policy and filters["guardian"] in list_guardians(state.policies[wallet.policy - 1])
+        }
+        for height in range(after_height + 1, max_height + 1):
+            if height not in self.postings:
+                self.postings[height] = list_postings(self.blocks[height])
+            for posting in self.postings[height]:
+                if filters.get("asset", posting["asset"]) == posting["asset"] and (
+                    "guardian" not in filters or posting["wallet"] in wallets
+                ):
+                    yield posting
 
     def get_genesis_nonce(self, wallet, is_trade):
         state = self.blocks[0].state
@@ -1368,6 +1394,15 @@ class Checker:
             event["lagging"],
         )
 
+    def check_store_audit(self, event):
+        self.expect_condition(
+            "store_audit",
+            event["status"] == 0,
+            "mesa audit exited with {}: {}",
+            event["status"],
+            event["output"],
+        )
+
     def check_chain_read(self, event):
         self.expect_equal(
             "history_repair",
@@ -1401,11 +1436,14 @@ class Checker:
         return True
 
     def compare_record(self, check, record, execution):
+        expected = self.chain.format_record(execution)
+        if self.event.get("method") == "findTransactions":
+            expected["reference"] = self.event["params"]["reference"]
         self.expect_equal(
             check,
             "record",
             record and remove_fields(self.observe_time(record), "commitment", "status", "id"),
-            self.chain.format_record(execution),
+            expected,
         )
         if record:
             self.observe_block(record, record["commitment"] == "finalized")
@@ -1462,7 +1500,9 @@ class Checker:
                 chain.blocks, 1000 * self.event["end"] + 50, key=lambda block: block.header.timestamp_ms
             )
             units, account = (
-                count_fee_units(transaction.length, len(transaction.cosigners), transaction.name),
+                count_fee_units(
+                    transaction.length, len(transaction.cosigners), transaction.name, transaction.arguments
+                ),
                 transaction.fee_account,
             )
             predicate = {
@@ -1739,6 +1779,18 @@ class Checker:
                 )
         elif method in PAGE_METHODS:
             self.compare_page(params, value, height)
+        elif method == "getPostings":
+            self.compare_posting_page(params, value, height)
+        elif method == "getHeaders":
+            blocks = chain.blocks[params["firstHeight"] : height + 1][: params["limit"]]
+            self.expect_equal(
+                "block_agreement",
+                f"headers for {params}",
+                [decode_header(b64decode(item)) for item in value],
+                [block.header for block in blocks],
+            )
+        elif method == "getStateProof":
+            self.verify_state_proof(params["account"], value, chain.blocks[height])
         elif method in ("getAccountProof", "getReceiptProof"):
             self.verify_proof(params, value)
         elif method == "getBlock":
@@ -1813,7 +1865,10 @@ class Checker:
             }
         if method == "getMarkets":
             return [
-                format_fields("id baseAsset quoteAsset #tickSize #lotSize", (index, *market))
+                {
+                    **format_fields("id baseAsset quoteAsset #tickSize #lotSize", (index, *market)),
+                    **format_flags(isCancelOnly=market.is_cancel_only),
+                }
                 for index, market in enumerate(state.markets)
             ]
         if method == "getAssets":
@@ -1875,6 +1930,24 @@ class Checker:
         )
         for item, execution in zip(page["items"], expected, strict=False):
             self.compare_record(check, item, execution)
+
+    def compare_postings(self, check, subject, actual_postings, expected_postings):
+        for actual, expected in itertools.zip_longest(
+            map(self.observe_time, actual_postings), expected_postings
+        ):
+            if not self.expect_equal(check, f"a posting of {subject}", actual, expected):
+                break
+
+    def compare_posting_page(self, params, page, height):
+        postings = (
+            posting
+            for posting in self.chain.select_postings(
+                params, params["afterHeight"], min(height, params.get("maxHeight", height))
+            )
+            if [posting["height"], posting["entryIndex"], posting["eventIndex"]] > self.event.get("after", [])
+        )
+        count = None if page.get("nextCursor") is None else len(page["items"])
+        self.compare_postings("posting_pages", params, page["items"], itertools.islice(postings, count))
 
     def verify_confirmation(self, encoded):
         """Returns the vote, after checking its signatures and that it names the model's results."""
@@ -2003,6 +2076,22 @@ class Checker:
                 (encode_record(block.state.trade_sequences[index]), state[136:168]),
             )
 
+    def verify_state_proof(self, account, proof, block):
+        state, owner = b64decode(proof["state"]), block.state.accounts[account].wallet
+        record, path = b64decode(proof["owner"]["record"]), b64decode(proof["owner"]["path"])
+        self.expect_condition(
+            "proofs",
+            compute_hash(b"mesa-state" + state) == block.result[64:96]
+            and record == encode_record(block.state.wallets[owner])
+            and compute_path_root(compute_hash(record + bytes(48)), owner, path) == state[28:60],
+            "the owner proof of account {} at height {} is invalid",
+            account,
+            block.header.height,
+        )
+        self.verify_owner_extensions(proof, owner, state, block)
+        if account == 0:
+            self.verify_catalog(b64decode(proof["catalog"]), state, block)
+
     def verify_proof(self, params, proof):
         header_bytes, results, path = (
             b64decode(proof["block"]["header"]),
@@ -2034,27 +2123,9 @@ class Checker:
             is_valid = (
                 is_valid
                 and compute_path_root(record, params["account"], path) == state[64:96]
-                and compute_hash(b"mesa-state" + state) == results[0][64:96]
                 and record == encode_record(block.state.accounts[params["account"]])
             )
-            owner, owner_record = (
-                block.state.accounts[params["account"]].wallet,
-                b64decode(proof["owner"]["record"]),
-            )
-            self.expect_condition(
-                "proofs",
-                owner_record == encode_record(block.state.wallets[owner])
-                and compute_path_root(
-                    compute_hash(owner_record + bytes(48)), owner, b64decode(proof["owner"]["path"])
-                )
-                == state[28:60],
-                "the owner proof for {} at height {} is invalid",
-                params,
-                header.height,
-            )
-            self.verify_owner_extensions(proof, owner, state, block)
-            if params["account"] == 0:
-                self.verify_catalog(b64decode(proof["catalog"]), state, block)
+            self.verify_state_proof(params["account"], proof, block)
             if is_finalized and "minContextSlot" not in params:
                 self.finalized_reads.append((self.event["start"], header.height, self.event["line"]))
         else:
@@ -2174,11 +2245,14 @@ class Checker:
                 params["sequences"], params["codes"], params["entryIndexes"], strict=True
             ):
                 execution = self.chain.by_id.get(stream["transactions"][sequence].id.hex())
+                is_partial = bool(execution and not execution.receipt.code and execution.receipt.index)
+                # The previous release omits the field.
+                is_partial &= "partial" in params or event["end"] > self.chain.upgrade_time
                 self.expect_equal(
                     "stream_outcomes",
-                    f"(height, entry index, code) of sequence {sequence}",
-                    (params["height"], index, code),
-                    execution and (execution.height, execution.index, execution.receipt.code),
+                    f"(height, entry index, code, is partial) of sequence {sequence}",
+                    (params["height"], index, code, sequence in params.get("partial", ())),
+                    execution and (execution.height, execution.index, execution.receipt.code, is_partial),
                 )
             if not stream["is_early"] and not stream["retry_sequences"].issuperset(params["sequences"]):
                 self.expect_condition(
@@ -2257,6 +2331,9 @@ class Checker:
             return
         if event["name"].startswith("heartbeat"):
             self.expect_condition("heartbeats", True, "")
+        if topic["type"] == "postings":
+            expected = self.chain.select_postings(topic, previous_height, height)
+            return self.compare_postings("posting_feed", event["name"], update.get("postings", ()), expected)
         if topic["type"] == "slots":
             expected, actual = previous_height + 1, height
         elif topic["type"] == "orders":
@@ -2305,11 +2382,11 @@ class Checker:
                     "makerSide": SIDES[item[4]],
                     "transactionId": execution.receipt.id.hex(),
                     "takerWallet": execution.transaction.wallet,
-                    "takerOrderId": str(execution.transaction.arguments[1]),
+                    "takerOrderId": str(arguments[1]),
                 }
                 for block in self.chain.blocks[previous_height + 1 : height + 1]
                 for execution in block.executions
-                for item in execution.receipt.events
+                for item, _, arguments in pair_events_with_instructions(execution)
                 if item[0] == "fill"
                 and (
                     item[1] == topic["market"]
@@ -2327,6 +2404,7 @@ class Checker:
                 "account_opened": 1,
                 "account_frozen": 1,
                 "hold_placed": 2,
+                "hold_changed": 2,
                 "hold_closed": 2,
             }
             expected = [

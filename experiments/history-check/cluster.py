@@ -17,7 +17,8 @@ from collections import defaultdict
 from pathlib import Path
 
 from encoding import LATEST_RULES_VERSION, build_genesis_set, compute_set_hash
-from workload import ARCHIVE, MONITORING_PORT_OFFSET, PEER_PORT_OFFSET
+from store import STORE_TYPES
+from workload import ARCHIVE, FIRST_GATEWAY, MONITORING_PORT_OFFSET, PEER_PORT_OFFSET
 
 DEFAULT_FAULTS = [
     "kill",
@@ -40,6 +41,8 @@ OPTIONAL_FAULTS = [
     "corrupt-history",
     "corrupt-live",
     "archive-fault",
+    "gateway-fault",
+    "store-outage",
     "starve-executor",
     "freeze-disk",
     "full-disk",
@@ -84,6 +87,7 @@ INJECTED_KINDS = {
         "forge-forwarded-lane",
     ],
 }
+GATEWAY_FAULTS = ["kill", "terminate", "pause", "throttle", "outage", "crash-loop", "wipe", "wipe"]
 IMAGE_FAULTS = {"power-loss", "power-loss-all", "freeze-disk", "full-disk"}
 METRIC_PATTERN = re.compile(
     r"^mesa_(served_check_\w*(?:answers|mismatches)|"
@@ -117,6 +121,10 @@ async def require_process(*command):
     return output.strip()
 
 
+def format_settings(settings):
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+
+
 class Cluster:
     def __init__(self, options, directory, client):
         self.options, self.directory, self.client = options, directory, client
@@ -147,6 +155,8 @@ class Cluster:
         self.node_directories, self.key_paths, self.has_disaster = {}, {}, asyncio.Event()
         self.wallet_directory = directory / "wallets"
         self.halting_nodes, self.membership_lock = set(), asyncio.Lock()
+        self.store = options.history_store and STORE_TYPES[options.history_store](directory.parent, self)
+        os.environ.update(self.store.environment if self.store else {})
         self.tuning = dict(
             setting.split("=", 1)
             for setting in [
@@ -184,7 +194,7 @@ class Cluster:
     def get_dialed_port(self, source_node, target_node):
         return (
             self.options.base_port + target_node
-            if source_node == ARCHIVE
+            if source_node >= FIRST_GATEWAY
             else self.get_peer_port(target_node)
         )
 
@@ -217,6 +227,8 @@ class Cluster:
             argument for stake in filter(None, options.stakes.split(",")) for argument in ("--stakes", stake)
         ]
         await require_process(*command)
+        if self.store:
+            await self.store.start_store()
         if options.latency_ms:
             self.proxy = subprocess.Popen(
                 [
@@ -241,13 +253,29 @@ class Cluster:
         )
         for node in self.client.validators:
             await self.configure_validator(node)
-        await self.create_archive()
+        await self.create_followers()
 
-    async def create_archive(self):
-        if self.options.archive:
-            self.get_config(ARCHIVE).parent.mkdir()
-            self.write_archive_config(list(map(self.client.get_address, self.client.validators)))
-            await self.create_image(ARCHIVE)
+    async def create_followers(self):
+        """Configures the archive and each gateway once. The previous release has no gateways."""
+        if self.client.is_upgraded:
+            self.client.gateways = list(range(FIRST_GATEWAY, FIRST_GATEWAY + self.options.gateways))
+        for node in self.client.gateways + self.client.archives:
+            if not self.get_config(node).exists():
+                self.get_config(node).parent.mkdir()
+                self.write_follower_config(node, list(map(self.client.get_address, self.client.validators)))
+                await self.create_image(node)
+
+    def add_store_table(self, node):
+        """The first two validators and each joining one are writers."""
+        if self.store and self.binary == self.options.mesa:
+            is_writer = node < 2 or self.options.validators <= node < FIRST_GATEWAY
+            with open(self.get_config(node), "a") as config_file:
+                config_file.write(
+                    "\n[tuning.history_store]\n"
+                    + format_settings(
+                        {**self.store.settings, "is_writer": is_writer, "snapshot_interval_blocks": 2000}
+                    )
+                )
 
     async def configure_validator(self, node):
         text = self.get_config(node).read_text()
@@ -257,33 +285,35 @@ class Cluster:
             ("monitoring_listen", f"127.0.0.1:{self.options.base_port + MONITORING_PORT_OFFSET + node}"),
         ):
             text = re.sub(rf"^{key} = .*$", f'{key} = "{address}"', text, flags=re.M)
-        if "history_retention_blocks" in self.tuning:
+        if "history_retention_blocks" in self.tuning and self.options.archive:
             text = text.replace(
                 "[tuning]\n", f'[tuning]\narchive_addresses = ["{self.client.get_address(ARCHIVE)}"]\n'
             )
         self.get_config(node).write_text(text)
+        self.add_store_table(node)
         self.key_paths[node] = self.get_config(node).with_name("key.json")
         public_key = json.loads(self.key_paths[node].read_text())["public_key"]
         self.node_keys[public_key] = node
         self.client.record_event("node_key", validator=node, key=public_key)
         await self.create_image(node)
 
-    def write_archive_config(self, addresses):
+    def write_follower_config(self, node, addresses):
+        """The second gateway follows the first."""
         settings = {
             "genesis_file": "../genesis.json",
             "genesis_snapshot_file": "../genesis.snapshot",
             "data_directory": "data",
-            "rpc_listen": self.client.get_address(ARCHIVE),
+            "rpc_listen": self.client.get_address(node),
+            "monitoring_listen": f"127.0.0.1:{self.options.base_port + MONITORING_PORT_OFFSET + node}",
             "validator_addresses": addresses,
+            "source_addresses": [self.client.get_address(FIRST_GATEWAY)] * (node == FIRST_GATEWAY + 1),
         }
-        self.get_config(ARCHIVE).write_text(
-            "\n".join(
-                [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
-                + ["[tuning]"]
-                + [f"{key} = {value}" for key, value in list(self.tuning.items())[:3]]
-            )
-            + "\n"
+        tuning = list(self.tuning.items())[: 3 if node == ARCHIVE else None]
+        self.get_config(node).write_text(
+            format_settings(settings) + "[tuning]\n" + "".join(f"{key} = {value}\n" for key, value in tuning)
         )
+        if node != ARCHIVE:
+            self.add_store_table(node)
 
     async def create_image(self, node):
         """Moves the node's data directory to its own ext4 file system in a loop file, if a selected fault
@@ -340,7 +370,7 @@ class Cluster:
                 self.processes[node] = subprocess.Popen(
                     [
                         self.binary,
-                        "archive" if node == ARCHIVE else "validator",
+                        "archive" if node == ARCHIVE else "gateway" if node >= FIRST_GATEWAY else "validator",
                         "--config",
                         self.get_config(node),
                         *arguments,
@@ -429,7 +459,7 @@ class Cluster:
                     del self.unsynced_nodes[node]
             await self.client.call_method(node, "getStatus", {}, 1, is_final=is_final)
 
-        await asyncio.gather(*map(record_validator, list(self.client.validators)))
+        await asyncio.gather(*map(record_validator, self.client.validators + self.client.gateways))
         self.record_new_files()
 
     async def monitor_nodes(self):
@@ -445,6 +475,8 @@ class Cluster:
     async def stop_network(self):
         if self.proxy:
             self.proxy.kill()
+        if self.store:
+            self.store.stop_store()
         for node in self.mounted_nodes:
             subprocess.run(["fsfreeze", "--unfreeze", self.get_volume(node)], capture_output=True)
         await self.kill_nodes(list(self.processes), expects_exit=True)
@@ -492,7 +524,8 @@ class Cluster:
         if fault == "wipe":
             shutil.rmtree(data_directory)
             data_directory.mkdir()
-            self.trusted_sets[node] = self.set_hash
+            if node < FIRST_GATEWAY:
+                self.trusted_sets[node] = self.set_hash
             return "wiped"
         pattern = {
             "corrupt-log": "log/*.segment",
@@ -634,6 +667,9 @@ class Cluster:
             return await self.wipe_third()
         generator, validators = self.random, list(self.client.validators)
         duration = generator.uniform(7, 14) if fault == "outage" else generator.choice([0.05, 0.3, 1, 2.5, 4])
+        if fault == "store-outage":
+            async with self.locks["store"]:
+                return await self.store.inject_outage(generator.choice([0.3, 1, 4, 10]))
         if fault == "long-stall":
             self.print_message(fault)
             return await self.apply_network_rules(
@@ -645,7 +681,7 @@ class Cluster:
             links = [
                 (node, other)
                 for node in self.client.nodes
-                for other in validators
+                for other in validators + self.client.gateways
                 if (node in side) != (other in side)
             ]
             if generator.random() < 0.3:
@@ -676,6 +712,14 @@ class Cluster:
                 [ARCHIVE],
                 generator.choice(["kill", "pause", "power-loss" if self.has_images else "kill"]),
             )
+        elif fault == "gateway-fault":
+            disk_faults = [
+                name for name in self.options.faults if name.startswith("corrupt") or name == "power-loss"
+            ]
+            nodes, fault = (
+                [generator.choice(self.client.gateways)],
+                generator.choice(GATEWAY_FAULTS + disk_faults),
+            )
         elif fault in INJECTED_KINDS:
             nodes = (
                 [0] * (0 in validators)
@@ -697,7 +741,7 @@ class Cluster:
         for node in sorted(nodes):
             await self.locks[node].acquire()
         try:
-            loses_data = fault == "wipe" or fault.startswith("corrupt")
+            loses_data = (fault == "wipe" or fault.startswith("corrupt")) and set(nodes) <= set(validators)
             if not nodes or (
                 loses_data and (not self.may_lose_disk(nodes[0]) or nodes[0] in self.leaving_nodes)
             ):
@@ -869,7 +913,7 @@ class Cluster:
             generator.choice(sorted(stakes)),
             self.next_node if kind in ("replace", "add") else None,
         )
-        if new_node == ARCHIVE:
+        if new_node == FIRST_GATEWAY:
             return
         if kind in ("replace", "remove"):
             del stakes[old_node]
@@ -952,15 +996,17 @@ class Cluster:
             return
         self.print_message(f"set {number} has started")
         self.set_hash = value["current"]["hash"]
-        if self.options.archive:
-            async with self.locks[ARCHIVE]:
+        for node in self.client.gateways + self.client.archives:
+            async with self.locks[node]:
                 addresses = {
                     member["id"]: self.client.get_address(self.node_keys[member["key"]])
                     for member in value["current"]["members"]
                 }
-                self.write_archive_config([addresses.get(index, "") for index in range(max(addresses) + 1)])
-                await self.kill_nodes([ARCHIVE])
-                self.start_nodes([ARCHIVE])
+                self.write_follower_config(
+                    node, [addresses.get(index, "") for index in range(max(addresses) + 1)]
+                )
+                await self.kill_nodes([node])
+                self.start_nodes([node])
         deadline = self.client.latest_height + 4000
         while self.leaving_nodes and self.client.latest_height < deadline and self.is_recovered:
             await asyncio.sleep(0.2)
@@ -977,11 +1023,29 @@ class Cluster:
         self.binary = self.options.mesa
         for node in self.client.nodes:
             await self.kill_nodes([node])
+            if node != ARCHIVE:
+                self.add_store_table(node)
             self.start_nodes([node])
             await self.wait_until_recovered(f"upgrade of node {node}")
             await asyncio.sleep(2)
         self.client.record_event("upgrade")
         self.client.is_upgraded = True
+        await self.create_followers()
+        self.start_nodes(self.client.gateways)
+
+    async def audit_store(self):
+        """Audits a gateway's history in parallel, from the snapshots in the store."""
+        status, output = await run_process(
+            self.options.mesa,
+            "audit",
+            "--genesis",
+            self.directory / "genesis.json",
+            "--rpc",
+            self.client.get_address(FIRST_GATEWAY),
+            *self.store.audit_arguments,
+            timeout=self.options.recovery_seconds,
+        )
+        self.client.record_event("store_audit", status=status, output=output)
 
     async def approve_rules(self, end_time):
         """From a third of the run on, approves and sometimes withdraws LATEST_RULES_VERSION on random

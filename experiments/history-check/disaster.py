@@ -81,7 +81,8 @@ async def read_sealed_archive(cluster, workload, successor_directory):
             flags=re.M,
         )
     )
-    client.validators, client.archives = [], [ARCHIVE]
+    cluster.add_store_table(ARCHIVE)
+    client.validators, client.gateways, client.archives = [], [], [ARCHIVE]
     cluster.start_nodes([ARCHIVE])
     await workload.audit_sealed_archive(
         json.loads((successor_directory / "genesis.json").read_text())["predecessor"]["height"]
@@ -116,7 +117,7 @@ async def initialize_successor(cluster, successor_directory, genesis):
             cluster.options.mesa, "validator", "--config", cluster.get_config(node), "--initialize"
         )
         await cluster.create_image(node)
-    await cluster.create_archive()
+    await cluster.create_followers()
 
 
 async def recover_from_disaster(cluster, workload):

@@ -63,13 +63,15 @@ CODE_NAMES.update(
             "not_filled",
             "order_expired",
             "change_pending",
+            "cancel_only",
         ],
         100,
     )
 )
 CODES = {name: code for code, name in CODE_NAMES.items()}
 
-# A field is a struct format, "reference", "funding", or (maximum count, struct format) for a list.
+# A field is a struct format, (maximum count, struct format) for a list, "reference", "funding", "change",
+# "payments" or "instructions".
 INSTRUCTION_FIELDS = {
     "noop": [],
     "transfer": ["IIQ", "reference"],
@@ -103,9 +105,16 @@ INSTRUCTION_FIELDS = {
     "grant_trade_key": ["32s"],
     "revoke_trade_key": ["32s"],
     "freeze_wallet": ["IIB"],
+    "transfer_batch": ["I", "payments"],
+    "atomic_batch": ["instructions"],
+    "extend_hold": ["IIQQQ"],
+    "capture_hold_part": ["IIQQ", "reference"],
+    "set_market_status": ["IB"],
 }
 INSTRUCTION_NAMES = list(INSTRUCTION_FIELDS)
-INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 32}
+INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 37}
+ATOMIC_BATCH_TAGS = {1, *range(9, 15), 27, 28}
+CAPTURES = ("capture_hold", "capture_hold_with_reference", "capture_hold_part")
 
 EVENT_FORMATS = {
     "fee": "IQQ",
@@ -126,6 +135,10 @@ EVENT_FORMATS = {
     "wallet_recovered": "I",
     "order_reduced": "IIQBQQQ",
     "order_expired": "IIQBQQ",
+    "payment_failed": "BH",
+    "instruction_started": "B",
+    "hold_changed": "IIQQQ",
+    "market_status_set": "IB",
 }
 EVENT_TAGS = {name: tag for tag, name in enumerate(EVENT_FORMATS)}
 
@@ -159,10 +172,14 @@ class Reader:
     def read_fields(self, layout):
         return struct.unpack("<" + layout, self.read_bytes(struct.calcsize("<" + layout)))
 
-    def read_list(self, maximum_count, layout):
+    def read_count(self, maximum_count):
         count = self.read_bytes(1)[0]
         if count > maximum_count:
             raise ValueError(f"count is {count}, expected at most {maximum_count}")
+        return count
+
+    def read_list(self, maximum_count, layout):
+        count = self.read_count(maximum_count)
         return list(struct.iter_unpack("<" + layout, self.read_bytes(count * struct.calcsize("<" + layout))))
 
 
@@ -238,9 +255,18 @@ def build_signed_message(domain, digest):
     return b"\x04mesa" + bytes([domain]) + digest
 
 
-def count_fee_units(length, cosigner_count, name=None):
+def count_fee_units(length, cosigner_count, name, arguments):
     """Returns the multiple of min_fee that rules versions 2 to 5 require."""
-    return 1 + length // 1024 + cosigner_count // 4 + 50 * (name in ("approve_change", "freeze_wallet"))
+    extra_units = {"approve_change": 50, "freeze_wallet": 50, "atomic_batch": 1}.get(name, 0)
+    payment_count = len(arguments[1]) if name == "transfer_batch" else 0
+    return 1 + length // 1024 + cosigner_count // 4 + payment_count // 8 + extra_units
+
+
+def list_instructions(transaction):
+    """Returns the (name, arguments) of each instruction of an atomic batch, or of the only instruction."""
+    if transaction.name == "atomic_batch":
+        return transaction.arguments[0]
+    return [(transaction.name, transaction.arguments)]
 
 
 def is_trade_nonce(nonce, rules_version):
@@ -251,6 +277,13 @@ def list_required_resources(name, arguments):
     """Returns the (writes, reads) of the specification's "must declare" column."""
     if name == "transfer":
         return [(ACCOUNT, arguments[0]), (ACCOUNT, arguments[1])], []
+    if name == "transfer_batch":
+        return [(ACCOUNT, arguments[0])], []
+    if name == "atomic_batch":
+        # No instruction that a batch may contain has a required read.
+        return sorted(
+            {resource for part in arguments[0] for resource in list_required_resources(*part)[0]}
+        ), []
     if name == "settle":
         return [(ACCOUNT, account) for leg in arguments[0] for account in leg[:2]], []
     if name in ("mint", "burn"):
@@ -274,21 +307,57 @@ def list_required_resources(name, arguments):
         return [(MARKET, arguments[0]), (ACCOUNT, arguments[1])], []
     if name == "place_order":
         return [(MARKET, arguments[0])] + [(ACCOUNT, account) for account in arguments[7] or ()], []
-    if name in ("cancel_order", "replace_quotes", "schedule_cancel", "reduce_order", "place_expiring_order"):
+    if name in (
+        "cancel_order",
+        "replace_quotes",
+        "schedule_cancel",
+        "reduce_order",
+        "place_expiring_order",
+        "set_market_status",
+    ):
         return [(MARKET, arguments[0])], []
-    if name in ("place_hold", "void_hold"):
+    if name in ("place_hold", "void_hold", "extend_hold"):
         return [(HOLDS, 0), (ACCOUNT, arguments[0])], [(ACCOUNT, arguments[1])]
     if name in ("freeze_account", "freeze_seat"):
         return [(ACCOUNT if name == "freeze_account" else MARKET, arguments[1])], [(ASSET, arguments[0])]
     if name == "recover_wallet":
         return [(WALLET, arguments[0])], []
-    if name in ("capture_hold", "capture_hold_with_reference"):
+    if name in CAPTURES:
         return [(HOLDS, 0), (ACCOUNT, arguments[0]), (ACCOUNT, arguments[1])], []
     return [], []
 
 
 def encode_list(layout, items):
     return bytes([len(items)]) + b"".join(itertools.starmap(struct.Struct("<" + layout).pack, items))
+
+
+def encode_reference(reference):
+    return bytes([len(reference)]) + reference
+
+
+def encode_instruction(name, arguments):
+    parts = [bytes([INSTRUCTION_NAMES.index(name)])]
+    remaining = list(arguments)
+    for field in INSTRUCTION_FIELDS[name]:
+        if field == "reference":
+            parts.append(encode_reference(remaining.pop(0)))
+        elif field == "payments":
+            payments = remaining.pop(0)
+            parts.append(bytes([len(payments)]))
+            parts += [struct.pack("<IQ", *payment[:2]) + encode_reference(payment[2]) for payment in payments]
+        elif field == "instructions":
+            instructions = remaining.pop(0)
+            parts += [bytes([len(instructions)]), *itertools.starmap(encode_instruction, instructions)]
+        elif field == "funding":
+            funding = remaining.pop(0)
+            parts.append(struct.pack("<BII", 1, *funding) if funding else b"\0")
+        elif isinstance(field, tuple):
+            parts.append(encode_list(field[1], remaining.pop(0)))
+        else:
+            count = sum(character.isalpha() for character in field)
+            parts.append(struct.pack("<" + field, *remaining[:count]))
+            del remaining[:count]
+    return b"".join(parts)
 
 
 def encode_body(
@@ -313,46 +382,33 @@ def encode_body(
         encode_list("I", [(cosigner,) for cosigner in cosigners]),
         encode_list("BI", writes),
         encode_list("BI", reads),
-        bytes([INSTRUCTION_NAMES.index(name)]),
+        encode_instruction(name, arguments),
     ]
-    remaining = list(arguments)
-    for field in INSTRUCTION_FIELDS[name]:
-        if field == "reference":
-            reference = remaining.pop(0)
-            parts.append(bytes([len(reference)]) + reference)
-        elif field == "funding":
-            funding = remaining.pop(0)
-            parts.append(struct.pack("<BII", 1, *funding) if funding else b"\0")
-        elif isinstance(field, tuple):
-            parts.append(encode_list(field[1], remaining.pop(0)))
-        else:
-            count = sum(character.isalpha() for character in field)
-            parts.append(struct.pack("<" + field, *remaining[:count]))
-            del remaining[:count]
     return b"".join(parts) + (struct.pack("<IH", *suffix) if suffix else b"")
 
 
-def decode_transaction(chain_id, data, rules_version=LATEST_RULES_VERSION):
-    """Returns the Transaction, or raises ValueError if data is malformed."""
-    reader = Reader(data)
-    version, *fixed_fields = reader.read_fields("BIQQQI")
-    cosigners = [item[0] for item in reader.read_list(31, "I")]
-    writes, reads = reader.read_list(255, "BI"), reader.read_list(255, "BI")
+def read_reference(reader, rules_version):
+    return reader.read_bytes(reader.read_count(64 if rules_version >= 3 else 35))
+
+
+def read_instruction(reader, rules_version, permitted_tags):
+    """Returns (name, arguments)."""
     tag = reader.read_bytes(1)[0]
-    is_sponsored, max_version = version in (2, 4), 4 if rules_version >= 5 else 2 if rules_version >= 3 else 1
-    if (
-        not 1 <= version <= max_version
-        or (is_sponsored and not cosigners)
-        or len(data) > 8192
-        or tag >= INSTRUCTION_COUNTS_BY_RULES_VERSION[rules_version]
-        or any(kind > 5 or (kind > 3 and id_) for kind, id_ in writes + reads)
-    ):
-        raise ValueError(f"version {version}, instruction tag {tag} or a resource is out of range")
+    if tag not in permitted_tags:
+        raise ValueError(f"instruction tag is {tag}, expected one of {permitted_tags}")
     name, arguments = INSTRUCTION_NAMES[tag], []
     for field in INSTRUCTION_FIELDS[name]:
         if field == "reference":
+            arguments.append(read_reference(reader, rules_version))
+        elif field == "payments":
+            count = reader.read_count(255)
             arguments.append(
-                bytes(item[0] for item in reader.read_list(64 if rules_version >= 3 else 35, "B"))
+                [(*reader.read_fields("IQ"), read_reference(reader, rules_version)) for _ in range(count)]
+            )
+        elif field == "instructions":
+            count = reader.read_count(32)
+            arguments.append(
+                [read_instruction(reader, rules_version, ATOMIC_BATCH_TAGS) for _ in range(count)]
             )
         elif field == "change":
             arguments.append(read_change(reader))
@@ -370,10 +426,33 @@ def decode_transaction(chain_id, data, rules_version=LATEST_RULES_VERSION):
             name in ("place_order", "place_expiring_order")
             and (arguments[2] > 1 or arguments[5] > 2 + (rules_version >= 3) or arguments[6] > 1)
         )
-        or (name in ("freeze_account", "freeze_seat", "freeze_wallet", "set_guardians") and arguments[-1] > 1)
+        or (
+            name in ("freeze_account", "freeze_seat", "freeze_wallet", "set_guardians", "set_market_status")
+            and arguments[-1] > 1
+        )
         or (name == "replace_quotes" and any(quote[1] > 1 for quote in arguments[1]))
     ):
         raise ValueError(f"an enumeration of {name} is out of range")
+    return name, arguments
+
+
+def decode_transaction(chain_id, data, rules_version=LATEST_RULES_VERSION):
+    """Returns the Transaction, or raises ValueError if data is malformed."""
+    reader = Reader(data)
+    version, *fixed_fields = reader.read_fields("BIQQQI")
+    cosigners = [item[0] for item in reader.read_list(31, "I")]
+    writes, reads = reader.read_list(255, "BI"), reader.read_list(255, "BI")
+    is_sponsored, max_version = version in (2, 4), 4 if rules_version >= 5 else 2 if rules_version >= 3 else 1
+    if (
+        not 1 <= version <= max_version
+        or (is_sponsored and not cosigners)
+        or len(data) > 8192
+        or any(kind > 5 or (kind > 3 and id_) for kind, id_ in writes + reads)
+    ):
+        raise ValueError(f"version {version}, length {len(data)} or a resource is out of range")
+    name, arguments = read_instruction(
+        reader, rules_version, range(INSTRUCTION_COUNTS_BY_RULES_VERSION[rules_version])
+    )
     if version >= 3:
         reader.read_fields("IH")
     transaction_id = compute_keyed_hash(chain_id, data[: reader.offset])

@@ -32,6 +32,7 @@ from encoding import (
     encode_receipt,
     is_trade_nonce,
     is_weak_key,
+    list_instructions,
     list_required_resources,
     read_set,
     split_payload,
@@ -44,12 +45,16 @@ TradeSequence = namedtuple("TradeSequence", "wallet is_granted nonce")
 Account = namedtuple("Account", "wallet asset balance held previous_account status")
 Asset = namedtuple("Asset", "issuer decimals is_freezable supply symbol")
 Hold = namedtuple("Hold", "source destination hold_id amount expiry_slot")
-Market = namedtuple("Market", "base_asset quote_asset tick_size lot_size next_sequence")
 Seat = namedtuple(
     "Seat",
     "wallet order_count is_base_frozen is_quote_frozen base_free base_locked quote_free "
     "quote_locked cancel_at_slot",
 )
+
+
+class Market(namedtuple("Market", "base_asset quote_asset tick_size lot_size sequence_and_status")):
+    next_sequence = property(lambda self: self.sequence_and_status & 2**56 - 1)
+    is_cancel_only = property(lambda self: self.sequence_and_status >> 56)
 
 
 class Order(namedtuple("Order", "price quantity sequence client_order_id seat wallet side_and_expiry")):
@@ -126,7 +131,9 @@ def has_approvals(state, transaction, version):
 def has_exact_fee(state, transaction, version):
     """Returns whether the fee is the one that a trade key and an exit must pay."""
     units = (
-        count_fee_units(transaction.length, len(transaction.cosigners), transaction.name)
+        count_fee_units(
+            transaction.length, len(transaction.cosigners), transaction.name, transaction.arguments
+        )
         if version >= 4
         else 1
     )
@@ -153,8 +160,8 @@ def has_authorized_keys(state, transaction, version):
     is_trade = (
         ZERO != key == wallet.trade_key
         and has_exact_fee(state, transaction, version)
-        and (
-            transaction.name
+        and all(
+            name
             in (
                 "noop",
                 "cancel_order",
@@ -163,7 +170,8 @@ def has_authorized_keys(state, transaction, version):
                 "place_expiring_order",
                 "reduce_order",
             )
-            or (transaction.name == "place_order" and transaction.arguments[7] is None)
+            or (name == "place_order" and arguments[7] is None)
+            for name, arguments in list_instructions(transaction)
         )
     )
     is_granted = get_trade_sequence(state, transaction.wallet).is_granted
@@ -405,30 +413,27 @@ class Model:
                 cost += len(entry) + 100
                 continue
             self.fee_units = (
-                count_fee_units(len(entry), len(transaction.cosigners), transaction.name)
+                count_fee_units(
+                    len(entry), len(transaction.cosigners), transaction.name, transaction.arguments
+                )
                 if version >= 2
                 else 1
             )
             self.updates = self.order_updates[len(results)]
             receipt = self.execute_transaction(transaction)
             if receipt.code >= 100:
-                self.updates.clear()
-                if transaction.name in ("place_order", "place_expiring_order") and transaction.arguments[4]:
-                    self.updates.append(
-                        (
-                            transaction.wallet,
-                            "discarded",
-                            CODE_NAMES[receipt.code],
-                            *transaction.arguments[:5],
-                            0,
-                        )
-                    )
+                self.updates[:] = [
+                    (transaction.wallet, "discarded", CODE_NAMES[receipt.code], *arguments[:5], 0)
+                    for name, arguments in list_instructions(transaction)
+                    if name in ("place_order", "place_expiring_order") and arguments[4]
+                ]
             results.append((transaction, receipt))
             cost += len(entry) + 100 * len(transaction.signatures) + 25 * len(receipt.events)
             cost += 2000 * (transaction.name in ("open_account", "freeze_wallet")) + 20000 * (
                 transaction.name == "approve_change"
             )
             cost += 1000 * (transaction.name == "place_order" and transaction.arguments[5] == FOK)
+            cost += 4000 * (transaction.name == "atomic_batch")
             has_invalid_signature = version >= 2 and receipt.code == CODES["invalid_signature"]
             if transaction.name == "replace_quotes" and receipt.code == CODES["would_cross"]:
                 market = transaction.arguments[0]
@@ -607,6 +612,39 @@ class Model:
         for self.receipt_index, leg in enumerate(legs):
             self.run_transfer(*leg)
 
+    def run_transfer_batch(self, source, payments):
+        require_condition(payments, "invalid_amount")
+        require_condition(source < len(self.accounts), "unknown_account")
+        require_condition(self.accounts[source].wallet in self.signers, "not_authorized")
+        self.check_unfrozen(source)
+        first_code = 0
+        for index, payment in enumerate(payments):
+            try:
+                self.run_transfer(source, *payment)
+                self.rule_counts["batch_payment"] += 1
+            except InstructionError as error:
+                self.rule_counts["failed_batch_payment:" + error.args[0]] += 1
+                self.events.append(("payment_failed", index, CODES[error.args[0]]))
+                first_code = first_code or CODES[error.args[0]]
+        return first_code
+
+    def run_atomic_batch(self, instructions):
+        require_condition(instructions, "invalid_parameter")
+        quote_count = sum(len(arguments[1]) for name, arguments in instructions if name == "replace_quotes")
+        max_event_count, first_code = len(self.events) + 512 + 2 * quote_count, 0
+        for index, (name, arguments) in enumerate(instructions):
+            self.events.append(("instruction_started", index))
+            try:
+                skip_code = getattr(self, "run_" + name)(*arguments)
+                self.require_rule("batch_event_limit", len(self.events) <= max_event_count, "limit_exceeded")
+            except InstructionError:
+                self.receipt_index = index
+                self.rule_counts["atomic_batch_rollback"] += index > 0
+                raise
+            first_code = first_code or skip_code
+        self.rule_counts["atomic_batch"] += 1
+        return first_code
+
     def check_issuer(self, asset, account, amount):
         require_condition(amount, "invalid_amount")
         require_condition(asset < len(self.assets), "unknown_asset")
@@ -637,34 +675,53 @@ class Model:
             self.require_rule(
                 "hold_expiry_limit", expiry_slot - self.slot <= MAX_HOLD_SLOTS, "invalid_parameter"
             )
+        if 2 <= self.version <= 4:
             account_limit = MAX_ACCOUNT_HOLDS if hold_count < MAX_HOLDS // 2 else 16
             self.require_rule(
                 "account_hold_limit",
                 len(self.holds.indexes["source", source]) < account_limit,
                 "limit_exceeded",
             )
-        require_condition(hold_count < MAX_HOLDS, "limit_exceeded")
-        if self.version >= 3 and hold_count >= 262_144:
-            own_count, account = 0, self.wallets[self.sender].last_account
-            while account != NONE:
-                own_count, account = (
-                    own_count + len(self.holds.indexes["source", account]),
-                    self.accounts[account].previous_account,
-                )
-            self.require_rule(
-                "hold_fee",
-                self.transaction.fee >= self.min_fee * (own_count * (expiry_slot - self.slot) >> 32),
-                "limit_exceeded",
-            )
+        require_condition(hold_count < (2**28 if self.version >= 5 else MAX_HOLDS), "limit_exceeded")
+        self.check_hold_fee(source, expiry_slot - self.slot)
         self.accounts.add_to_fields(source, held=amount)
         hold = Hold(source, destination, self.nonce, amount, expiry_slot)
         self.holds.insert_record(hold)
         self.events.append(("hold_placed", *hold))
 
-    def find_hold(self, source, destination, hold_id):
+    def check_hold_fee(self, source, lifetime):
+        if self.version < 3 or self.holds.count_live_records() < 262_144:
+            return
+        own_count, account = 0, self.wallets[self.accounts[source].wallet].last_account
+        while account != NONE:
+            own_count += len(self.holds.indexes["source", account])
+            account = self.accounts[account].previous_account
+        units = own_count * lifetime >> (38 if self.version >= 5 else 32)
+        self.require_rule("hold_fee", self.transaction.fee >= self.min_fee * units, "limit_exceeded")
+
+    def change_hold(self, index, added_amount, expiry_slot=0):
+        hold = self.holds[index]
+        self.accounts.add_to_fields(hold.source, held=added_amount)
+        self.holds.set_fields(
+            index, amount=hold.amount + added_amount, expiry_slot=max(hold.expiry_slot, expiry_slot)
+        )
+        self.events.append(("hold_changed", *self.holds[index]))
+
+    def run_extend_hold(self, source, destination, hold_id, added_amount, expiry_slot):
+        index = self.find_hold(source, destination, hold_id, source)
+        require_condition(self.holds[index].expiry_slot >= self.slot, "hold_expired")
+        self.check_unfrozen(source, destination)
+        require_condition(self.get_available(source) >= added_amount, "insufficient_funds")
+        if expiry_slot > self.holds[index].expiry_slot:
+            require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, "invalid_parameter")
+            self.check_hold_fee(source, expiry_slot - self.holds[index].expiry_slot)
+        self.change_hold(index, added_amount, expiry_slot)
+        self.rule_counts["hold_extension"] += 1
+
+    def find_hold(self, source, destination, hold_id, signer_account):
         index = self.holds.find_first((source, destination, hold_id))
         require_condition(index is not None, "unknown_hold")
-        require_condition(self.accounts[destination].wallet in self.signers, "not_authorized")
+        require_condition(self.accounts[signer_account].wallet in self.signers, "not_authorized")
         return index
 
     def close_hold(self, index, reason):
@@ -673,19 +730,26 @@ class Model:
         self.holds.write_record(index, VACANT_HOLD)
         self.events.append(("hold_closed", *hold[:4], reason))
 
-    def run_capture_hold(self, source, destination, hold_id, amount, _reference=None):
-        index = self.find_hold(source, destination, hold_id)
+    def run_capture_hold(self, source, destination, hold_id, amount, _reference=None, keeps_remainder=False):
+        index = self.find_hold(source, destination, hold_id, destination)
         require_condition(self.holds[index].expiry_slot >= self.slot, "hold_expired")
         require_condition(1 <= amount <= self.holds[index].amount, "invalid_amount")
         self.check_unfrozen(source, destination)
-        self.close_hold(index, 0)
+        if keeps_remainder and amount < self.holds[index].amount:
+            self.change_hold(index, -amount)
+            self.rule_counts["partial_capture"] += 1
+        else:
+            self.close_hold(index, 0)
         self.debit_account(source, amount)
         self.credit_account(destination, amount)
 
     run_capture_hold_with_reference = run_capture_hold
 
+    def run_capture_hold_part(self, *arguments):
+        self.run_capture_hold(*arguments, keeps_remainder=True)
+
     def run_void_hold(self, source, destination, hold_id):
-        self.close_hold(self.find_hold(source, destination, hold_id), 1)
+        self.close_hold(self.find_hold(source, destination, hold_id, destination), 1)
 
     def append_account(self, wallet, asset):
         account = self.accounts.append_record(
@@ -900,6 +964,18 @@ class Model:
     def check_market(self, market):
         require_condition(market < len(self.markets), "unknown_market")
 
+    def check_active_market(self, market):
+        self.check_market(market)
+        require_condition(not self.markets[market].is_cancel_only, "cancel_only")
+
+    def run_set_market_status(self, market, is_cancel_only):
+        self.check_market(market)
+        require_condition(self.operator in self.signers, "not_authorized")
+        self.markets.set_fields(
+            market, sequence_and_status=self.markets[market].next_sequence | is_cancel_only << 56
+        )
+        self.events.append(("market_status_set", market, is_cancel_only))
+
     def find_seat(self, market, is_required=True):
         seat = next(
             (index for index, seat in enumerate(self.seats[market]) if seat.wallet == self.sender), None
@@ -1000,7 +1076,7 @@ class Model:
             (self.sender, "placed", None, market, client_order_id, side, price, quantity, quantity)
         )
         self.orders[market].insert_record(order)
-        self.markets.add_to_fields(market, next_sequence=1)
+        self.markets.add_to_fields(market, sequence_and_status=1)
         self.events.append(("order_placed", market, self.sender, client_order_id, side, price, quantity))
 
     def cancel_order(self, market, index, cause="requested", event_name=None):
@@ -1063,7 +1139,7 @@ class Model:
     def run_place_expiring_order(
         self, market, client_order_id, side, price, quantity, time_in_force, self_trade, expiry_slot
     ):
-        self.check_market(market)
+        self.check_active_market(market)
         require_condition(time_in_force in (0, POST_ONLY) and 1 <= expiry_slot < 2**56, "invalid_parameter")
         require_condition(expiry_slot >= self.slot, "order_expired")
         self.run_place_order(
@@ -1099,7 +1175,7 @@ class Model:
         funding,
         expiry_slot=0,
     ):
-        self.check_market(market)
+        self.check_active_market(market)
         self.check_quote(market, price, quantity)
         seats = self.seats[market]
         paid_fund, requirement = self.get_requirement(market, side, price, quantity)
@@ -1255,6 +1331,7 @@ class Model:
         for client_order_id, side, price, quantity in (quote for quote in quotes if quote[0] not in kept_ids):
             while (
                 not self.is_seat_suspended(market, seat)
+                and not self.markets[market].is_cancel_only
                 and removal_count < 4096
                 and self.crosses_stale_order(market, side, price)
             ):
@@ -1268,6 +1345,7 @@ class Model:
                 self.find_crossed_order(market, side, price) is not None,
             )
             failures = {
+                "cancel_only": self.markets[market].is_cancel_only,
                 "seat_suspended": self.is_seat_suspended(market, seat),
                 "would_cross": is_crossing and not self.crosses_stale_order(market, side, price),
                 "limit_exceeded": is_crossing or not self.does_quote_fit(market, side, price),

@@ -52,7 +52,60 @@ def list_mutations(chain):
     def get_update(event):
         return event["params"]["update"]
 
+    def find_event(event, event_type):
+        return next(
+            (item for item in get_value(event)[0]["receipt"]["events"] if item["type"] == event_type), None
+        )
+
+    def build_event_mutation(event_type, **fields):
+        return (
+            "confirmed_durability",
+            f"{event_type} altered",
+            lambda event: is_executed(event) and find_event(event, event_type),
+            lambda event: find_event(event, event_type).update(fields),
+        )
+
     return [
+        build_event_mutation("payment_failed", code="applied"),
+        build_event_mutation("instruction_started", index=99),
+        build_event_mutation("hold_changed", amount="0"),
+        build_event_mutation("market_status_set", market=99),
+        (
+            "stream_outcomes",
+            "failed payment not reported",
+            lambda event: is_outcome(event) and event["params"].get("partial"),
+            lambda event: event["params"]["partial"].pop(),
+        ),
+        (
+            "posting_pages",
+            "posting omitted",
+            match_call("getPostings", lambda value: len(value["items"]) > 1),
+            lambda event: get_value(event)["items"].pop(0),
+        ),
+        (
+            "posting_feed",
+            "posting omitted",
+            match_update("postings"),
+            lambda event: get_update(event)["postings"].pop(),
+        ),
+        (
+            "posting_feed",
+            "other reference",
+            match_update("postings"),
+            lambda event: get_update(event)["postings"][0].update(reference="other"),
+        ),
+        (
+            "proofs",
+            "state altered",
+            match_call("getStateProof"),
+            lambda event: flip_bit(get_value(event), "state", 9),
+        ),
+        (
+            "block_agreement",
+            "header omitted",
+            match_call("getHeaders", bool),
+            lambda event: get_value(event).pop(0),
+        ),
         (
             "fill_pages",
             "fill omitted",

@@ -12,7 +12,10 @@ import orjson
 from nacl.signing import SigningKey
 
 from encoding import (
+    ATOMIC_BATCH_TAGS,
+    CAPTURES,
     FIRST_TRADE_NONCE,
+    INSTRUCTION_NAMES,
     build_signed_message,
     compute_hash,
     compute_keyed_hash,
@@ -25,7 +28,9 @@ from encoding import (
 TRANSPORT_ERRORS = (aiohttp.ClientError, asyncio.TimeoutError, OSError)
 COMMITMENTS = ["confirmed", "finalized"]
 SUBMITTER_COUNT, STREAM_COUNT, READER_COUNT = 16, 6, 12
-ARCHIVE, PEER_PORT_OFFSET, MONITORING_PORT_OFFSET = 19, 20, 40
+FIRST_GATEWAY, ARCHIVE, PEER_PORT_OFFSET, MONITORING_PORT_OFFSET = 16, 19, 20, 40
+# The operator is the guardian of the stale order wallets throughout, and of no other wallet.
+FIXED_GUARDIAN = 0
 FREEZABLE_ASSET = 3
 EXPIRY_SLOTS, PRESIGNED_BATCH_SIZE = 250, 1000
 FEE_HOLDING_WALLET_COUNT, LIMIT_MAKER_COUNT = 3, 13
@@ -45,8 +50,8 @@ class Client:
             1,
             1,
         )
-        self.reset_chain(list(range(options.validators)), options.archive)
         self.is_upgraded = not options.upgrade_from
+        self.reset_chain(list(range(options.validators)), options.archive)
         self.clock_offset = time.time() - time.monotonic()
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
 
@@ -57,11 +62,11 @@ class Client:
             0,
             1,
         )
-        self.recorded_heights, self.idle_sockets = set(), defaultdict(list)
+        self.gateways, self.recorded_heights, self.idle_sockets = [], set(), defaultdict(list)
 
     @property
     def nodes(self):
-        return self.validators + self.archives
+        return self.validators + self.gateways + self.archives
 
     def get_time(self):
         return time.monotonic() + self.clock_offset
@@ -177,7 +182,7 @@ class Workload:
         self.granting_wallets, self.predecessor_transactions = set(), []
         self.cursor_fields = {}
         self.wallet_keys[0] = self.create_key(operator_seed)
-        self.transactions, self.executed_ids, self.holds, self.last_quotes = [], [], deque(maxlen=30), {}
+        self.transactions, self.executed_ids, self.holds, self.last_quotes = [], [], deque(maxlen=12), {}
         self.recent_encodings, self.policies, self.all_holds, self.known_keys = (
             deque(maxlen=300),
             {},
@@ -196,8 +201,10 @@ class Workload:
         self.signing_keys[bytes(key.verify_key)] = key
         return bytes(key.verify_key)
 
-    def choose_validator(self):
-        return self.random.choice(self.client.validators)
+    def choose_endpoint(self):
+        """Returns a node that accepts transactions. Gateways get half of the requests."""
+        groups = [self.client.validators, self.client.gateways or self.client.validators]
+        return self.random.choice(self.random.choice(groups))
 
     def choose_node(self):
         return self.random.choice(self.client.nodes)
@@ -248,7 +255,7 @@ class Workload:
         fee = self.client.min_fee * (
             1
             if defect == "fee"
-            else count_fee_units(len(body) + 96 * (1 + len(cosigners)), len(cosigners), name)
+            else count_fee_units(len(body) + 96 * (1 + len(cosigners)), len(cosigners), name, arguments)
         )
         body = body[:21] + fee.to_bytes(8, "little") + body[29:]
         transaction_id, data = compute_keyed_hash(self.chain_id, body), body
@@ -329,6 +336,12 @@ class Workload:
             ]
         )
         self.stale_order_wallets = await self.create_funded_wallets(2)
+        for wallet in self.stale_order_wallets:
+            await self.execute_instructions(
+                wallet, {wallet: 0}, [("set_guardians", [[(FIXED_GUARDIAN,)], 1, 0])]
+            )
+        # The finalized postings feed must start after the guardians are finalized.
+        await self.execute_setup([("noop", [])])
         self.presigned_transfers = {
             wallet: [
                 self.build_transaction(
@@ -373,8 +386,7 @@ class Workload:
     def build_random_transaction(self, wallet, nonce, is_streamed=False):
         """A streamed transaction does not expire, and changes neither the keys nor the policy of its
         sender."""
-        generator, own_accounts, market = self.random, self.accounts[wallet], self.random.choice(self.markets)
-        base_asset, quote_asset = self.market_assets[market]
+        generator = self.random
         options = {"expiry_slots": generator.randint(0, 6) if generator.random() < 0.06 else EXPIRY_SLOTS}
         weights = {
             "transfer": 18,
@@ -406,9 +418,16 @@ class Workload:
         # The previous release cannot decode these instructions. An upgraded node must refuse them until
         # the activation.
         if not is_streamed and self.client.is_upgraded:
-            weights.update(grant_trade_key=2, revoke_trade_key=0.7, freeze_wallet=2)
-        if self.client.rules_version >= 5:
-            weights.update(freeze_wallet=2)
+            weights.update(grant_trade_key=2, revoke_trade_key=0.7)
+        if self.client.rules_version >= 5 or "grant_trade_key" in weights:
+            weights.update(
+                freeze_wallet=2,
+                transfer_batch=6,
+                atomic_batch=12,
+                extend_hold=3,
+                capture_hold_part=3,
+                set_market_status=2,
+            )
         if is_streamed:
             options["expiry_slots"] = 10**7
             weights.update(rotate_key=0, set_guardians=0, open_wallet=0, recover_wallet=0, settle=1)
@@ -416,6 +435,46 @@ class Workload:
 
         if generator.random() < 0.12:
             options["sponsor"] = generator.choice(self.wallets[:SUBMITTER_COUNT])
+        arguments = self.choose_arguments(wallet, nonce, name, options)
+        if (
+            name in ("noop", "cancel_order", "schedule_cancel", "reduce_order")
+            and not is_streamed
+            and generator.random() < 0.4
+        ):
+            # A trade key signs with several fee units, or beside a wallet whose guardian is the sender.
+            guarded_wallets = [
+                other
+                for other, policy in self.policies.items()
+                if policy.get("requiresApproval") and wallet in policy["guardians"]
+            ]
+            options["key"], options["cosigners"] = (
+                self.trade_keys.get(wallet),
+                guarded_wallets[:1] or generator.sample(self.wallets, 4),
+            )
+        if wallet in self.granting_wallets and generator.random() < 0.9:
+            # A granted trade key cannot sign a wallet nonce, and each refusal delays the rest of its batch.
+            options.pop("key", None)
+        return self.build_transaction(wallet, nonce, name, arguments, **options)
+
+    def choose_payments(self, wallet):
+        """Returns the arguments of a transfer_batch in which some payments fail."""
+        generator = self.random
+        asset, count = generator.choice(
+            [(1, 3), (2, 9), (FREEZABLE_ASSET, 5)] * 8 + [(0, 0), (0, 40), (0, 255)]
+        )
+        payments = []
+        for _ in range(count):
+            payee_asset = asset if generator.random() < 0.95 else generator.randrange(4)
+            account = self.accounts[generator.choice(self.wallets)][payee_asset]
+            amount = generator.choice([1, 2, 3] * 10 + [0, 10**12])
+            reference = self.choose_binary_reference() if count < 40 else b""
+            payments.append((account if generator.random() < 0.98 else 10**6, amount, reference))
+        return [self.accounts[wallet][asset], payments]
+
+    def choose_arguments(self, wallet, nonce, name, options):
+        """Returns random arguments of the instruction, and adds the cosigners, key and defect to options."""
+        generator, own_accounts, market = self.random, self.accounts[wallet], self.random.choice(self.markets)
+        base_asset, quote_asset = self.market_assets[market]
 
         def choose_quote():
             side = generator.randrange(2)
@@ -429,6 +488,23 @@ class Workload:
                 self.choose_binary_reference(),
             ]
             options["defect"] = "undeclared" if generator.random() < 0.02 else None
+        elif name == "transfer_batch":
+            arguments = self.choose_payments(
+                wallet if generator.random() < 0.97 else generator.choice(self.wallets)
+            )
+        elif name == "atomic_batch":
+            names = [INSTRUCTION_NAMES[tag] for tag in sorted(ATOMIC_BATCH_TAGS)] + [
+                "transfer",
+                "place_order",
+            ] * 3
+            parts = generator.choices(names, k=generator.choice([1, 2, 2, 3, 4] * 5 + [0, 32]))
+            arguments = [[(part, self.choose_arguments(wallet, nonce, part, {})) for part in parts]]
+            options["defect"] = "undeclared" if generator.random() < 0.02 else None
+        elif name == "set_market_status":
+            arguments, options["cosigners"] = (
+                [market, int(generator.random() < 0.15)],
+                [0] * (generator.random() < 0.9),
+            )
         elif name == "settle":
             payers = [wallet, *generator.sample(self.wallets, generator.choice([1, 1, 2, 2, 3, 3, 4, 8]))]
             extra_legs = [[own_accounts[0], own_accounts[0], 1]] * (
@@ -528,15 +604,19 @@ class Workload:
                 arguments[2:4] = 1, self.client.latest_slot + 2**28 + generator.randrange(12)
             self.holds.append((arguments[0], arguments[1], nonce))
             self.all_holds.append(self.holds[-1])
-        elif name in ("capture_hold", "capture_hold_with_reference", "void_hold"):
+        elif name in (*CAPTURES, "void_hold", "extend_hold"):
             hold = generator.choice(self.holds) if self.holds else (1, 1, 0)
             arguments = (
                 [*hold]
                 + [generator.randint(1, 15)] * (name != "void_hold")
-                + [self.choose_reference()] * name.endswith("reference")
+                + [self.choose_reference()] * name.endswith(("reference", "part"))
+                + [self.client.latest_slot + generator.choice([0, 60, 200, 2**28 + 8])]
+                * (name == "extend_hold")
             )
             options["cosigners"] = [
-                owner for owner in self.wallets if hold[1] in self.accounts[owner].values()
+                owner
+                for owner in self.wallets
+                if hold[name != "extend_hold"] in self.accounts[owner].values()
             ]
         elif name in ("mint", "burn"):
             arguments, options["cosigners"] = (
@@ -545,25 +625,7 @@ class Workload:
             )
         else:
             arguments = []
-        if (
-            name in ("noop", "cancel_order", "schedule_cancel", "reduce_order")
-            and not is_streamed
-            and generator.random() < 0.4
-        ):
-            # A trade key signs with several fee units, or beside a wallet whose guardian is the sender.
-            guarded_wallets = [
-                other
-                for other, policy in self.policies.items()
-                if policy.get("requiresApproval") and wallet in policy["guardians"]
-            ]
-            options["key"], options["cosigners"] = (
-                self.trade_keys.get(wallet),
-                guarded_wallets[:1] or generator.sample(self.wallets, 4),
-            )
-        if wallet in self.granting_wallets and generator.random() < 0.9:
-            # A granted trade key cannot sign a wallet nonce, and each refusal delays the rest of its batch.
-            options.pop("key", None)
-        return self.build_transaction(wallet, nonce, name, arguments, **options)
+        return arguments
 
     def build_trade_nonce_batches(self, value):
         """Returns competing batches for the wallet in value: trades of a granted key, or the revocation
@@ -581,17 +643,20 @@ class Workload:
             market, side = generator.choice(self.markets), generator.randrange(2)
             quote = generator.randrange(6), side, generator.randint(1, 4) + 2 * side, generator.randint(1, 5)
             if generator.random() < 0.03:
-                transfer = [*self.choose_transfer(wallet), b""]
-                return self.build_transaction(
-                    wallet, nonce, "transfer", transfer, key=generator.choice([key, None]), defect="key"
+                transfer = "transfer", [*self.choose_transfer(wallet), b""]
+                instruction = generator.choice(
+                    [transfer, ("atomic_batch", [[("cancel_order", [market, 0]), transfer]])]
                 )
+                return self.build_transaction(
+                    wallet, nonce, *instruction, key=generator.choice([key, None]), defect="key"
+                )
+            trades = [
+                ("cancel_order", [market, quote[0]]),
+                ("replace_quotes", [market, [quote]]),
+                ("place_order", [market, *quote, generator.randrange(4), 0, None]),
+            ]
             instruction = generator.choice(
-                [
-                    ("noop", []),
-                    ("cancel_order", [market, quote[0]]),
-                    ("replace_quotes", [market, [quote]]),
-                    ("place_order", [market, *quote, generator.randrange(4), 0, None]),
-                ]
+                [*trades, ("noop", []), ("atomic_batch", [generator.sample(trades, 2)])]
             )
             return self.build_transaction(
                 wallet, nonce, *instruction, key=key, expiry_slots=generator.choice([3] + [EXPIRY_SLOTS] * 15)
@@ -618,7 +683,7 @@ class Workload:
         slot = 0
         if self.random.random() < 0.2:
             await self.client.call_method(
-                self.choose_validator(), "submit", {"transactions": transactions}, 0.5
+                self.choose_endpoint(), "submit", {"transactions": transactions}, 0.5
             )
         for _ in range(attempt_count):
             params = {
@@ -626,7 +691,7 @@ class Workload:
                 "commitment": self.random.choices(COMMITMENTS, [4, 1])[0],
                 "timeoutMs": 1000,
             }
-            result = await self.client.call_method(self.choose_validator(), "submitAndWait", params, 1.5)
+            result = await self.client.call_method(self.choose_endpoint(), "submitAndWait", params, 1.5)
             items = result["value"] if result else []
             for item in items:
                 if item["status"] == "executed":
@@ -651,7 +716,7 @@ class Workload:
             [self.build_transaction(wallet, value["nonce"], "place_hold", hold)], 2
         )
         params = {"market": self.market, "wallet": wallet, "commitment": "confirmed", "minContextSlot": slot}
-        result = await self.client.call_method(self.choose_validator(), "getOrders", params, 1)
+        result = await self.client.call_method(self.choose_endpoint(), "getOrders", params, 1)
         if slot and result and result["value"]:
             exits = [
                 ("replace_quotes", [self.market, []]),
@@ -678,7 +743,7 @@ class Workload:
         while self.is_running:
             await self.wait_while_idle()
             params = {"wallet": wallet, "commitment": "confirmed", "minContextSlot": slot}
-            result = await self.client.call_method(self.choose_validator(), "getWallet", params, 1)
+            result = await self.client.call_method(self.choose_endpoint(), "getWallet", params, 1)
             if not result:
                 continue
             value = result["value"]
@@ -766,7 +831,7 @@ class Workload:
         while self.is_running:
             await self.wait_while_idle()
             validator, connection, is_early = (
-                self.choose_validator(),
+                self.choose_endpoint(),
                 next(self.connection_ids),
                 self.random.random() < 0.5,
             )
@@ -775,7 +840,7 @@ class Workload:
                 "commitment": "confirmed",
                 "minContextSlot": self.client.latest_slot * is_exclusive,
             }
-            result = await self.client.call_method(self.choose_validator(), "getNonces", params, 1)
+            result = await self.client.call_method(self.choose_endpoint(), "getNonces", params, 1)
             if not result or result["value"][0] is None:
                 await asyncio.sleep(0.05)
                 continue
@@ -945,6 +1010,12 @@ class Workload:
                 self.stream_tasks.append(asyncio.create_task(socket.close()))
             await asyncio.sleep(0.05)
 
+    async def follow_postings(self, commitment, *filters):
+        while self.is_running and not self.client.is_upgraded:
+            await asyncio.sleep(0.2)
+        topics = [{"type": "postings", **fields} for fields in filters]
+        await self.run_subscriptions(f"postings-{commitment}", topics, commitment, False, 3)
+
     def choose_read(self):
         generator, wallet = self.random, self.random.choice(self.wallets)
         account, height = (
@@ -963,6 +1034,21 @@ class Workload:
         )
         if self.predecessor_transactions and generator.random() < 0.2:
             transaction = generator.choice(self.predecessor_transactions)
+        if self.client.is_upgraded and generator.random() < 0.08:
+            postings = {
+                "afterHeight": height - 1,
+                "limit": generator.choice([3, 40, 200]),
+                **generator.choice([{}, {"maxHeight": height + generator.randrange(30)}]),
+                **generator.choice([{}, {"asset": generator.randrange(4)}, {"guardian": FIXED_GUARDIAN}]),
+                **self.cursor_fields,
+            }
+            return generator.choice(
+                [("getPostings", postings)] * 2
+                + [
+                    ("getHeaders", {"firstHeight": height, "limit": 5}),
+                    ("getStateProof", {"account": generator.choice([account, 0])}),
+                ]
+            )
         return generator.choice(
             [
                 ("getBalances", {"accounts": generator.sample(range(200), 25)}),
@@ -1048,7 +1134,7 @@ class Workload:
             )
             while (
                 result
-                and method in ("getHistory", "findTransactions", "getFills")
+                and method in ("getHistory", "findTransactions", "getFills", "getPostings")
                 and result["value"]["nextCursor"]
                 and result["value"]["items"]
                 and self.random.random() < 0.75
@@ -1064,7 +1150,11 @@ class Workload:
                     method,
                     params,
                     0.7,
-                    after=[last_item["height"], last_item["entryIndex"]],
+                    after=[
+                        last_item[name]
+                        for name in ("height", "entryIndex", "eventIndex")
+                        if name in last_item
+                    ],
                 )
             await asyncio.sleep(0.01)
 
@@ -1103,7 +1193,7 @@ class Workload:
             ]
             nonces[wallet] += len(batch)
             for _ in range(100):
-                validator = self.choose_validator()
+                validator = self.choose_endpoint()
                 await self.client.call_method(validator, "submit", {"transactions": batch}, 5)
                 result = await self.client.call_method(
                     validator,
@@ -1146,7 +1236,7 @@ class Workload:
             await self.wait_while_idle()
             maker, quoter = wallets = generator.sample(self.stale_order_wallets, 2)
             result = await self.client.call_method(
-                self.choose_validator(),
+                self.choose_endpoint(),
                 "getNonces",
                 {"wallets": wallets, "commitment": "confirmed", "minContextSlot": slot},
                 1,
@@ -1280,6 +1370,10 @@ class Workload:
                     f"heartbeat-{commitment}", [{"type": "trades", "market": 0}], commitment, True, 5
                 ),
             ]
+        coroutines += [
+            self.follow_postings("confirmed", {}),
+            self.follow_postings("finalized", {"asset": FREEZABLE_ASSET}, {"guardian": FIXED_GUARDIAN}),
+        ]
         coroutines += [self.reach_limits()] if self.options.limits else []
         return [asyncio.create_task(coroutine) for coroutine in coroutines]
 
@@ -1342,8 +1436,8 @@ class Workload:
             self.client.record_event(
                 "unauthorized", id=decode_transaction(chain_id, base64.b64decode(encoded)).id.hex()
             )
-        await self.client.call_method(self.choose_validator(), "submit", {"transactions": replays})
-        await self.client.call_method(self.choose_validator(), "getGenesis", {})
+        await self.client.call_method(self.choose_endpoint(), "submit", {"transactions": replays})
+        await self.client.call_method(self.choose_endpoint(), "getGenesis", {})
         await self.execute_setup([("noop", [])] * 4)
 
     async def audit_network(self, is_recovered):
@@ -1357,7 +1451,12 @@ class Workload:
             ),
             None,
         )
-        client, validators = self.client, self.client.nodes[-1:] if retention else self.client.nodes
+        client = self.client
+        validators = (
+            client.archives + client.gateways * bool(self.options.history_store)
+            if retention
+            else client.nodes
+        )
         final_slot = (
             max(
                 client.latest_slot,
@@ -1368,7 +1467,7 @@ class Workload:
         )
         deadline = client.get_time() + self.options.recovery_seconds * is_recovered
         while client.latest_slot < final_slot + 40 and client.get_time() < deadline:
-            await client.call_method(self.choose_validator(), "getSlot", {"commitment": "confirmed"})
+            await client.call_method(self.choose_endpoint(), "getSlot", {"commitment": "confirmed"})
             await asyncio.sleep(0.1)
         self.ends_streams = True
         await asyncio.gather(*self.stream_tasks, return_exceptions=True)
