@@ -86,6 +86,11 @@ def parse_options():
         "--limits", action="store_true", help="also fills one market and one account's holds to their limits"
     )
     parser.add_argument(
+        "--hold-fee",
+        action="store_true",
+        help="replaces the workload with holds at the limit of the hold fee",
+    )
+    parser.add_argument(
         "--rate",
         type=int,
         default=400,

@@ -53,8 +53,9 @@ from postings import (
     list_search_references,
     pair_events_with_instructions,
 )
+from privacy import list_access_violations
 
-# Each check has the numbers of its promises in docs/promises.md.
+# Each check has the numbers of its promises in docs/promises.md, or the page that states them.
 CHECKS = {
     "confirmed_durability": "1 10",
     "block_agreement": "2",
@@ -112,6 +113,7 @@ CHECKS = {
     "store_audit": "25",
     "removal": "20",
     "successor": "1 8",
+    "access_control": "access.md",
 }
 KEY_CHANGES = (
     "rotate_key",
@@ -1392,6 +1394,18 @@ class Checker:
             round(event["duration"]),
             event["description"],
             event["lagging"],
+        )
+
+    def check_private_call(self, event):
+        violations = list(list_access_violations(self.chain, event))
+        self.expect_condition(
+            "access_control",
+            not violations,
+            "{} gave {} to wallet {} for {}",
+            event["method"],
+            violations,
+            event["viewer"],
+            event["params"],
         )
 
     def check_store_audit(self, event):

@@ -1093,8 +1093,9 @@ class Cluster:
             schedule.result()
         elif not has_disaster:
             raise TimeoutError("the faults and changes have not ended 240 s after --seconds")
-        for task in (*tasks, disaster):
-            task.cancel()
+        # asyncio.wait_for discards a cancellation that coincides with the end of its awaitable.
+        while any([task.cancel() for task in (*tasks, disaster)]):
+            await asyncio.sleep(0.1)
         await asyncio.gather(schedule, *tasks, return_exceptions=True)
         return has_disaster
 

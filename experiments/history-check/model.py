@@ -12,6 +12,7 @@ from encoding import (
     CODE_NAMES,
     CODES,
     FIRST_TRADE_NONCE,
+    HOLD_FEE_THRESHOLD,
     LATEST_RULES_VERSION,
     NONE,
     REGISTRY,
@@ -690,7 +691,7 @@ class Model:
         self.events.append(("hold_placed", *hold))
 
     def check_hold_fee(self, source, lifetime):
-        if self.version < 3 or self.holds.count_live_records() < 262_144:
+        if self.version < 3 or self.holds.count_live_records() < HOLD_FEE_THRESHOLD:
             return
         own_count, account = 0, self.wallets[self.accounts[source].wallet].last_account
         while account != NONE:

@@ -66,6 +66,16 @@ def list_mutations(chain):
         )
 
     return [
+        (
+            "access_control",
+            "balance sent to another wallet",
+            lambda event: (
+                event["type"] == "private_call"
+                and event["method"] == "getBalance"
+                and "result" in event["response"]
+            ),
+            lambda event: event.update(viewer=1),
+        ),
         build_event_mutation("payment_failed", code="applied"),
         build_event_mutation("instruction_started", index=99),
         build_event_mutation("hold_changed", amount="0"),

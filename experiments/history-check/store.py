@@ -2,39 +2,36 @@
 
 import asyncio
 import contextlib
+import ctypes
 import json
 import secrets
 import signal
 import subprocess
-import tempfile
 
 from workload import TRANSPORT_ERRORS
 
 S3_PORT_OFFSET, S3_START_TIMEOUT_SECONDS = 80, 90
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
 S3_LOCATION = "s3://mesa/history"
 
 
-class DirectoryStore:
-    """The location is a symbolic link, so that an outage can replace it atomically."""
+def exchange_paths(first_path, second_path):
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(first_path), AT_FDCWD, bytes(second_path), RENAME_EXCHANGE):
+        raise OSError(ctypes.get_errno(), f"renameat2({first_path}, {second_path}) failed")
 
+
+class DirectoryStore:
     def __init__(self, directory, cluster):
-        self.cluster, self.environment = cluster, {}
-        self.location, self.object_directory = directory / "store", directory / "store-objects"
-        self.settings, self.audit_arguments = (
-            {"location": str(self.location)},
-            ["--history-store", self.location],
-        )
+        self.cluster, self.environment, self.location = cluster, {}, directory / "store"
+        self.settings = {"location": str(self.location)}
+        self.audit_arguments = ["--history-store", self.location]
 
     async def start_store(self):
-        self.object_directory.mkdir()
-        self.set_link_target(self.object_directory)
+        self.location.mkdir()
 
     def stop_store(self):
         pass
-
-    def set_link_target(self, target):
-        self.location.with_suffix(".new").symlink_to(target)
-        self.location.with_suffix(".new").replace(self.location)
 
     async def inject_outage(self, duration):
         """Replaces the store with a file, so that each access fails, or with an empty mount point, or flips a
@@ -44,7 +41,7 @@ class DirectoryStore:
         self.cluster.print_message(f"the store is {mode} for {duration} s")
         with contextlib.ExitStack() as stack:
             if mode == "damaged":
-                paths = sorted(path for path in self.object_directory.rglob("[0-9]*") if path.is_file())
+                paths = sorted(path for path in self.location.rglob("[0-9]*") if path.is_file())
                 for path in generator.sample(paths, len(paths) // 3):
                     with contextlib.suppress(FileNotFoundError):
                         file = stack.enter_context(open(path, "r+b", buffering=0))
@@ -53,13 +50,10 @@ class DirectoryStore:
                             flip_file_bit(file, offset)
                             stack.callback(flip_file_bit, file, offset)
             else:
-                parent = self.location.parent
-                self.set_link_target(
-                    tempfile.mkdtemp(prefix="mount-point-", dir=parent)
-                    if mode == "unmounted"
-                    else parent / "history.jsonl"
-                )
-                stack.callback(self.set_link_target, self.object_directory)
+                replacement = self.location.with_name(f"store-{mode}-{secrets.token_hex(4)}")
+                (replacement.mkdir if mode == "unmounted" else replacement.touch)()
+                exchange_paths(self.location, replacement)
+                stack.callback(exchange_paths, self.location, replacement)
             await asyncio.sleep(duration)
 
 

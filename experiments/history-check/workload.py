@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import itertools
 import random
 import time
@@ -15,6 +16,7 @@ from encoding import (
     ATOMIC_BATCH_TAGS,
     CAPTURES,
     FIRST_TRADE_NONCE,
+    HOLD_FEE_THRESHOLD,
     INSTRUCTION_NAMES,
     build_signed_message,
     compute_hash,
@@ -38,6 +40,22 @@ FEE_HOLDING_WALLET_COUNT, LIMIT_MAKER_COUNT = 3, 13
 
 def encode_base64(data):
     return base64.b64encode(data).decode()
+
+
+def build_token(signing_key, chain_id, wallet):
+    """Returns the JSON Web Token of docs/access.md."""
+
+    def encode_part(data):
+        return base64.urlsafe_b64encode(data).rstrip(b"=")
+
+    claims = {
+        "aud": chain_id.hex(),
+        "exp": int(time.time()) + 600,
+        "iss": bytes(signing_key.verify_key).hex(),
+        "wallet": wallet,
+    }
+    message = b".".join(encode_part(orjson.dumps(part)) for part in ({"alg": "EdDSA", "typ": "JWT"}, claims))
+    return (message + b"." + encode_part(signing_key.sign(message).signature)).decode()
 
 
 class Client:
@@ -220,6 +238,7 @@ class Workload:
         key=None,
         defect=None,
         sponsor=None,
+        fee_factor=1,
     ):
         """Returns base64 bytes. defect is None, "undeclared", "fee" (one unit only), "signature" or
         "key"; the last two must never execute."""
@@ -257,7 +276,7 @@ class Workload:
             if defect == "fee"
             else count_fee_units(len(body) + 96 * (1 + len(cosigners)), len(cosigners), name, arguments)
         )
-        body = body[:21] + fee.to_bytes(8, "little") + body[29:]
+        body = body[:21] + (fee * fee_factor).to_bytes(8, "little") + body[29:]
         transaction_id, data = compute_keyed_hash(self.chain_id, body), body
         for public_key in [key or self.wallet_keys[wallet]] + [
             self.wallet_keys[cosigner] for cosigner in cosigners
@@ -1016,8 +1035,8 @@ class Workload:
         topics = [{"type": "postings", **fields} for fields in filters]
         await self.run_subscriptions(f"postings-{commitment}", topics, commitment, False, 3)
 
-    def choose_read(self):
-        generator, wallet = self.random, self.random.choice(self.wallets)
+    def choose_read(self, wallet=None):
+        generator, wallet = self.random, wallet or self.random.choice(self.wallets)
         account, height = (
             generator.choice(list(self.accounts[wallet].values())),
             generator.randint(1, self.client.latest_height),
@@ -1158,6 +1177,37 @@ class Workload:
                 )
             await asyncio.sleep(0.01)
 
+    async def run_private_reader(self):
+        """Reads as a client behind a proxy, for which every node is private. A streaming wallet keeps its
+        key, and is no guardian."""
+        while self.is_running:
+            await asyncio.sleep(0.01)
+            if not self.client.is_upgraded:
+                continue
+            viewer, node = self.random.choice([None, *self.wallets[SUBMITTER_COUNT:]]), self.choose_node()
+            method, params = self.choose_read(self.random.choice([viewer, None]))
+            headers = {"X-Forwarded-For": "127.0.0.2"}
+            if viewer is not None:
+                headers["Authorization"] = "Bearer " + build_token(
+                    self.signing_keys[self.wallet_keys[viewer]], self.chain_id, viewer
+                )
+            with contextlib.suppress(*TRANSPORT_ERRORS):
+                async with self.client.session.post(
+                    self.client.get_url(node),
+                    json={"jsonrpc": "2.0", "id": 1, "method": method, "params": params},
+                    headers=headers,
+                    timeout=aiohttp.ClientTimeout(total=0.7),
+                    allow_redirects=False,
+                ) as response:
+                    self.client.record_event(
+                        "private_call",
+                        validator=node,
+                        viewer=viewer,
+                        method=method,
+                        params=params,
+                        response=await response.json(),
+                    )
+
     async def probe_validator(self, validator):
         """Sends finalized reads to one validator, so that one is in flight when it restarts or resumes."""
         while self.is_running:
@@ -1184,11 +1234,13 @@ class Workload:
             self.followed_height += len(result["value"]) if result else 0
             await asyncio.sleep(0.05)
 
-    async def execute_instructions(self, wallet, nonces, instructions):
+    async def execute_instructions(self, wallet, nonces, instructions, fee_factor=1):
         """Executes instructions in order in batches of 500, and advances nonces[wallet]."""
         for offset in range(0, len(instructions), 500):
             batch = [
-                self.build_transaction(wallet, nonces[wallet] + index, *instruction, expiry_slots=10**6)
+                self.build_transaction(
+                    wallet, nonces[wallet] + index, *instruction, expiry_slots=10**6, fee_factor=fee_factor
+                )
                 for index, instruction in enumerate(instructions[offset : offset + 500])
             ]
             nonces[wallet] += len(batch)
@@ -1277,6 +1329,13 @@ class Workload:
                     ),
                 ),
             ]
+            if self.client.rules_version >= 5 and generator.random() < 0.1:
+                # Cancelling these orders reaches the event limit of an atomic batch.
+                preparation += [
+                    (maker, "place_order", [market, client_order_id, side, price, 1, 0, 0, None])
+                    for client_order_id in range(order_count, generator.randint(510, 513))
+                ]
+                preparation.append((maker, "atomic_batch", [[("replace_quotes", [market, []])]]))
             for instructions in (preparation, crossing):
                 batch = [
                     self.build_transaction(wallet, next(nonces[wallet]), name, arguments)
@@ -1330,9 +1389,31 @@ class Workload:
         cancel = ("schedule_cancel", [market, self.client.latest_slot + 100])
         await asyncio.gather(*(self.execute_instructions(wallet, nonces, [cancel]) for wallet in makers[:5]))
 
+    async def reach_hold_fee(self):
+        """Places HOLD_FEE_THRESHOLD holds, and then places and extends holds near the limit of each fee."""
+        (wallet,) = await self.create_funded_wallets(1)
+        nonces, route = {wallet: 0}, [self.accounts[wallet][1], self.accounts[0][1]]
+        await self.execute_instructions(
+            wallet, nonces, [("place_hold", [*route, 1, 2**27, b""])] * (HOLD_FEE_THRESHOLD - 50)
+        )
+        for fee_factor in (1, 2, 5, 100):
+            limit = (fee_factor + 1) * 2**38 // HOLD_FEE_THRESHOLD
+            lifetimes = [int(limit * self.random.uniform(0.99, 1.01)) for _ in range(100)]
+            instructions = [
+                ("place_hold", [*route, 1, self.client.latest_slot + lifetime, b""]) for lifetime in lifetimes
+            ]
+            instructions += [
+                ("extend_hold", [*route, hold_id, 1, 2**27 + lifetime])
+                for hold_id, lifetime in enumerate(lifetimes, 100 * fee_factor)
+            ]
+            await self.execute_instructions(wallet, nonces, instructions, fee_factor)
+
     def start_tasks(self):
+        if self.options.hold_fee:
+            return [asyncio.create_task(self.reach_hold_fee())]
         coroutines = [self.run_submitter(wallet) for wallet in self.wallets[:SUBMITTER_COUNT]] + [
             self.follow_chain(),
+            self.run_private_reader(),
             self.cross_stale_orders(),
         ]
         coroutines += [
