@@ -55,20 +55,21 @@ impl<'a> Window<'a> {
     }
 }
 
-/// The `HEIGHT` levels of nodes over leaves that the caller stores, padded with `ZERO` to a multiple of [`ARITY`].
-pub(crate) struct MerkleTree<const HEIGHT: usize> {
-    /// `levels[0]` holds the leaves' parents and `levels[HEIGHT - 1]` the root.
-    levels: [MappedVec<Hash>; HEIGHT],
+/// The levels of nodes over leaves that the caller stores, padded with `ZERO` to a multiple of [`ARITY`].
+pub(crate) struct MerkleTree {
+    /// The first level holds the leaves' parents, and the last one the root.
+    levels: Vec<MappedVec<Hash>>,
     commitment: TableCommitment,
 }
 
-impl<const HEIGHT: usize> Default for MerkleTree<HEIGHT> {
-    fn default() -> Self {
-        Self { levels: [const { MappedVec::new() }; _], commitment: TableCommitment::default() }
+impl MerkleTree {
+    pub(crate) fn new(height: usize) -> Self {
+        Self {
+            levels: (0..height).map(|_| MappedVec::new()).collect(),
+            commitment: TableCommitment::default(),
+        }
     }
-}
 
-impl<const HEIGHT: usize> MerkleTree<HEIGHT> {
     pub(crate) fn get_commitment(&self) -> TableCommitment {
         self.commitment
     }
@@ -88,8 +89,9 @@ impl<const HEIGHT: usize> MerkleTree<HEIGHT> {
         for (level, nodes) in (1..).zip(&mut self.levels) {
             nodes.grow_zeroed(count_nodes(level).next_multiple_of(ARITY));
         }
+        let height = self.levels.len();
         let split_level =
-            (1..HEIGHT).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
+            (1..height).find(|level| count_nodes(*level) <= SERIAL_LEVEL_NODE_COUNT).unwrap_or(1);
         let update_subtrees = |(part, mut windows): (&[u32], Vec<Window<'_>>)| {
             let (changed, result) = refresh_leaves(part, &mut windows[0]);
             (update_levels(&mut windows, changed), result)
@@ -108,8 +110,8 @@ impl<const HEIGHT: usize> MerkleTree<HEIGHT> {
             } else {
                 Vec::from_iter(parts).into_par_iter().map(update_subtrees).unzip()
             };
-        update_levels(&mut self.open_windows(leaves, split_level..HEIGHT + 1), subtree_roots.concat());
-        self.commitment.root = self.levels[HEIGHT - 1][0];
+        update_levels(&mut self.open_windows(leaves, split_level..height + 1), subtree_roots.concat());
+        self.commitment.root = self.levels[height - 1][0];
         results
     }
 
@@ -173,10 +175,15 @@ fn split_by_subtree(mut indexes: &[u32], level: usize) -> impl Iterator<Item = &
 }
 
 /// A tree that also stores its leaves, for tables whose leaves are hashes of their records.
-#[derive(Default)]
 pub(crate) struct HashedTree {
     leaves: MappedVec<Hash>,
-    tree: MerkleTree<DEPTH>,
+    tree: MerkleTree,
+}
+
+impl Default for HashedTree {
+    fn default() -> Self {
+        Self { leaves: MappedVec::new(), tree: MerkleTree::new(DEPTH) }
+    }
 }
 
 impl HashedTree {

@@ -1,28 +1,38 @@
-//! The Merkle tree of a table, whose leaves are recomputed from the records instead of being stored.
+//! The Merkle tree of a table, whose lowest levels are recomputed from the records instead of being stored.
 
 use mesa_memory::{MappedVec, Record};
 use mesa_types::Hash;
 use mesa_types::merkle::{ARITY, DEPTH, MerklePath};
 use mesa_types::state::TableCommitment;
 
+use crate::commitment::compute_ancestors;
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::merkle::{MerkleTree, Window, replace_with_parents};
 use crate::table::Table;
 
 /// A tree is built from this many groups at a time, which bounds the lists of indexes.
 const BUILD_STEP_GROUPS: u32 = 1 << 20;
+/// A table that is loaded with more records has a `group_depth` of 2. Its tree then takes a quarter of the memory, and
+/// a change hashes four times as many records (`journal/full-state.md`).
+const MAX_SMALL_TABLE_LENGTH: u32 = 1 << 25;
 
-/// A **group** is [`ARITY`] sibling records.
-#[derive(Default)]
+/// A **group** is the records below one node of level `group_depth`, which is the lowest stored level.
 pub(crate) struct RecordTree {
-    /// The parent of each group.
-    parents: MappedVec<Hash>,
-    tree: MerkleTree<{ DEPTH - 1 }>,
+    /// 1 or 2.
+    group_depth: usize,
+    group_roots: MappedVec<Hash>,
+    tree: MerkleTree,
 }
 
 impl RecordTree {
     pub(crate) fn build_tree<R: Record>(table: &Table<R>) -> Self {
-        let (mut tree, group_count) = (Self::default(), table.len().div_ceil(ARITY as u32));
+        Self::build_with_depth(table, if table.len() <= MAX_SMALL_TABLE_LENGTH { 1 } else { 2 })
+    }
+
+    fn build_with_depth<R: Record>(table: &Table<R>, group_depth: usize) -> Self {
+        let mut tree =
+            Self { group_depth, group_roots: MappedVec::new(), tree: MerkleTree::new(DEPTH - group_depth) };
+        let group_count = table.len().div_ceil(count_descendants(group_depth));
         for start in (0..group_count).step_by(BUILD_STEP_GROUPS as usize) {
             let groups = Vec::from_iter(start..group_count.min(start + BUILD_STEP_GROUPS));
             tree.update_groups(table, &groups, |part| (part.to_vec(), ()));
@@ -47,14 +57,16 @@ impl RecordTree {
         candidates: &[u32],
         find_changes: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
     ) -> Vec<T> {
-        let mut groups = candidates.to_vec();
-        replace_with_parents(&mut groups);
-        let count_below = |group: u32| candidates.partition_point(|index| index / (ARITY as u32) < group);
-        self.update_groups(table, &groups, |part| {
-            let (mut changed, result) =
+        let group_depth = self.group_depth;
+        let list_groups = |mut indexes: Vec<u32>| {
+            (0..group_depth).for_each(|_| replace_with_parents(&mut indexes));
+            indexes
+        };
+        let count_below = |group: u32| candidates.partition_point(|index| index >> (2 * group_depth) < group);
+        self.update_groups(table, &list_groups(candidates.to_vec()), |part| {
+            let (changed, result) =
                 find_changes(&candidates[count_below(part[0])..count_below(part[part.len() - 1] + 1)]);
-            replace_with_parents(&mut changed);
-            (changed, result)
+            (list_groups(changed), result)
         })
     }
 
@@ -64,60 +76,134 @@ impl RecordTree {
         groups: &[u32],
         find_changed_groups: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
     ) -> Vec<T> {
-        self.parents.grow_zeroed((table.len() as usize).div_ceil(ARITY).next_multiple_of(ARITY));
-        self.tree.update_parts(&mut self.parents, table.len(), groups, |part, parents| {
+        let group_count = table.len().div_ceil(count_descendants(self.group_depth));
+        self.group_roots.grow_zeroed((group_count as usize).next_multiple_of(ARITY));
+        self.tree.update_parts(&mut self.group_roots, table.len(), groups, |part, group_roots| {
             let (changed, result) = find_changed_groups(part);
-            write_parents(table, &changed, parents);
+            write_group_roots(table, self.group_depth, &changed, group_roots);
             (changed, result)
         })
     }
 
     /// Returns the path of the existing record at `index`.
     pub(crate) fn get_path<R: Record>(&self, table: &Table<R>, index: u32) -> MerklePath {
-        let mut leaves = [[Hash::ZERO; ARITY]];
-        compute_leaves(table, &[index / ARITY as u32], &mut leaves);
-        MerklePath::collect_siblings(index, |level, node_index| match level {
-            0 => leaves[0][node_index % ARITY],
-            1 => self.parents[node_index],
-            _ => self.tree.get_node(level - 1, node_index),
+        let parent_count = count_descendants(self.group_depth - 1);
+        let first_parent = index / count_descendants(self.group_depth) * parent_count;
+        let mut leaves = vec![[Hash::ZERO; ARITY]; parent_count as usize];
+        compute_leaves(table, &Vec::from_iter(first_parent..first_parent + parent_count), &mut leaves);
+        let low_levels =
+            Vec::from_iter((0..self.group_depth).map(|level| compute_ancestors(leaves.concat(), level)));
+        MerklePath::collect_siblings(index, |level, node_index| match level.checked_sub(self.group_depth) {
+            None => low_levels[level][node_index % low_levels[level].len()],
+            Some(0) => self.group_roots[node_index],
+            Some(stored_level) => self.tree.get_node(stored_level, node_index),
         })
     }
 }
 
-fn write_parents<R: Record>(table: &Table<R>, groups: &[u32], parents: &mut Window<'_>) {
-    let (mut leaves, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
+/// Returns the number of nodes that are `depth` levels below one node.
+fn count_descendants(depth: usize) -> u32 {
+    ARITY.pow(depth as u32) as u32
+}
+
+fn write_group_roots<R: Record>(
+    table: &Table<R>,
+    group_depth: usize,
+    groups: &[u32],
+    roots: &mut Window<'_>,
+) {
+    let (mut children, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
     for batch in groups.chunks(BATCH_SIZE) {
-        batch.iter().for_each(|group| parents.prefetch_siblings(*group));
-        compute_leaves(table, batch, &mut leaves[..batch.len()]);
-        hash_batch::<NODE_BYTES>(bytemuck::cast_slice(&leaves[..batch.len()]), &mut outputs);
-        batch.iter().zip(&outputs).for_each(|(group, parent)| parents.set_node(*group, *parent));
+        batch.iter().for_each(|group| roots.prefetch_siblings(*group));
+        let children = &mut children[..batch.len()];
+        match group_depth {
+            1 => compute_leaves(table, batch, children),
+            _ => compute_leaf_parents(table, batch, children),
+        }
+        hash_batch::<NODE_BYTES>(bytemuck::cast_slice(children), &mut outputs);
+        batch.iter().zip(&outputs).for_each(|(group, root)| roots.set_node(*group, *root));
     }
 }
 
-/// A record of 32 bytes is its own leaf.
+/// Computes the children of `grandparents`, which are nodes of level 2.
+fn compute_leaf_parents<R: Record>(table: &Table<R>, grandparents: &[u32], parents: &mut [[Hash; ARITY]]) {
+    let (mut leaves, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
+    for (batch, parents) in
+        grandparents.chunks(BATCH_SIZE / ARITY).zip(parents.chunks_mut(BATCH_SIZE / ARITY))
+    {
+        let (mut indexes, parent_count) = ([0; BATCH_SIZE], ARITY * batch.len());
+        for (position, index) in indexes[..parent_count].iter_mut().enumerate() {
+            *index = get_child_index(batch, position);
+        }
+        compute_leaves(table, &indexes[..parent_count], &mut leaves[..parent_count]);
+        hash_batch::<NODE_BYTES>(bytemuck::cast_slice(&leaves[..parent_count]), &mut outputs);
+        parents.as_flattened_mut().copy_from_slice(&outputs[..parent_count]);
+    }
+}
+
+/// Returns the index of the node at `position` among all children of `parents`.
 #[inline]
-fn compute_leaves<R: Record>(table: &Table<R>, groups: &[u32], leaves: &mut [[Hash; ARITY]]) {
+fn get_child_index(parents: &[u32], position: usize) -> u32 {
+    parents[position / ARITY] * ARITY as u32 + (position % ARITY) as u32
+}
+
+/// Computes the children of `parents`, which are nodes of level 1. A record of 32 bytes is its own leaf.
+#[inline]
+fn compute_leaves<R: Record>(table: &Table<R>, parents: &[u32], leaves: &mut [[Hash; ARITY]]) {
     if size_of::<R>() == size_of::<Hash>() {
-        for (group, leaves) in groups.iter().zip(leaves) {
-            for (index, leaf) in (group * ARITY as u32..).zip(leaves) {
+        for (parent, leaves) in parents.iter().zip(leaves) {
+            for (index, leaf) in (parent * ARITY as u32..).zip(leaves) {
                 *leaf = bytemuck::cast(table.read(index));
             }
         }
         return;
     }
-    for (groups, leaves) in groups.chunks(BATCH_SIZE / ARITY).zip(leaves.chunks_mut(BATCH_SIZE / ARITY)) {
-        let read_record =
-            |position: usize| table.read(groups[position / ARITY] * ARITY as u32 + (position % ARITY) as u32);
-        hash_records((0..ARITY * groups.len()).map(read_record), leaves.as_flattened_mut());
+    for (batch, leaves) in parents.chunks(BATCH_SIZE / ARITY).zip(leaves.chunks_mut(BATCH_SIZE / ARITY)) {
+        let read_record = |position| table.read(get_child_index(batch, position));
+        hash_records((0..ARITY * batch.len()).map(read_record), leaves.as_flattened_mut());
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::state::Account;
+    use mesa_types::state::{Account, Wallet};
 
     use super::*;
     use crate::commitment::reduce_levels;
+
+    fn compare_group_depths<R: Record>(build_record: fn(u64) -> R) {
+        for initial_length in [0, 1, 4, 15, 16, 17, 65, 70_001] {
+            let mut table =
+                Table::from_records(&Vec::from_iter((1..=initial_length.into()).map(build_record)));
+            let mut trees = [1, 2].map(|group_depth| RecordTree::build_with_depth(&table, group_depth));
+            let mut update_and_compare = |table: &Table<R>, changed: &[u32]| {
+                trees.iter_mut().for_each(|tree| tree.update_table(table, changed));
+                let [expected, actual] = &trees;
+                assert_eq!(actual.get_commitment(), expected.get_commitment());
+                for index in (0..table.len()).rev().take(70).chain((0..table.len()).step_by(997)) {
+                    assert_eq!(actual.get_path(table, index), expected.get_path(table, index));
+                }
+            };
+            update_and_compare(&table, &[]);
+            for step in [3, 29, 1001] {
+                let changed = Vec::from_iter((0..initial_length).step_by(step));
+                changed
+                    .iter()
+                    .for_each(|index| table.write(*index, &build_record(u64::from(*index) * step as u64)));
+                update_and_compare(&table, &changed);
+            }
+            let appended = Vec::from_iter((1..=37).map(|value| table.push(&build_record(u64::MAX - value))));
+            update_and_compare(&table, &appended);
+            table.truncate(initial_length);
+            update_and_compare(&table, &appended);
+        }
+    }
+
+    #[test]
+    fn both_group_depths_have_the_same_root_and_paths_after_writes_appends_and_truncation() {
+        compare_group_depths(|balance| Account { balance, ..Account::default() });
+        compare_group_depths(|nonce| Wallet { nonce, ..Wallet::default() });
+    }
 
     #[test]
     fn a_tree_that_is_built_in_several_steps_has_the_root_and_the_paths_of_its_leaves() {

@@ -6,7 +6,11 @@ use mesa_types::state::TableDelta;
 
 use crate::memory::{SharedBuffer, prefetch_for_write};
 
-/// Records that workers read and write concurrently. Those past the length are zero, up to a multiple of [`ARITY`].
+/// The most records that a tree reads to recompute one node.
+const MAX_GROUP_SIZE: usize = ARITY * ARITY;
+
+/// Records that workers read and write concurrently. Those past the length are zero, up to a multiple of
+/// [`MAX_GROUP_SIZE`].
 pub(crate) struct Table<R> {
     /// The packed form of each record.
     buffer: SharedBuffer,
@@ -27,7 +31,8 @@ impl<R: Record> Table<R> {
     }
 
     fn reserve_records(&mut self) {
-        self.buffer.reserve_bytes((self.length as usize).next_multiple_of(ARITY) * size_of::<R::Packed>());
+        self.buffer
+            .reserve_bytes((self.length as usize).next_multiple_of(MAX_GROUP_SIZE) * size_of::<R::Packed>());
     }
 
     pub(crate) fn len(&self) -> u32 {
