@@ -14,6 +14,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [One gateway's capacity](gateway-capacity.md)
 - [The load generator](load-generator.md)
 - [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
+- [The figures of version 0.3.0](figures-of-0.3.0.md)
 
 ## Consensus
 

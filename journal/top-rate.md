@@ -163,6 +163,6 @@ Every run of 40 s or more at 500,000 tx/s since the deferred broadcast, each row
 | Shortly after `9852382` | 89 / 194 | 113-138 |
 | `1792a82` | 98 / 254 | 126-161 |
 | About `78bbb6a`, with changing switches | 104 / 423 | 133-169 |
-| `6840ba9`, three runs | [208 to 717](../docs/performance.md#latency-by-load) | 113-171 |
+| `6840ba9`, three runs | [208 to 717](figures-of-0.3.0.md#latency-by-load) | 113-171 |
 
 On the set of `1792a82`, 15 s at 50,000 tx/s had a p99 of 48 and a finality p99 of 390. Seven paid floods raised that p99 to 54-59, and that of their own validator from 51 to 59-76.

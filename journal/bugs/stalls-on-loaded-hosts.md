@@ -8,8 +8,8 @@ A model compared the recorded cases with later fixes. It repeated none of them: 
 | [6.6 s](../guard.md) after `stall:500` | A load average of 128. Three repeats under 10 resumed within 595 ms | Probably the host |
 | [Timeouts](../joining-validators.md#measurements) during replacements | Only at load averages of 176 to 452 on 32 cores. The same 4 validators at 50,000 tx/s had a p99 of 34 ms at 22 | The host |
 | [Restarts of 17 to 43 s](../storage-cost.md#three-stalls) | Comparable starts spent 6 to 9 s loading, 3 to 7 s replaying and up to 48 s catching up. A [later run](../promise-checker.md#ten-minutes-of-random-faults-on-40-machines) had 1 of 244 over 15 s | One validator's catch-up, and no stall of the ledger |
-| [Gaps of 14 and 23 s](../../docs/performance.md#recovery) under random faults | Four power losses hit all 40 validators, and a restart took a median of 5.2 s and up to 26.5 s in that other run | Consistent with a restart of everything. The gaps were not matched with the schedule |
-| A p99 of [171 ms](../../docs/performance.md#heavy-clients) beside `large-reads` | Only on its validator. The similar `large-batches` is [harmless on loopback](../rpc-fairness.md#many-small-requests) | Probably that machine's uplink |
+| [Gaps of 14 and 23 s](../figures-of-0.3.0.md#recovery) under random faults | Four power losses hit all 40 validators, and a restart took a median of 5.2 s and up to 26.5 s in that other run | Consistent with a restart of everything. The gaps were not matched with the schedule |
+| A p99 of [171 ms](../figures-of-0.3.0.md#heavy-clients) beside `large-reads` | Only on its validator. The similar `large-batches` is [harmless on loopback](../rpc-fairness.md#many-small-requests) | Probably that machine's uplink |
 | 169 ms beside `expiring-gap` | 56 ms on its validator, and all slow transactions on another client host. An earlier run had 64 ms | Probably that host |
 | 475 ms during replacements | Each successor loaded its state on the machine of the validator that it replaced | Probably the shared machines |
 
