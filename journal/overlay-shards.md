@@ -66,3 +66,17 @@ The first runs also showed stalls of 8 s. They came from the simulator's outbox 
 ## Real machines
 
 The model's margin is CPU time, and its cost per byte is fitted. Do three validators fit on one real core at 5,000 tx/s with the 320 ms slots of 3,000 validators? 100 machines can answer that, and a use above 70% of a core predicts a miss on 1,000.
+
+Each set had 99 machines of one core with AVX-512 IFMA, and one of 8 that also ran the clients. They sent 5,000 tx/s from 20,000 wallets to 20 validators. No tuning was set.
+
+| 300 validators, 320 ms slots | p50 / p99 | Longest gap |
+| --- | --- | --- |
+| c04b1145, 30 s, twice | 642 / 1,427; 395 / 901 | |
+| The same with `--hedge-ms` 640, and without hedging | 475 / 1,708; 513 / 3,260 | 990; 849 |
+| The same, 90 s, in which 10% of the machines lose power for 25 s | 447 / 2,382 | 2,297 |
+| Eight batches per slot, on other machines, 30 s, three times | 370 / 748; 343 / 535; 335 / 514 | 591; 366; 340 |
+| The same, 45 s, in which 10% of the machines lose power for good | 375 / 2,206 | 2,142 |
+
+The median machine was only 42% busy, yet whole windows packed too little (`late_inclusion`). We first blamed hedging, and it was worse without.
+The cause was the default `forward_interval_ms` of 3: each origin sent 214 signed frames a second, so a leader with a third of a core received over 4,000. The earlier real runs had set 20 or 40 by hand, and the simulator's load bypasses the lanes, so neither showed it.
+An overlay's origin now sends at most eight batches per slot, which costs 20 ms in the mean. The promise checker passed beside the 90 s run.
