@@ -287,7 +287,7 @@ impl BlockChecker {
     }
 
     /// Like [`check_block`](Self::check_block), but takes `verdicts[i]` as whether all signatures of entry `i` are
-    /// valid. A validator may use the result only after `check_block` has confirmed the verdicts.
+    /// valid. A validator may use the result only if it equals one that it computed with signature checks.
     pub fn check_block_with_verdicts(
         &self,
         header: &[u8],

@@ -96,6 +96,17 @@ impl PreparedBlock {
         )
     }
 
+    /// Decodes `block` on the calling thread, and treats every signature as valid.
+    pub fn without_verification(chain_id: &ChainId, block: &Block, strategy: Strategy) -> Self {
+        let verify = &|checks: &[SignatureCheck], _| vec![true; checks.len()];
+        Self::prepare_one_batch(
+            chain_id,
+            block,
+            strategy,
+            Verifier { filter: SignatureFilter::default(), verify },
+        )
+    }
+
     /// Like [`Self::new`], on at most `thread_count` threads of the current pool. One thread is the calling one.
     pub fn with_filter(
         chain_id: &ChainId,

@@ -94,7 +94,7 @@ impl Engine {
         self.arbiter.runner.status.lock().is_serial = false;
     }
 
-    /// Undoes the blocks that ran after the disputed `block_id`, once they have finished.
+    /// Undoes the blocks that ran after `block_id`, once they have finished.
     pub(crate) fn undo_descendants(&mut self, block_id: BlockId) {
         self.arbiter.runner.executors.roll_back_to(block_id);
     }

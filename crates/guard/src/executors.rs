@@ -93,6 +93,7 @@ impl Outcome {
 /// A block that is queued on both executors.
 pub(crate) struct RunningBlock {
     pub(crate) block: Block,
+    pub(crate) logged_hash: Option<Hash>,
     submit_time: Instant,
     primary: Receiver<PrimaryOutcome>,
     audit: Receiver<AuditOutcome>,
@@ -182,7 +183,7 @@ impl Executors {
         options: RunOptions,
         is_inline: bool,
     ) -> RunningBlock {
-        let Verification { block, submit_time, get_prepared, get_checked } = verification;
+        let Verification { block, submit_time, logged_hash, get_prepared, get_checked } = verification;
         let finalized_id = self.finalized_id.take();
         let (primary_sender, primary) = bounded(1);
         let executor = self.primary.clone();
@@ -230,7 +231,7 @@ impl Executors {
             self.auditor_jobs.send(Box::new(run_auditor)).expect("the auditor's thread outlives its queue");
             self.primary_jobs.send(Box::new(run_primary)).expect("the primary's thread outlives its queue");
         }
-        RunningBlock { block, submit_time, primary, audit }
+        RunningBlock { block, logged_hash, submit_time, primary, audit }
     }
 
     /// Queues a proof against the last queued block.

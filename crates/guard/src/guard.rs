@@ -8,7 +8,7 @@ use std::time::Instant;
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, ChainId, Slot};
+use mesa_types::{AccountId, Block, BlockId, ChainId, Hash, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
@@ -16,7 +16,7 @@ use crate::division::{DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
 use crate::interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
-use crate::pipeline::{Command, Control, Pipeline, ProofRequest};
+use crate::pipeline::{Command, Control, Pipeline, ProofRequest, SubmittedBlock};
 use crate::status::GuardStatus;
 use crate::verification::{VERIFIER_THREAD_COUNT, Verifier};
 
@@ -91,7 +91,21 @@ impl Guard {
 
     /// Executes `block`, whose parent was submitted earlier, on any fork. Repeating it repeats the event.
     pub fn execute_block(&self, block: Block) -> Result<(), CommandError> {
-        self.send_command(Command::Execute((block, Instant::now())))
+        self.submit_block(block, None)
+    }
+
+    /// Like [`Self::execute_block`], for a block whose result this node has computed and logged before its restart.
+    /// Its signatures are verified again only if treating them as valid does not yield `logged_hash`.
+    pub fn replay_block(&self, block: Block, logged_hash: Hash) -> Result<(), CommandError> {
+        self.submit_block(block, Some(logged_hash))
+    }
+
+    fn submit_block(&self, block: Block, logged_hash: Option<Hash>) -> Result<(), CommandError> {
+        self.send_command(Command::Execute(SubmittedBlock {
+            block,
+            submit_time: Instant::now(),
+            logged_hash,
+        }))
     }
 
     /// Returns the highest slot whose signature checks were divided. It takes no lock that a low-priority worker may hold.

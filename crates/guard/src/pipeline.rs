@@ -11,7 +11,7 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
 use mesa_executor::Strategy;
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId};
+use mesa_types::{AccountId, Block, BlockId, Hash};
 
 use crate::division::{ChainRate, DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
@@ -19,7 +19,7 @@ use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
 };
 use crate::interface::AuditObserver;
-use crate::verification::{Verification, VerificationRequest, Verifier};
+use crate::verification::{SignatureChecks, Verification, VerificationRequest, Verifier};
 
 /// The number of commands that are taken from the queue before they can start.
 const MAX_WAITING_COMMANDS: usize = 64;
@@ -58,8 +58,22 @@ impl Stage {
     }
 }
 
+pub(crate) struct SubmittedBlock {
+    pub(crate) block: Block,
+    pub(crate) submit_time: Instant,
+    /// See [`crate::Guard::replay_block`].
+    pub(crate) logged_hash: Option<Hash>,
+}
+
+impl From<Outcome> for SubmittedBlock {
+    /// The block's signatures are verified when it runs again.
+    fn from(outcome: Outcome) -> Self {
+        Self { block: outcome.primary.executed.block, submit_time: outcome.submit_time, logged_hash: None }
+    }
+}
+
 /// A command, whose block is of type `B`.
-pub(crate) enum Command<B = (Block, Instant)> {
+pub(crate) enum Command<B = SubmittedBlock> {
     Execute(B),
     Finalize(BlockId),
     Prove(ProofRequest),
@@ -140,9 +154,7 @@ impl Pipeline {
     fn accept_command(&mut self, command: Command) {
         let command = match command {
             Command::Execute(_) if self.engine.is_halted() => return,
-            Command::Execute((block, submit_time)) => {
-                Command::Execute(self.start_verification(block, submit_time))
-            }
+            Command::Execute(submitted) => Command::Execute(self.start_verification(submitted)),
             Command::Finalize(block_id) => Command::Finalize(block_id),
             Command::Prove(request) => Command::Prove(request),
             Command::Control(control) => Command::Control(control),
@@ -150,7 +162,8 @@ impl Pipeline {
         self.waiting.push_back(command);
     }
 
-    fn start_verification(&mut self, block: Block, submit_time: Instant) -> Verification {
+    fn start_verification(&mut self, submitted: SubmittedBlock) -> Verification {
+        let SubmittedBlock { block, submit_time, logged_hash } = submitted;
         let mut pending_blocks = Vec::from_iter(self.running.iter().map(|stage| &stage.running.block));
         pending_blocks.extend(self.waiting.iter().filter_map(|command| match command {
             Command::Execute(verification) => Some(&verification.block),
@@ -164,11 +177,16 @@ impl Pipeline {
                 || division.applies_to(&block, self.verifier.arrival.get_rate(), Instant::now())
                 || (self.verifier.is_saturated() && division.applies_to_backlog(&self.chain_rate))
         });
-        if is_idle && division.is_none() {
-            return self.verifier.defer_verification(block, self.strategy, submit_time);
-        }
-        let (request, verification) =
-            self.verifier.create_request(block, self.strategy, division, submit_time);
+        let checks = match (logged_hash, division) {
+            (_, Some(division)) if division.is_vetoed(&block) => SignatureChecks::Uncached,
+            (Some(logged_hash), _) => SignatureChecks::Omitted { logged_hash },
+            (None, Some(division)) => SignatureChecks::Divided(division),
+            (None, None) if is_idle => {
+                return self.verifier.defer_verification(block, self.strategy, submit_time);
+            }
+            (None, None) => SignatureChecks::Complete,
+        };
+        let (request, verification) = self.verifier.create_request(block, self.strategy, checks, submit_time);
         if verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
             self.verifier.run_request(request);
         } else {
@@ -229,24 +247,26 @@ impl Pipeline {
     }
 
     /// Compares the results of the oldest block. If they differ, its descendants are undone, and they and all proofs
-    /// wait again.
+    /// wait again. A replayed block that lacks its logged result is undone too, and waits again with its signature checks.
     fn finish_block(&mut self, stage: Stage) {
-        let block_id = stage.running.block.get_id();
+        let (block_id, logged_hash) = (stage.running.block.get_id(), stage.running.logged_hash);
         let (outcome, mut proofs) = stage.wait_for_outcome();
+        // Executors that differ need no such check, because a tie-break verifies every signature.
+        if outcome.is_agreed() && logged_hash.is_some_and(|hash| hash != outcome.get_auditor_hash()) {
+            let submitted = SubmittedBlock::from(outcome);
+            self.requeue_running_blocks();
+            self.engine.undo_descendants(submitted.block.get_header().parent_id);
+            self.requeue_proofs(proofs);
+            return self.requeue_block(submitted);
+        }
         // The auditor's result is either the agreed one, or the guard halts.
         if let Ok(audit) = &outcome.audit.result {
             self.divisions.record_block(block_id, audit.result.get_settings()[1].governance.as_deref());
         }
         if !outcome.is_agreed() {
-            let descendants = Vec::from_iter(self.running.drain(..).map(Stage::wait_for_outcome));
-            if !descendants.is_empty() {
+            if !self.running.is_empty() {
+                self.requeue_running_blocks();
                 self.engine.undo_descendants(block_id);
-            }
-            for (descendant, proofs) in descendants.into_iter().rev() {
-                self.requeue_proofs(proofs);
-                let verification =
-                    self.start_verification(descendant.primary.executed.block, descendant.submit_time);
-                self.waiting.push_front(Command::Execute(verification));
             }
             self.requeue_proofs(std::mem::take(&mut proofs));
         }
@@ -255,6 +275,20 @@ impl Pipeline {
         }
         self.engine.run_operation(|engine| engine.resolve_outcome(outcome));
         proofs.into_iter().for_each(|(request, proof)| (request.reply)(proof));
+    }
+
+    /// Waits for the running blocks, and queues them again. The caller undoes them.
+    fn requeue_running_blocks(&mut self) {
+        let finished = Vec::from_iter(self.running.drain(..).map(Stage::wait_for_outcome));
+        for (outcome, proofs) in finished.into_iter().rev() {
+            self.requeue_proofs(proofs);
+            self.requeue_block(outcome.into());
+        }
+    }
+
+    fn requeue_block(&mut self, submitted: SubmittedBlock) {
+        let verification = self.start_verification(submitted);
+        self.waiting.push_front(Command::Execute(verification));
     }
 
     fn requeue_proofs(&mut self, proofs: Vec<(ProofRequest, Option<AccountProof>)>) {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_auditor::{BlockChecker, BlockError, CheckedBlock};
 use mesa_executor::{PreparedBlock, SignatureFilter, Strategy};
-use mesa_types::{Block, ChainId};
+use mesa_types::{Block, ChainId, Hash};
 use parking_lot::Mutex;
 
 use crate::arrival::{ArrivalVerifier, Batch, VerdictCaches};
@@ -39,6 +39,8 @@ type Checked = (Result<CheckedBlock, BlockError>, Duration);
 pub(crate) struct Verification {
     pub(crate) block: Block,
     pub(crate) submit_time: Instant,
+    /// If the signature checks are omitted, the only result that may be accepted.
+    pub(crate) logged_hash: Option<Hash>,
     pub(crate) get_prepared: StageResult<Prepared>,
     pub(crate) get_checked: StageResult<Checked>,
 }
@@ -56,13 +58,23 @@ struct RemainingWork {
     max_thread_count: usize,
 }
 
+/// Which signatures of a block each executor verifies.
+pub(crate) enum SignatureChecks {
+    /// Those that its cache lacks.
+    Complete,
+    /// All of them.
+    Uncached,
+    /// Its assigned ones.
+    Divided(Arc<Division>),
+    /// None, because an earlier process verified them when it computed `logged_hash`.
+    Omitted { logged_hash: Hash },
+}
+
 /// The work that completes a [`Verification`].
 pub(crate) struct VerificationRequest {
     block: Block,
     strategy: Strategy,
-    division: Option<Arc<Division>>,
-    /// Whether both executors verify every signature, without their caches.
-    is_rerun: bool,
+    checks: SignatureChecks,
     prepared: Sender<Prepared>,
     checked: Sender<Checked>,
 }
@@ -106,30 +118,33 @@ impl Verifier {
         }
     }
 
-    /// The caller passes the request to [`Self::run_request`], on any thread. Without `division`, both executors
-    /// verify every signature.
+    /// The caller passes the request to [`Self::run_request`], on any thread.
     pub(crate) fn create_request(
         &self,
         block: Block,
         strategy: Strategy,
-        division: Option<Arc<Division>>,
+        checks: SignatureChecks,
         submit_time: Instant,
     ) -> (VerificationRequest, Verification) {
         let (prepared_sender, prepared) = bounded(1);
         let (checked_sender, checked) = bounded(1);
         self.request_count.fetch_add(1, Ordering::Relaxed);
+        let logged_hash = match checks {
+            SignatureChecks::Omitted { logged_hash } => Some(logged_hash),
+            _ => None,
+        };
         (
             VerificationRequest {
                 block: block.clone(),
                 strategy,
-                division,
-                is_rerun: false,
+                checks,
                 prepared: prepared_sender,
                 checked: checked_sender,
             },
             Verification {
                 block,
                 submit_time,
+                logged_hash,
                 get_prepared: wait_for_stage(prepared),
                 get_checked: wait_for_stage(checked),
             },
@@ -167,6 +182,7 @@ impl Verifier {
         Verification {
             block,
             submit_time,
+            logged_hash: None,
             get_prepared: Box::new(|| measure_duration(prepare_block)),
             get_checked: Box::new(|| measure_duration(check_block)),
         }
@@ -174,8 +190,9 @@ impl Verifier {
 
     /// Verifies every signature of `block` for both executors, and returns when both have finished.
     pub(crate) fn verify_block(&self, block: Block, strategy: Strategy) -> Verification {
-        let (request, verification) = self.create_request(block, strategy, None, Instant::now());
-        self.run_request(VerificationRequest { is_rerun: true, ..request });
+        let (request, verification) =
+            self.create_request(block, strategy, SignatureChecks::Uncached, Instant::now());
+        self.run_request(request);
         verification
     }
 
@@ -191,10 +208,9 @@ impl Verifier {
 
     /// Runs both stateless stages. Their results are dropped if the block will not be executed.
     pub(crate) fn run_request(&self, request: VerificationRequest) {
-        let VerificationRequest { block, strategy, division, is_rerun, prepared, checked } = request;
+        let VerificationRequest { block, strategy, checks, prepared, checked } = request;
         let (block, start_time) = (&block, Instant::now());
-        let is_rerun = is_rerun || division.as_ref().is_some_and(|division| division.is_vetoed(block));
-        let division = division.as_deref().filter(|_| !is_rerun);
+        let is_rerun = matches!(checks, SignatureChecks::Uncached);
         let work = self.claim_work(block, is_rerun);
         // A group that `claim_work` waited for may have created the caches.
         let (caches, max_thread_count) =
@@ -205,16 +221,33 @@ impl Verifier {
             drop(checked.send(result));
         };
         let input = StageInput { block, strategy, caches, max_thread_count, start_time };
-        match division.and_then(|division| self.verify_assigned(input, division)) {
-            Some((prepared, checked)) => {
+        let results = match &checks {
+            SignatureChecks::Complete | SignatureChecks::Uncached => None,
+            SignatureChecks::Divided(division) => self.verify_assigned(input, division).inspect(|_| {
                 self.status.lock().divided_block_count += 1;
                 self.divided_slot.fetch_max(block.get_header().slot.0, Ordering::Relaxed);
+            }),
+            SignatureChecks::Omitted { .. } => Some(self.decode_block(block, strategy)),
+        };
+        match results {
+            Some((prepared, checked)) => {
                 send_checked(checked);
                 send_prepared(prepared);
             }
             None => self.run_stages(input, None, send_prepared, send_checked),
         }
         self.request_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// Runs both stages as if every signature were valid.
+    fn decode_block(&self, block: &Block, strategy: Strategy) -> (Prepared, Checked) {
+        let (header, verdicts) = (block.get_header().encode(), vec![true; block.get_entry_count()]);
+        (
+            measure_duration(|| PreparedBlock::without_verification(&self.chain_id, block, strategy)),
+            measure_duration(|| {
+                self.checker.check_block_with_verdicts(&header, block.get_payload(), &verdicts)
+            }),
+        )
     }
 
     fn claim_work(&self, block: &Block, is_rerun: bool) -> RemainingWork {

@@ -111,7 +111,13 @@ impl Replica {
         self.is_replaying = entry.is_some();
         let input = match entry {
             Some(LogEntry::Proposal(proposal)) => Input::StoredProposal(proposal),
-            Some(LogEntry::Confirmation { confirmation, .. }) => Input::StoredConfirmation(confirmation),
+            Some(LogEntry::Confirmation { height, confirmation }) => {
+                // The cause of a halt may be a verifier, which this build has corrected.
+                if !self.core.is_halted() {
+                    self.results.record_logged_result(height, &confirmation.vote);
+                }
+                Input::StoredConfirmation(confirmation)
+            }
             // The core started from the last one.
             Some(LogEntry::SafetyState(_)) => return,
             None => Input::ReplayFinished,
@@ -168,7 +174,10 @@ impl Replica {
                 self.log_batch.sequence = Some(sequence);
                 return Ok(());
             }
-            Output::Execute(block) => Effect::Execute(block),
+            Output::Execute(block) => match self.results.take_logged_hash(&block) {
+                Some(logged_hash) => Effect::Replay { block, logged_hash },
+                None => Effect::Execute(block),
+            },
             Output::Recheck(block_id) => {
                 tracing::warn!(%block_id, "re-running a block that another validator disputes");
                 Effect::Recheck(block_id)

@@ -1,11 +1,15 @@
 //! Translates the guard's events into inputs of the core, and owns the results until they are confirmed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mesa_consensus::Input;
 use mesa_guard::GuardEvent;
-use mesa_types::{Block, BlockId, ExecutedBlock, Hash, Slot};
+use mesa_types::{Block, BlockId, ExecutedBlock, Hash, Slot, Vote};
 use rustc_hash::FxHashMap;
+
+/// Several times the core's backlog. Above a hole, the log is read without being executed.
+const MAX_LOGGED_RESULTS: usize = 1_024;
 
 /// The replica was about to publish what the guard or a quorum did not report. The validator must stop.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,9 +33,26 @@ pub(crate) struct ExecutionResults {
     results: FxHashMap<BlockId, Arc<ExecutedBlock>>,
     /// The block whose veto the tie-break has not yet resolved.
     vetoed_block: Option<BlockId>,
+    /// The logged results that have been read and not executed, by height.
+    logged_results: BTreeMap<u64, (BlockId, Hash)>,
 }
 
 impl ExecutionResults {
+    /// Records the `vote` of a [`crate::LogEntry::Confirmation`] at `height`.
+    pub fn record_logged_result(&mut self, height: u64, vote: &Vote) {
+        self.logged_results.insert(height, (vote.block_id, vote.result_hash));
+        if self.logged_results.len() > MAX_LOGGED_RESULTS {
+            self.logged_results.pop_last();
+        }
+    }
+
+    /// Returns the logged result of `block`, and drops those up to its height.
+    pub fn take_logged_hash(&mut self, block: &Block) -> Option<Hash> {
+        let taken = self.logged_results.extract_if(..=block.get_header().height, |_, _| true);
+        let (_, (block_id, result_hash)) = taken.last()?;
+        (block_id == block.get_id()).then_some(result_hash)
+    }
+
     pub fn translate_event(&mut self, event: GuardEvent) -> Option<Input> {
         match event {
             GuardEvent::Executed(executed) => {
@@ -107,6 +128,23 @@ mod tests {
         assert!(matches!(execute_block(&mut results, &block).0, Some(Input::TieBreakResolved { .. })));
         assert!(matches!(execute_block(&mut results, &block).0, Some(Input::Executed { .. })));
         assert!(matches!(results.translate_event(agreed), Some(Input::TieBreakResolved { .. })));
+    }
+
+    #[test]
+    fn logged_hash_applies_once_and_only_to_its_own_block() {
+        let mut results = ExecutionResults::default();
+        let blocks =
+            Vec::from_iter((1..=2 * MAX_LOGGED_RESULTS as u64).map(|height| build_block(height, height)));
+        for block in &blocks {
+            let (header, block_id) = (block.get_header(), block.get_id());
+            let (result_hash, root_result_hash) = (Hash(block_id.0), Hash::ZERO);
+            let vote = Vote { slot: header.slot, block_id, result_hash, root_id: block_id, root_result_hash };
+            results.record_logged_result(header.height, &vote);
+        }
+        assert_eq!(results.logged_results.len(), MAX_LOGGED_RESULTS);
+        assert_eq!(results.take_logged_hash(&build_block(9, 1)), None);
+        assert_eq!(results.take_logged_hash(&blocks[2]), Some(Hash(blocks[2].get_id().0)));
+        assert_eq!(results.take_logged_hash(&blocks[2]), None);
     }
 
     #[test]

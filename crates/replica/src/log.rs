@@ -10,7 +10,8 @@ use mesa_types::Confirmation;
 pub enum LogEntry {
     /// A block as its leader signed it.
     Proposal(Proposal),
-    /// The confirmation that names the block at `height`.
+    /// The confirmation that names the block at `height`. It is logged only after this validator's guard has computed
+    /// the same result, so a replay need not verify the block's signatures again.
     Confirmation { height: u64, confirmation: Confirmation },
     /// The state of the signer. The last one is valid.
     SafetyState(Box<SafetyState>),

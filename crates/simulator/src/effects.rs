@@ -77,7 +77,7 @@ impl Simulation {
                 let length = disk.get_length();
                 self.schedule_local(index, time, LocalEvent::Synced { length, sequence });
             }
-            Effect::Execute(block) => self.execute_block(index, &block)?,
+            Effect::Execute(block) | Effect::Replay { block, .. } => self.execute_block(index, &block)?,
             Effect::Recheck(block_id) => {
                 let steps = running.guard.recheck_block(block_id)?;
                 self.run_guard_steps(index, steps);

@@ -244,6 +244,10 @@ impl Driver {
                 self.feed.publish_block(&block);
                 self.execution.guard.execute_block(block)?
             }
+            Effect::Replay { block, logged_hash } => {
+                self.feed.publish_block(&block);
+                self.execution.guard.replay_block(block, logged_hash)?
+            }
             Effect::Recheck(block_id) => self.execution.guard.recheck_block(block_id)?,
             Effect::DropUndo(block_id) => self.execution.guard.finalize_block(block_id)?,
             Effect::NotifyReceipts(event) => self.receipts.post_event(event),

@@ -220,6 +220,11 @@ impl Core {
         !self.is_backlogged() && self.state.halt.is_none()
     }
 
+    /// Whether the validator is halted (H1).
+    pub fn is_halted(&self) -> bool {
+        self.state.halt.is_some()
+    }
+
     /// Returns the height of the last finalized block.
     pub fn get_finalized_height(&self) -> u64 {
         self.tree.get_base().height

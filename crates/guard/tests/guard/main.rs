@@ -6,4 +6,5 @@ mod division;
 mod faults;
 mod forks;
 mod incidents;
+mod replay;
 mod support;
