@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::convert_to_micros;
+use super::{compute_median, convert_to_micros};
 
 /// Long pauses are rare, so a shorter period would forget them in between.
 const AVERAGING_PERIOD_US: u64 = 2_000_000;
@@ -47,9 +47,8 @@ impl Delays {
     pub(crate) fn exceeds_median(&self, peers: impl Iterator<Item = Self>, was_unhealthy: bool) -> bool {
         let (pauses, queues) = peers.chain([*self]).map(|delays| (delays.pause_us, delays.queue_us)).unzip();
         let percent = if was_unhealthy { RECOVERY_PERCENT } else { 100 };
-        let exceeds_threshold = |own: u32, mut values: Vec<u32>, factor: u64, tolerance: u64| {
-            let index = (values.len() - 1) / 2;
-            let median = u64::from(*values.select_nth_unstable(index).1);
+        let exceeds_threshold = |own: u32, values: Vec<u32>, factor: u64, tolerance: u64| {
+            let median = u64::from(compute_median(values.into_iter()).unwrap_or(own));
             u64::from(own) * 100 > (median * factor + tolerance) * percent
         };
         exceeds_threshold(self.pause_us, pauses, PAUSE_MEDIAN_FACTOR, PAUSE_TOLERANCE_US)

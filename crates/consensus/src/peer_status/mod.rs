@@ -65,3 +65,10 @@ pub struct Heartbeat {
 pub(crate) fn convert_to_micros(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
 }
+
+/// Returns the upper median of `values`.
+pub(crate) fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

@@ -26,10 +26,21 @@ const MIN_SITE_SIZE: usize = 3;
 /// Later votes are not retained, because their results derive from the retained ones.
 const MAX_RETAINED_VOTES: usize = 64;
 
+/// The members of each site.
+pub(super) type SiteLists = Arc<[Vec<ValidatorId>]>;
+
 impl Core {
+    /// Returns [`Self::list_sites`], which changes only with the validator set or the assignment of sites.
+    fn get_sites(&mut self, window: Window) -> SiteLists {
+        let set_number = self.protocol.get_set(window).number;
+        let cached = self.monitor.cached_sites.take().filter(|(number, _)| *number == set_number);
+        let cached = cached.unwrap_or_else(|| (set_number, self.list_sites(window)));
+        self.monitor.cached_sites.insert(cached).1.clone()
+    }
+
     /// Lists the members of each site that has its own collectors in `window`. Returns no site unless there are several
     /// that form a quorum, because release ff3b092f is in no site, and sends its signatures to other collectors.
-    fn list_sites(&self, window: Window) -> Vec<Vec<ValidatorId>> {
+    fn list_sites(&self, window: Window) -> SiteLists {
         let stakes = self.protocol.get_stakes(window);
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         for member in stakes.list_members() {
@@ -42,12 +53,12 @@ impl Core {
     }
 
     /// Lists the collectors of `slot`, or none if signatures are broadcast.
-    fn list_collectors(&self, slot: Slot) -> Vec<ValidatorId> {
+    fn list_collectors(&mut self, slot: Slot) -> Vec<ValidatorId> {
+        let sites = self.get_sites(get_window(slot));
         let members = self.protocol.get_stakes(get_window(slot)).list_members();
         if !self.config.uses_collectors.unwrap_or(COLLECTING_VALIDATOR_COUNTS.contains(&members.len())) {
             return Vec::new();
         }
-        let sites = self.list_sites(get_window(slot));
         if sites.is_empty() {
             return self.list_global_collectors(members, slot);
         }
@@ -61,7 +72,7 @@ impl Core {
             });
             site.into_iter().take(collector_count)
         };
-        sites.into_iter().flat_map(select_collectors).collect()
+        sites.iter().cloned().flat_map(select_collectors).collect()
     }
 
     /// Lists collectors that are a third of the `members` apart, as release ff3b092f does. Validators need not agree
@@ -127,8 +138,8 @@ impl Core {
             return;
         }
         let message = Message::Certificate(certificate.clone());
-        let mut other_sites = self.list_sites(get_window(slot));
-        other_sites.retain(|site| !site.contains(&own_id));
+        let sites = self.get_sites(get_window(slot));
+        let other_sites = Vec::from_iter(sites.iter().filter(|site| !site.contains(&own_id)));
         if other_sites.is_empty() {
             return self.outputs.broadcast_message(Some(message));
         }

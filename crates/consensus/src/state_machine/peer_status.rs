@@ -5,6 +5,7 @@ use std::time::Duration;
 use mesa_types::{Hash, ValidatorId};
 
 use super::Core;
+use super::collectors::SiteLists;
 use crate::interface::Output;
 use crate::message::Message;
 use crate::peer_status::round_trip::RoundTripMeter;
@@ -40,6 +41,8 @@ pub(super) struct PeerMonitor {
     statuses: Vec<PeerStatus>,
     /// The masks from which the sites in `statuses` were derived.
     nearby_masks: Vec<u128>,
+    /// The number of a validator set, and its sites that have collectors.
+    pub cached_sites: Option<(u32, SiteLists)>,
 }
 
 impl PeerMonitor {
@@ -176,7 +179,8 @@ impl Core {
     }
 
     fn update_statuses(&mut self) {
-        let PeerMonitor { records, statuses, nearby_masks, own_heartbeat, tick, .. } = &mut self.monitor;
+        let PeerMonitor { records, statuses, nearby_masks, cached_sites, own_heartbeat, tick, .. } =
+            &mut self.monitor;
         let (mut has_changed, mut masks) = (false, Vec::with_capacity(records.len()));
         for (index, (record, status)) in records.iter().zip(statuses.iter_mut()).enumerate() {
             let is_own = index == self.config.validator.to_index();
@@ -199,6 +203,7 @@ impl Core {
                 has_changed |= std::mem::replace(&mut status.site, site) != site;
             }
             *nearby_masks = masks;
+            *cached_sites = None;
         }
         if has_changed {
             self.outputs.push(Output::PeersChanged(statuses.as_slice().into()));

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::Core;
 use crate::message::Message;
+use crate::peer_status::compute_median;
 use crate::suspicion::{
     LIFETIME_WINDOWS, NOTICE_WINDOWS, SUBSTITUTE_RULES_VERSION, Suspicion, SuspicionTable, ValidatorMask,
 };
@@ -241,10 +242,4 @@ impl Core {
         compute_median(statuses.filter_map(|status| status.quorum_round_trip))
             .map_or(Duration::MAX, |median| median + self.protocol.slot_duration / 2)
     }
-}
-
-fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values.get(values.len() / 2).copied()
 }
