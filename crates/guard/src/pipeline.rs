@@ -19,7 +19,9 @@ use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
 };
 use crate::interface::AuditObserver;
-use crate::verification::{SignatureChecks, Verification, VerificationRequest, Verifier};
+use crate::verification::{
+    SignatureChecks, VERIFIER_THREAD_COUNT, Verification, VerificationRequest, Verifier,
+};
 
 /// The number of commands that are taken from the queue before they can start.
 const MAX_WAITING_COMMANDS: usize = 64;
@@ -86,6 +88,9 @@ pub(crate) struct Pipeline {
     strategy: Strategy,
     divisions: DivisionSelector,
     chain_rate: ChainRate,
+    /// Whether signature checks have been saturated since the pipeline last had few blocks. Divided checks end the
+    /// saturation long before they end the backlog.
+    has_backlog: bool,
     verification_requests: Sender<VerificationRequest>,
     waiting: VecDeque<Command<Verification>>,
     /// A chain of blocks that starts at a child of the last agreed block.
@@ -106,6 +111,7 @@ impl Pipeline {
             strategy,
             divisions,
             chain_rate: ChainRate::default(),
+            has_backlog: false,
             verification_requests,
             waiting: VecDeque::new(),
             running: VecDeque::new(),
@@ -172,10 +178,12 @@ impl Pipeline {
         let division = self.divisions.select_division(&block, &pending_blocks);
         let is_idle = pending_blocks.is_empty();
         self.chain_rate.record_block(&block);
+        self.has_backlog = self.verifier.is_saturated()
+            || (self.has_backlog && pending_blocks.len() >= VERIFIER_THREAD_COUNT);
         let division = division.filter(|division| {
             division.is_vetoed(&block)
                 || division.applies_to(&block, self.verifier.arrival.get_rate(), Instant::now())
-                || (self.verifier.is_saturated() && division.applies_to_backlog(&self.chain_rate))
+                || (self.has_backlog && division.applies_to_backlog(&self.chain_rate))
         });
         let checks = match (logged_hash, division) {
             (_, Some(division)) if division.is_vetoed(&block) => SignatureChecks::Uncached,
