@@ -16,6 +16,8 @@ use crate::tasks::{CostLimitReached, UnmergedReceipts, run_phases};
 pub(crate) const PREFETCH_GROUP_LENGTH: usize = 16;
 /// A smaller block is hashed on one thread, which still finishes before the auditor does.
 const PARALLEL_HASH_RECEIPT_COUNT: usize = 2048;
+/// The same in a replay, whose rate this thread limits.
+const PARALLEL_REPLAY_RECEIPT_COUNT: usize = 128;
 
 /// How one block was executed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -100,6 +102,8 @@ impl Executor {
         };
         let (delta, (receipts_hash, receipts)) = if block.get_entry_count() >= PARALLEL_HASH_RECEIPT_COUNT {
             rayon::join(|| self.state.commit_block(), commit_receipts)
+        } else if prepared.is_replayed && block.get_entry_count() >= PARALLEL_REPLAY_RECEIPT_COUNT {
+            rayon::join(|| self.state.commit_block_with_threshold(0), commit_receipts)
         } else {
             let committed_receipts = commit_receipts();
             (self.state.commit_block(), committed_receipts)

@@ -47,6 +47,8 @@ pub struct PreparedBlock {
     pub(crate) write_set: WriteSet,
     /// `None` if the block runs serially.
     pub(crate) schedule: Option<Schedule>,
+    /// Whether it is replayed without signature checks, which leaves cores idle.
+    pub(crate) is_replayed: bool,
     has_invalid_signature: bool,
     /// The signatures that were found in the cache.
     pub hit_count: usize,
@@ -99,12 +101,8 @@ impl PreparedBlock {
     /// Decodes `block` on the calling thread, and treats every signature as valid.
     pub fn without_verification(chain_id: &ChainId, block: &Block, strategy: Strategy) -> Self {
         let verify = &|checks: &[SignatureCheck], _| vec![true; checks.len()];
-        Self::prepare_one_batch(
-            chain_id,
-            block,
-            strategy,
-            Verifier { filter: SignatureFilter::default(), verify },
-        )
+        let verifier = Verifier { filter: SignatureFilter::default(), verify };
+        Self { is_replayed: true, ..Self::prepare_one_batch(chain_id, block, strategy, verifier) }
     }
 
     /// Like [`Self::new`], on at most `thread_count` threads of the current pool. One thread is the calling one.
@@ -219,6 +217,7 @@ impl PreparedBlock {
             batches,
             write_set,
             schedule,
+            is_replayed: false,
             has_invalid_signature,
             hit_count,
             miss_count,

@@ -249,13 +249,18 @@ impl State {
 
     /// Hashes the block's changes, keeps their undo, and returns exactly the appended and the changed records.
     pub fn commit_block(&mut self) -> StateDelta {
+        self.commit_block_with_threshold(PARALLEL_COMMIT_RECORD_COUNT)
+    }
+
+    /// Like [`Self::commit_block`], but the tables are hashed in parallel from `min_parallel_record_count` written records.
+    pub fn commit_block_with_threshold(&mut self, min_parallel_record_count: usize) -> StateDelta {
         let checkpoint = self.checkpoint.take().expect("commit_block follows begin_block");
         let mut changed_books: Vec<&mut Book> = (self.books.iter_mut().map(Mutex::get_mut))
             .filter(|book| book.count_writes() > 0 || book.id.to_index() >= checkpoint.market_count)
             .collect();
         let book_write_count: usize = changed_books.iter().map(|book| book.count_writes()).sum();
         let is_parallel = rayon::current_num_threads() > 1
-            && checkpoint.accounts.count_records() + book_write_count >= PARALLEL_COMMIT_RECORD_COUNT;
+            && checkpoint.accounts.count_records() + book_write_count >= min_parallel_record_count;
 
         let commit_wallets = || {
             let (table, saved) = (&self.wallets, &checkpoint.wallets);
