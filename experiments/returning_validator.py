@@ -20,6 +20,7 @@ parser.add_argument("--freeze-at-s", type=int, default=25)
 parser.add_argument("--outage-s", type=int, default=15)
 parser.add_argument("--cores", default="0-7", help="the cores of the returning validator")
 parser.add_argument("--other-cores", default="8-31")
+parser.add_argument("--restart-all", action="store_true", help="stop and restart every validator, as a power loss does")
 arguments = parser.parse_args()
 children: list[subprocess.Popen[bytes]] = []
 
@@ -54,25 +55,31 @@ def run_scenario() -> None:
     validators = [start_validator(index) for index in range(arguments.validators)]
     while not all(read_page(index, "/health/ready") for index in range(arguments.validators)):
         time.sleep(0.2)
-    addresses = ",".join(f"127.0.0.1:{arguments.base_port + index}" for index in range(1, arguments.validators))
+    addresses = ",".join(f"127.0.0.1:{arguments.base_port + index}" for index in range(0 if arguments.restart_all else 1, arguments.validators))
     load = ["--rate", arguments.rate, "--seconds", str(arguments.freeze_at_s + arguments.outage_s + 25), "--check", "skip"]
     bench = start_process(arguments.other_cores, "bench", "--output", "json", "--rpc", addresses, *load, *state, stdout=subprocess.PIPE)
-    while read_metric(1, "mesa_executed_transactions_total") < int(arguments.rate):
+    while read_metric(arguments.validators - 1, "mesa_executed_transactions_total") < int(arguments.rate):
         time.sleep(0.2)
     time.sleep(arguments.freeze_at_s - 1)
-    validators[0].send_signal(signal.SIGSTOP)
+    stopped = validators if arguments.restart_all else validators[:1]
+    for validator in stopped:
+        validator.send_signal(signal.SIGSTOP)
     time.sleep(arguments.outage_s)
-    validators[0].kill()
-    validators[0].wait()
+    for validator in stopped:
+        validator.kill()
+        validator.wait()
     start_time = time.monotonic()
+    for index in range(1, len(stopped)):
+        start_validator(index)
     print("restarted as process", start_validator(0, stderr=None).pid, flush=True)
     while not read_page(0, "/health/ready"):
         time.sleep(0.5)
         if slot := read_metric(0, 'mesa_slot{level="confirmed"}'):
-            lag = read_metric(1, 'mesa_slot{level="confirmed"}') - slot
+            lag = read_metric(arguments.validators - 1, 'mesa_slot{level="confirmed"}') - slot
             print(f"{time.monotonic() - start_time:.1f} s: lag {lag} slots, {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
     print(f"ready after {time.monotonic() - start_time:.1f} s and {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
-    print("the other validators' clients:", json.loads(bench.communicate()[0])["confirm_ms"])
+    report = json.loads(bench.communicate()[0])
+    print("clients:", {key: value for key, value in report.items() if key == "confirm_ms" or "gap" in key})
 
 
 signal.signal(signal.SIGALRM, signal.default_int_handler)
