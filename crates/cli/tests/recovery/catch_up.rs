@@ -208,3 +208,27 @@ fn a_start_without_address_space_keeps_the_snapshots() {
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert_eq!(list_files(&snapshots_path, "snapshot"), expected, "{output:?}");
 }
+
+#[test]
+fn a_restart_omits_the_signature_checks_of_logged_results_only() {
+    let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
+    (0..3).for_each(|_| network.confirm_payments(0));
+    network.wait_for_blocks(3, 1);
+    let payment_count = network.payments.len() as u64;
+    let restart_and_count_checks = |network: &mut PaymentCluster| {
+        network.cluster.restart_validator(3).unwrap();
+        network.cluster.wait_until_ready().unwrap();
+        network.assert_has_payments(3);
+        let address = network.cluster.get_config(3).monitoring_listen.unwrap();
+        assert!(fetch_series(address, "mesa_executed_transactions_total") >= payment_count);
+        fetch_series(address, "mesa_uncached_signatures_total")
+            + fetch_series(address, "mesa_cached_signatures_total")
+    };
+    network.cluster.kill_validator(3).unwrap();
+    // A block that only a descendant's confirmation covers has no logged result.
+    assert!(restart_and_count_checks(&mut network) < payment_count);
+
+    network.cluster.kill_validator(3).unwrap();
+    (0..3).for_each(|_| network.confirm_payments(0));
+    assert!(restart_and_count_checks(&mut network) >= payment_count);
+}

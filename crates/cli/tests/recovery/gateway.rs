@@ -20,9 +20,7 @@ use crate::support::*;
 
 fn fetch_metric(network: &PaymentCluster, index: usize, series: &str) -> u64 {
     let address = network.cluster.get_gateways()[index].get_config().monitoring_listen.unwrap();
-    let request = ureq::get(format!("http://{address}/metrics")).config().proxy(None).build();
-    let text = request.call().unwrap().body_mut().read_to_string().unwrap();
-    text.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0)
+    fetch_series(address, series)
 }
 
 /// Waits until gateway `index` has accepted 100 further pushed blocks.

@@ -29,6 +29,13 @@ pub fn build_tuning() -> Tuning {
     }
 }
 
+/// Returns the value of `series` at the monitoring `address`, or 0.
+pub fn fetch_series(address: std::net::SocketAddr, series: &str) -> u64 {
+    let request = ureq::get(format!("http://{address}/metrics")).config().proxy(None).build();
+    let text = request.call().unwrap().body_mut().read_to_string().unwrap();
+    text.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap_or(0)
+}
+
 pub struct PaymentCluster {
     pub cluster: LocalCluster,
     pub runtime: Runtime,
