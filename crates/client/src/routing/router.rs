@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use mesa_api::{ErrorCode, RpcError};
-use mesa_types::SequenceId;
+use mesa_types::{SequenceId, WalletId};
 use rustc_hash::FxHashMap;
 
 use super::{ProbeReply, Selector};
@@ -22,6 +22,9 @@ const TIME_PER_HEDGE: Duration = Duration::from_millis(20);
 const MAX_BUDGET: usize = 8_192 * SUBMISSIONS_PER_HEDGE;
 /// With no budget left, a hedge needs this many times the late delay, so the budget goes to the longest delays.
 const MAX_SCARCITY_FACTOR: f64 = 4.0;
+/// The time in which a validator without AVX-512 admits one transaction of a connection. A moved sender's next
+/// transactions wait for the admission of all its copies.
+const ADMISSION_TIME: Duration = Duration::from_micros(8);
 /// The least interval between probes that travel with transactions.
 const BATCH_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 /// The interval of separate probes while a validator has pending transactions.
@@ -181,6 +184,18 @@ impl<P: Clone> Links<P> {
         is_allowed
     }
 
+    /// Hedges `sender` from the slow validator `index` to its preferred one, unless its copies would delay it for longer
+    /// than `index` does.
+    fn hedge_if_faster(&mut self, sender: &mut Sender<P>, wallet: WalletId, index: usize, now: Duration) {
+        let Some(target) = self.selector.select_endpoint(wallet) else { return };
+        let move_cost = ADMISSION_TIME * sender.transactions.len() as u32;
+        if !self.is_available(index, now)
+            || self.selector.estimate_cost(target, now) + move_cost <= self.selector.estimate_cost(index, now)
+        {
+            self.try_hedge(sender, Some(target), now);
+        }
+    }
+
     fn is_available(&self, index: usize, now: Duration) -> bool {
         !self.selector.has_failed(index, now) && !self.selector.is_suspended(index, now)
     }
@@ -263,7 +278,7 @@ impl<P: Clone> Router<P> {
             // A busy sender always has pending transactions, so it would otherwise never leave. Half of the budget is
             // reserved for validators that are late.
             Some(index) if !links.selector.is_preferred(index) && links.budget > MAX_BUDGET / 2 => {
-                links.try_hedge(sender, links.selector.select_endpoint(sequence.wallet), now);
+                links.hedge_if_faster(sender, sequence.wallet, index, now);
             }
             Some(_) => {}
         }
@@ -476,7 +491,7 @@ impl<P: Clone> Router<P> {
             };
             let backoff = 4_u32.pow(sender.stall_count.min(4));
             if conditions[index].1 {
-                links.try_hedge(sender, links.selector.select_endpoint(*wallet), now);
+                links.hedge_if_faster(sender, *wallet, index, now);
             } else if (delivered_time > Some(sender.progress_time + reordering_window * backoff)
                 || now > sender.progress_time + progress_timeout * backoff.isqrt())
                 && links.budget >= SUBMISSIONS_PER_HEDGE

@@ -312,6 +312,11 @@ impl Selector {
         self.endpoints[index].get_delay(now)
     }
 
+    /// Estimates the latency that `index` adds to a transaction.
+    pub(super) fn estimate_cost(&self, index: usize, now: Duration) -> Duration {
+        self.endpoints[index].estimate_cost(now)
+    }
+
     /// Returns for how long `index` has sent nothing, although a reply is due.
     pub fn get_silence(&self, index: usize, now: Duration) -> Duration {
         let Endpoint { wait_start, round_trip, last_message_time, .. } = self.endpoints[index];

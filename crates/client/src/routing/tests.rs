@@ -371,3 +371,43 @@ fn sender_without_an_outcome_times_out_once() {
     );
     assert_eq!(router.get_statistics().pending_count, 0);
 }
+
+/// Returns whether a sender of `pending_count` transactions without an outcome is hedged within `duration_ms`. Its
+/// validator's replies take `reply_delay_ms`, and the other's take no time.
+fn is_sender_hedged(pending_count: u64, reply_delay_ms: u64, duration_ms: u64) -> bool {
+    let ((mut router, home), mut reply_times_ms) = (connect_router(), [None; 2]);
+    for nonce in 0..pending_count {
+        router.submit_transaction(WalletId(0).into(), nonce, nonce, Duration::ZERO);
+    }
+    for now_ms in 0..duration_ms {
+        let now = Duration::from_millis(now_ms);
+        router.submit_transaction(WalletId(0).into(), pending_count + now_ms, 0, now);
+        router.handle_tick(now);
+        for (index, reply_time_ms) in reply_times_ms.iter_mut().enumerate() {
+            if router.take_batch(index, usize::MAX, now).has_probe {
+                *reply_time_ms = Some(now_ms + if index == home { reply_delay_ms } else { 0 });
+            }
+            if reply_time_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
+                router.handle_reply(index, ProbeReply { height: 1, is_stale: false }, now);
+            }
+        }
+    }
+    router.get_statistics().hedged_count > 0
+}
+
+#[test]
+fn busy_sender_moves_only_if_the_delay_exceeds_the_admission_of_its_copies() {
+    for (pending_count, reply_delay_ms, expected) in [(10, 20, true), (6_000, 20, false), (6_000, 70, true)] {
+        let actual = is_sender_hedged(pending_count, reply_delay_ms, 200);
+        assert_eq!(actual, expected, "pending_count is {pending_count}, reply_delay_ms is {reply_delay_ms}");
+    }
+}
+
+/// A move that exceeds the whole budget is never allowed, so such a sender stays until its timeout.
+#[test]
+#[should_panic(expected = "pending_count is 9000")]
+fn known_issue_sender_above_the_hedge_budget_leaves_a_responsive_censor() {
+    for pending_count in [6_000, 9_000] {
+        assert!(is_sender_hedged(pending_count, 0, 1_500), "pending_count is {pending_count}");
+    }
+}
