@@ -32,6 +32,11 @@ const MAX_QUERIED_BATCHES: usize = 64;
 const BURST_BLOCK_COUNT: usize = 20;
 /// A shorter recent block counts as this long, because the upload of less takes under a slot.
 const MIN_BURST_BLOCK_BYTES: usize = 128 << 10;
+/// A burst also exceeds this multiple of its lane's mean length per block. A steady lane's batches of several intervals
+/// arrive within one slot when a leader handover delays a block.
+const SUSTAINED_PEAK_FACTOR: usize = 4;
+/// That mean counts up to a full block divided by this, about 110,000 tx/s.
+const SUSTAINED_BLOCK_DIVISOR: usize = 12;
 
 /// Validators of a mesh, with their total stake.
 #[derive(Default)]
@@ -85,16 +90,20 @@ impl Availability {
         Self { committee, named_batches, records, next_slot, burst_ids, holders, withheld_batch_count: 0 }
     }
 
-    /// Returns the length that one lane may send within a slot without having a burst.
+    /// Returns the length that any lane may send within a slot without having a burst.
     pub fn compute_burst_bytes(&self, pool: &Pool) -> usize {
         BURST_BLOCK_COUNT * pool.get_mean_block_bytes().max(MIN_BURST_BLOCK_BYTES)
             / self.committee.get_validator_count()
     }
 
-    pub fn find_bursts(&mut self, pool: &Pool, next_slot: Slot) {
+    pub fn find_bursts(&mut self, pool: &Pool, next_slot: Slot, full_block_bytes: usize) {
         let max_bytes = self.compute_burst_bytes(pool);
         let has_relays = self.committee.get_validator_count() / MIN_RELAY_COUNT > 1;
-        let lanes = pool.iter_lanes().filter(|(_, lane)| has_relays && lane.compute_peak_bytes() > max_bytes);
+        let lanes = pool.iter_lanes().filter(|(origin, lane)| {
+            let sustained_bytes =
+                pool.get_mean_lane_bytes(*origin).min(full_block_bytes / SUSTAINED_BLOCK_DIVISOR);
+            has_relays && lane.compute_peak_bytes() > max_bytes.max(SUSTAINED_PEAK_FACTOR * sustained_bytes)
+        });
         let batches = lanes.flat_map(|(_, lane)| lane.iter_batches()).filter(|batch| {
             batch.frames.len() >= MIN_RELAYED_BYTES && batch.arrival_slot.0 + Slot::PER_WINDOW > next_slot.0
         });

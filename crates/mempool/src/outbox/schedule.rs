@@ -14,6 +14,10 @@ use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTabl
 /// The length that one sequence adds before the next sequence is served.
 const QUANTUM_BYTES: usize = 1 << 10;
 const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
+/// A sequence that moves here from another origin brings transactions that unconfirmed blocks contain. More than this
+/// many are skipped, because its new ones would wait behind them. If those blocks are abandoned, the other origin's
+/// batches are pending again, and a sequence without progress is sent again after [`BATCH_LIFETIME_SLOTS`].
+const MAX_REPEATED_ENTRIES: u64 = (BATCH_BYTES / MIN_ENTRY_BYTES) as u64;
 
 /// When a sequence can add its next transaction.
 enum Eligibility {
@@ -106,6 +110,9 @@ impl Schedule {
             (table.has_unpaid_fee(sequence), batch.get_byte_count() + QUANTUM_BYTES);
         if queue.unsent_nonce <= queue.confirmed_nonce {
             queue.append_slot = self.next_slot;
+        }
+        if tip_nonce.saturating_sub(queue.unsent_nonce.max(queue.confirmed_nonce)) > MAX_REPEATED_ENTRIES {
+            queue.unsent_nonce = tip_nonce;
         }
         while let Some(transaction) = queue.find_from(queue.unsent_nonce) {
             let (nonce, byte_count) = (transaction.envelope.nonce, transaction.bytes.len());

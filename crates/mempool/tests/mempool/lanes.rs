@@ -358,3 +358,48 @@ fn idle_lane_raises_its_rate_before_a_block_contains_its_backlog() {
     network.run_slots(20);
     assert_eq!(network.get_nonce(1), 9_000);
 }
+
+#[test]
+fn steady_lane_that_fills_most_of_each_block_waits_for_no_quorum() {
+    let mut network = Network::with_cost_target(40, LANE_VERSION, 4_000_000);
+    let entry_counts = Vec::from_iter((0..40).map(|index| {
+        network.submit_nonces(0, 1, index * 700..(index + 1) * 700);
+        list_keys(&network.run_slot()).iter().filter(|(_, nonce)| *nonce >= index * 700).count()
+    }));
+    assert_eq!(entry_counts[32..], [700; 8], "the blocks had {entry_counts:?} entries of their own slot");
+}
+
+/// Returns a network whose unconfirmed blocks contain nonces 1,000 to 1,399 of wallet 1, from origin 1. Origin 0 has
+/// just accepted those and one more.
+fn move_busy_wallet(rules_version: u8) -> Network {
+    let mut network = Network::new(4, rules_version);
+    network.submit_nonces(1, 1, 0..1_000);
+    network.run_slots(20);
+    network.submit_nonces(1, 1, 1_000..1_400);
+    assert_eq!(list_keys(&network.run_slot()).len(), 400);
+    assert_eq!(network.submit_nonces(0, 1, 1_000..1_401), 401);
+    network
+}
+
+#[test]
+fn new_origin_of_a_busy_wallet_skips_what_unconfirmed_blocks_contain() {
+    for rules_version in [FORWARDING_VERSION, LANE_VERSION] {
+        let mut network = move_busy_wallet(rules_version);
+        network.sent_frames.clear();
+        assert_eq!(list_keys(&network.run_slot()), [(1, 1_400)]);
+        assert!(network.count_sent_bytes(0..1) < 1_000, "it sent {} bytes", network.count_sent_bytes(0..1));
+    }
+}
+
+#[test]
+fn skipped_transactions_are_sent_if_their_block_and_their_first_lane_are_lost() {
+    for rules_version in [FORWARDING_VERSION, LANE_VERSION] {
+        let mut network = move_busy_wallet(rules_version);
+        network.exchange_frames();
+        *network.mempools[1].get_outbox().lock() = mesa_mempool::Outbox::new(CAPACITY);
+        network.mempools.iter_mut().for_each(|mempool| mempool.ban_origin(mesa_types::ValidatorId(1)));
+        network.abandon_window();
+        network.run_slots(48);
+        assert_eq!(network.get_nonce(1), 1_401);
+    }
+}
