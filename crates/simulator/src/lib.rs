@@ -4,6 +4,7 @@
 //! A [`Scenario`] fixes everything, so a run is reproducible from its seed and the commit. Named checkers watch
 //! every run and return a [`Violation`]. The [`model`] module explores small configurations exhaustively.
 
+mod busy_sender;
 mod byzantine;
 mod checkers;
 mod clients;
@@ -34,6 +35,7 @@ mod threads;
 mod transport;
 mod validator_sets;
 
+pub use busy_sender::BusySender;
 pub use byzantine::BehaviorKind;
 pub use checkers::Violation;
 pub use costs::{Costs, PayloadCosts};

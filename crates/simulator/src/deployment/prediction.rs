@@ -43,6 +43,11 @@ impl Simulation {
     pub fn predict_latency(&mut self, duration: Duration) -> Result<Prediction, Violation> {
         let measured_times = Prediction::WARM_UP..Prediction::WARM_UP + duration;
         self.run_for(measured_times.end + DRAIN_DURATION)?;
+        Ok(self.collect_prediction(measured_times))
+    }
+
+    /// Measures the transactions that were sent in `measured_times`. Those without an outcome count as missed.
+    pub fn collect_prediction(&self, measured_times: std::ops::Range<Duration>) -> Prediction {
         let write_rate =
             self.deployment.write_count as f64 / self.now.as_secs_f64() / self.processes.len() as f64;
         let mut prediction = Prediction { write_rate, ..Prediction::default() };
@@ -63,6 +68,6 @@ impl Simulation {
             }
             prediction.latencies.push(latencies);
         }
-        Ok(prediction)
+        prediction
     }
 }
