@@ -39,7 +39,7 @@ fn measure_seed(seed: u64, count_per_ms: usize, contention: f64) -> anyhow::Resu
     }
     let request_count = simulation
         .sum_lane_counter(|counters| counters.requested_batch_count + counters.site_requested_batch_count);
-    let others = simulation.collect_prediction(from_millis(500)..from_millis(2_000)).latencies.concat();
+    let others = simulation.collect_prediction(from_millis(500)..from_millis(1_800)).latencies.concat();
     let [start, moves, steady, others] = [start, moves, steady, others].map(format_percentiles);
     Ok(format!(
         "seed {seed}: first second {start}, after a move {moves}, steady {steady}, other clients {others}, \

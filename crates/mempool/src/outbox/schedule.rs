@@ -1,6 +1,6 @@
 //! Shares an origin's lane among the nonce sequences of its wallets, round-robin.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -15,8 +15,7 @@ use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTabl
 const QUANTUM_BYTES: usize = 1 << 10;
 const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
 /// A sequence that moves here from another origin brings transactions that unconfirmed blocks contain. More than this
-/// many are skipped, because its new ones would wait behind them. If those blocks are abandoned, the other origin's
-/// batches are pending again, and a sequence without progress is sent again after [`BATCH_LIFETIME_SLOTS`].
+/// many are skipped, because its new ones would wait behind them.
 const MAX_REPEATED_ENTRIES: u64 = (BATCH_BYTES / MIN_ENTRY_BYTES) as u64;
 
 /// When a sequence can add its next transaction.
@@ -33,6 +32,8 @@ pub(super) struct Schedule {
     /// Each sequence with the slot since which it has waited.
     ready_sequences: VecDeque<(SequenceId, Slot)>,
     deferred_sequences: Vec<SequenceId>,
+    /// The nonce below which each sequence relies on unconfirmed blocks. See [`MAX_REPEATED_ENTRIES`].
+    skip_end_nonces: BTreeMap<SequenceId, u64>,
     next_slot: Slot,
     /// What sequences with an unpaid fee have added in this slot.
     unpaid_bytes: usize,
@@ -48,6 +49,24 @@ impl Schedule {
         if !queue.is_scheduled && queue.find_from(queue.unsent_nonce).is_some() {
             queue.is_scheduled = true;
             self.ready_sequences.push_back((sequence, self.next_slot));
+        }
+    }
+
+    /// Makes the skipped transactions due again that the chain tip no longer contains.
+    pub fn reschedule_skipped(
+        &mut self,
+        sequences: &mut HashMap<SequenceId, SequenceQueue>,
+        table: &WalletTable,
+    ) {
+        for (sequence, end_nonce) in std::mem::take(&mut self.skip_end_nonces) {
+            let Some(queue) = sequences.get_mut(&sequence) else { continue };
+            let tip_nonce = table.predict_nonce(sequence);
+            if tip_nonce < end_nonce {
+                queue.unsent_nonce = queue.unsent_nonce.min(tip_nonce);
+                self.insert_sequence(sequence, queue);
+            } else if queue.confirmed_nonce < end_nonce {
+                self.skip_end_nonces.insert(sequence, end_nonce);
+            }
         }
     }
 
@@ -113,6 +132,7 @@ impl Schedule {
         }
         if tip_nonce.saturating_sub(queue.unsent_nonce.max(queue.confirmed_nonce)) > MAX_REPEATED_ENTRIES {
             queue.unsent_nonce = tip_nonce;
+            self.skip_end_nonces.insert(sequence, tip_nonce);
         }
         while let Some(transaction) = queue.find_from(queue.unsent_nonce) {
             let (nonce, byte_count) = (transaction.envelope.nonce, transaction.bytes.len());

@@ -399,7 +399,7 @@ fn skipped_transactions_are_sent_if_their_block_and_their_first_lane_are_lost() 
         *network.mempools[1].get_outbox().lock() = mesa_mempool::Outbox::new(CAPACITY);
         network.mempools.iter_mut().for_each(|mempool| mempool.ban_origin(mesa_types::ValidatorId(1)));
         network.abandon_window();
-        network.run_slots(48);
+        network.run_slots(4);
         assert_eq!(network.get_nonce(1), 1_401);
     }
 }
