@@ -26,6 +26,11 @@ const MAX_SUBSCRIBERS: usize = 16;
 /// The limits on the messages that a new or slow subscriber may lack. A block has two.
 const MAX_RECENT_MESSAGES: usize = 256;
 const MAX_RECENT_BYTES: usize = 32 << 20;
+/// The backlogs of all new subscriptions together have at most this rate, after a burst of [`MAX_BACKLOG_LEAD`].
+const BACKLOG_BYTES_PER_SECOND: usize = 16 << 20;
+const MAX_BACKLOG_LEAD: Duration = Duration::from_secs(4);
+/// What a message counts against that rate besides its payload.
+const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
 /// Each connection queues one sync request at a time.
 const SYNC_QUEUE_CAPACITY: usize = 256;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,6 +61,23 @@ struct RecentEntries {
     /// `entries` has every message above this height.
     base_height: u64,
     sampled_height: u64,
+    /// The time by which [`BACKLOG_BYTES_PER_SECOND`] covers all backlogs so far.
+    backlog_end_time: Option<Instant>,
+}
+
+impl RecentEntries {
+    /// Returns the messages above `height`, unless some are missing or they would exceed the rate limit at `now`.
+    fn take_backlog(&mut self, height: u64, now: Instant) -> Option<VecDeque<Arc<FeedEntry>>> {
+        let backlog = self.entries.iter().filter(|entry| entry.height > height);
+        let byte_count: usize =
+            backlog.clone().map(|entry| entry.get_payload_length() + MESSAGE_OVERHEAD_BYTES).sum();
+        let end_time = self.backlog_end_time.map_or(now, |time| time.max(now))
+            + Duration::from_secs_f64(byte_count as f64 / BACKLOG_BYTES_PER_SECOND as f64);
+        (height >= self.base_height && end_time <= now + MAX_BACKLOG_LEAD).then(|| {
+            self.backlog_end_time = Some(end_time);
+            backlog.cloned().collect()
+        })
+    }
 }
 
 /// The publisher's side of the feed. No method waits for a follower.

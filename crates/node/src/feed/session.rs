@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -27,10 +28,10 @@ impl<'a> FeedCursor<'a> {
     }
 
     fn open_subscription(feed: &'a BlockFeed, confirmed_height: u64) -> Option<Self> {
-        let (permit, recent) = (feed.subscriber_permits.try_acquire().ok()?, feed.recent.lock());
-        (confirmed_height >= recent.base_height).then(|| Self {
+        let (permit, mut recent) = (feed.subscriber_permits.try_acquire().ok()?, feed.recent.lock());
+        Some(Self {
             feed,
-            backlog: recent.entries.iter().filter(|entry| entry.height > confirmed_height).cloned().collect(),
+            backlog: recent.take_backlog(confirmed_height, Instant::now())?,
             entries: feed.all_entries.subscribe(),
             permit: Some(permit),
         })
@@ -131,5 +132,18 @@ mod tests {
         assert!(FeedCursor::open_subscription(&feed, 14).is_none());
         let cursors = Vec::from_iter(std::iter::from_fn(|| FeedCursor::open_subscription(&feed, 15)));
         assert_eq!(cursors.len(), MAX_SUBSCRIBERS);
+    }
+
+    #[test]
+    fn repeated_subscriptions_receive_backlogs_at_a_limited_rate() {
+        let (feed, start_time) = (BlockFeed::new(0, crossbeam_channel::bounded(1).0), Instant::now());
+        // This backlog counts as 1 MiB.
+        publish_heights(&feed, 1..=256);
+        let count_backlogs = |height, seconds| {
+            let now = start_time + std::time::Duration::from_secs(seconds);
+            (0..1000).filter_map(|_| feed.recent.lock().take_backlog(height, now)).count()
+        };
+        assert_eq!([0, 1, 60].map(|seconds| count_backlogs(0, seconds)), [64, 16, 64]);
+        assert_eq!(count_backlogs(256, 60), 1000);
     }
 }
