@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -178,7 +178,16 @@ fn run_batches(node: &dyn Node, queue: &FairQueue<Job>, counters: &AdmissionCoun
             client.slice_size.store(if invalid_count > 0 { PENALTY_SLICE_SIZE } else { grown_size }, Relaxed);
             let cost_us =
                 weight as u64 * TRANSACTION_COST_US + u64::from(invalid_count) * INVALID_SIGNATURE_COST_US;
-            queue.end_turn(&client, cost_us, INVALID_SIGNATURE_PAUSE * invalid_count, unfinished_job);
+            let rate_pause = client.table.charge_transactions(client.get_source(), weight, Instant::now());
+            if !rate_pause.is_zero() {
+                queue.pause_source(&client);
+            }
+            queue.end_turn(
+                &client,
+                cost_us,
+                rate_pause.max(INVALID_SIGNATURE_PAUSE * invalid_count),
+                unfinished_job,
+            );
         }
         batch.clear();
     }

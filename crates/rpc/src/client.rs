@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mesa_api::{ErrorCode, RpcError};
 use mesa_types::PublicKey;
@@ -81,6 +81,8 @@ pub(crate) struct Source {
     pub id: Option<SourceId>,
     usage: Usage,
     pub service_times: [ServiceTimes; QUEUE_COUNT],
+    /// The time by which its rate limit covers all its admitted transactions.
+    pub admission_time: parking_lot::Mutex<Instant>,
     pub proof_permits: Semaphore,
     pub runtime_turns: Semaphore,
     /// The sum of the connections' `message_bytes`.
@@ -91,6 +93,7 @@ impl Source {
     pub fn new(id: Option<SourceId>) -> Arc<Self> {
         Arc::new(Self {
             id,
+            admission_time: Instant::now().into(),
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),

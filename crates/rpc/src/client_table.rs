@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
+use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -17,6 +18,8 @@ use crate::client::{ClientConnection, Resource, Source, SourceId, Usage};
 
 /// In the choice of a connection to evict, one that awaits something counts as idle for at most this long.
 const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
+/// A source may submit the transactions of this interval at once.
+const MAX_ADMISSION_LEAD: Duration = Duration::from_millis(100);
 
 pub(crate) struct ClientTable {
     pub max_connections: usize,
@@ -29,6 +32,7 @@ pub(crate) struct ClientTable {
     pub eviction_count: AtomicU64,
     pub idle_timeout_count: AtomicU64,
     trusted_proxies: Vec<IpAddr>,
+    max_transaction_rate: Option<NonZeroU32>,
     origin: Instant,
     clients: Mutex<Vec<Arc<ClientConnection>>>,
     /// A source lasts while any of its connections is open or holds a charge.
@@ -72,6 +76,7 @@ impl ClientTable {
             eviction_count: AtomicU64::default(),
             idle_timeout_count: AtomicU64::default(),
             trusted_proxies: config.trusted_proxies.iter().map(IpAddr::to_canonical).collect(),
+            max_transaction_rate: config.max_client_transaction_rate,
             origin: Instant::now(),
             clients: Mutex::default(),
             sources: Mutex::default(),
@@ -96,6 +101,18 @@ impl ClientTable {
     /// Whether all clients together hold the capacity of `resource`.
     pub fn is_exhausted(&self, resource: Resource) -> bool {
         self.usage[resource as usize].load(Relaxed) >= self.capacities[resource as usize]
+    }
+
+    /// Counts `transaction_count` against the rate limit of `source` at `now`, and returns how long it must then pause.
+    pub fn charge_transactions(&self, source: &Source, transaction_count: usize, now: Instant) -> Duration {
+        let is_proxy = |address: &IpAddr| source.id == Some(SourceId::Address(get_source_address(*address)));
+        let Some(rate) = self.max_transaction_rate.filter(|_| !self.trusted_proxies.iter().any(is_proxy))
+        else {
+            return Duration::ZERO;
+        };
+        let mut time = source.admission_time.lock();
+        *time = now.max(*time) + Duration::from_secs(transaction_count as u64) / rate.get();
+        time.saturating_duration_since(now + MAX_ADMISSION_LEAD)
     }
 
     pub fn find_or_create_source(&self, id: SourceId) -> Arc<Source> {
@@ -206,6 +223,22 @@ mod tests {
         let _newcomer = table.register_client(ADDRESSES[1].into());
         let evictions = registrations.each_ref().map(|registration| registration.0.eviction.initialized());
         assert_eq!(evictions, [false, false, true, false]);
+    }
+
+    #[test]
+    fn connections_of_one_address_share_a_transaction_rate_unless_it_is_a_proxy() {
+        let config = RpcConfig { max_client_transaction_rate: NonZeroU32::new(1000), ..RpcConfig::default() };
+        let table = ClientTable::new(&config);
+        let clients = [ADDRESSES[0], ADDRESSES[0], ADDRESSES[1], [127, 0, 0, 1]]
+            .map(|address| table.register_client(address.into()));
+        let start_time = Instant::now();
+        let list_pauses_ms = |time| {
+            clients
+                .each_ref()
+                .map(|client| table.charge_transactions(client.0.get_source(), 300, time).as_millis())
+        };
+        assert_eq!(list_pauses_ms(start_time), [200, 500, 200, 0]);
+        assert_eq!(list_pauses_ms(start_time + Duration::from_millis(500)), [300, 600, 200, 0]);
     }
 
     #[test]

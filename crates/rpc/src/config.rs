@@ -1,6 +1,7 @@
-//! The server's settings. `mesa_api::limits` holds the fixed limits, and `docs/operations.md` lists the keys.
+//! The server's settings. `mesa_api::limits` holds the fixed limits, and `docs/configuration.md` lists the keys.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use mesa_api::MAX_TOKEN_LIFETIME_SECONDS;
@@ -23,6 +24,9 @@ pub struct RpcConfig {
     pub max_awaited_transactions: usize,
     /// The capacity for transactions that wait for their signature check.
     pub submission_queue_bytes: usize,
+    /// The transactions per second that one address or token may submit, unless it is in `trusted_proxies`. Only
+    /// gateways have a default, because a validator's clients include them (`journal/gateway-capacity.md`).
+    pub max_client_transaction_rate: Option<NonZeroU32>,
     /// The capacity for requests in progress. A request counts as at least 2 KiB.
     pub request_memory_bytes: usize,
     /// The capacity for unsent responses.
@@ -63,6 +67,7 @@ impl Default for RpcConfig {
             max_subscriptions: 2048,
             max_awaited_transactions: 500_000,
             submission_queue_bytes: 32 << 20,
+            max_client_transaction_rate: None,
             request_memory_bytes: 128 << 20,
             response_memory_bytes: 256 << 20,
             read_threads: 4,

@@ -43,6 +43,8 @@ struct Flow<T> {
     jobs: VecDeque<T>,
     turn_count: usize,
     is_paused: bool,
+    /// Whether its pause applies to all flows of `source`.
+    pauses_source: bool,
     /// Its key in `ready_flows`, if it is there.
     ready_key: Option<ReadyKey>,
 }
@@ -60,6 +62,8 @@ fn get_identity<T>(value: &Arc<T>) -> Identity {
 #[derive(Default)]
 struct SourceFlows {
     flow_count: usize,
+    /// The flows with `pauses_source`.
+    pause_count: usize,
     /// The flows that may start a turn.
     ready_flows: BTreeMap<ReadyKey, Identity>,
     /// Its key in `ready_sources`, if it is there.
@@ -131,16 +135,20 @@ impl<T> FairQueue<T> {
         change: impl FnOnce(&mut Flow<T>) -> R,
     ) -> Option<R> {
         let flow = state.flows.get_mut(&identity)?;
+        let was_pausing_source = flow.pauses_source;
         let output = change(flow);
         state.sequence_number += 1;
         let build_key = |time: &AtomicU64| (time.load(Relaxed), state.sequence_number);
         let source_identity = get_identity(&flow.source);
         let source = state.sources.get_mut(&source_identity).expect("a source lasts while it has a flow");
+        source.pause_count =
+            source.pause_count + usize::from(flow.pauses_source) - usize::from(was_pausing_source);
         let is_ready = !flow.jobs.is_empty() && flow.turn_count < self.max_turns && !flow.is_paused;
         let flow_key = is_ready.then(|| build_key(&flow.client.virtual_times[self.index]));
         update_order(&mut source.ready_flows, identity, &mut flow.ready_key, flow_key);
         let source_time = &flow.source.service_times[self.index].own;
-        let source_key = (!source.ready_flows.is_empty()).then(|| build_key(source_time));
+        let source_key =
+            (!source.ready_flows.is_empty() && source.pause_count == 0).then(|| build_key(source_time));
         update_order(&mut state.ready_sources, source_identity, &mut source.ready_key, source_key);
         if flow.jobs.is_empty() && flow.turn_count == 0 && !flow.is_paused {
             state.flows.remove(&identity);
@@ -168,6 +176,7 @@ impl<T> FairQueue<T> {
                 jobs: VecDeque::new(),
                 turn_count: 0,
                 is_paused: false,
+                pauses_source: false,
                 ready_key: None,
             }
         });
@@ -201,7 +210,7 @@ impl<T> FairQueue<T> {
             && time <= Instant::now()
         {
             state.resume_times.pop_first();
-            self.change_flow(state, identity, |flow| flow.is_paused = false);
+            self.change_flow(state, identity, |flow| (flow.is_paused, flow.pauses_source) = (false, false));
         }
         let source = &state.sources[state.ready_sources.first_key_value()?.1];
         self.change_flow(state, *source.ready_flows.first_key_value()?.1, |flow| {
@@ -235,6 +244,11 @@ impl<T> FairQueue<T> {
         let take_jobs =
             |identity| self.change_flow(&mut state, identity, |flow| std::mem::take(&mut flow.jobs));
         identities.into_iter().filter_map(take_jobs).flatten().collect()
+    }
+
+    /// Extends the pause that ends the current turn of `client` to all connections of its address. That pause must not be zero.
+    pub fn pause_source(&self, client: &Arc<ClientConnection>) {
+        self.change_flow(&mut self.state.lock(), get_identity(client), |flow| flow.pauses_source = true);
     }
 
     /// Charges `client` for its turn, makes `unfinished_job` its next job, and serves it no more during `pause`.
@@ -296,6 +310,20 @@ mod tests {
         let (client, job) = queue.try_start_turn().unwrap();
         queue.end_turn(&client, job.1, Duration::ZERO, None);
         job
+    }
+
+    #[test]
+    fn paused_source_has_no_turn_on_any_connection_until_it_resumes() {
+        for (pause, expected) in [(Duration::from_secs(3600), &[2][..]), (Duration::from_nanos(1), &[2, 1])] {
+            let (queue, clients) = (FairQueue::new(QueueId::Admission, 1), register_clients([1, 1, 2]));
+            queue.push_job(&clients[0].0, 0);
+            let (client, _) = queue.try_start_turn().unwrap();
+            queue.pause_source(&client);
+            queue.end_turn(&client, 1, pause, None);
+            (1..3).for_each(|index| queue.push_job(&clients[index].0, index));
+            let jobs = Vec::from_iter(expected.iter().map(|_| queue.wait_for_turn().unwrap().1));
+            assert_eq!((&jobs[..], queue.try_start_turn().is_none()), (expected, true));
+        }
     }
 
     #[test]
