@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster, run_cluster
+from test_successors import run_proxy
 
-from mesa_client import Client, ClientOptions, RpcError, Wallet, instructions, models
+from mesa_client import Client, ClientOptions, InvalidResponseError, RpcError, Wallet, instructions, models
 
 
 @pytest.fixture
@@ -50,3 +51,12 @@ async def test_withheld_proof_needs_a_trusted_node(cluster: Cluster, client: Cli
     client.add_access_key(cluster.read_key("alice"))
     with pytest.raises(RpcError, match="set trusts_node"):
         await client.get_verified_balance(0)
+
+
+async def test_client_signs_no_token_for_another_chain(cluster: Cluster) -> None:
+    async with run_proxy(cluster.addresses[0]) as proxy:
+        proxy.alterations["getChallenge"] = lambda challenge: challenge.update(aud="01" * 32)
+        async with await Client.connect(proxy.address, ClientOptions(retry_timeout=0)) as client:
+            client.add_access_key(cluster.read_key("alice"))
+            with pytest.raises(InvalidResponseError, match="the challenge's aud is 0101"):
+                await client.get_balance(0)

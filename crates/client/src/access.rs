@@ -9,7 +9,7 @@ use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
 use mesa_api::methods::{Authenticate, GetChallenge};
 use mesa_api::{Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, TokenClaims, read_token_clock};
 use mesa_crypto::SigningKey;
-use mesa_types::WalletId;
+use mesa_types::{ChainId, WalletId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -26,6 +26,7 @@ const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
 const MAX_REFUSAL_BYTES: usize = 512;
 
 static PROCESS_KEYS: Keyring = Keyring(Mutex::new(Vec::new()));
+static PROCESS_CHAINS: Mutex<Vec<ChainId>> = Mutex::new(Vec::new());
 
 /// A key, with a wallet that has it.
 type AccessKey = (SigningKey, Option<WalletId>);
@@ -49,6 +50,24 @@ pub fn add_process_key(key: &SigningKey, wallet: Option<WalletId>) {
     PROCESS_KEYS.add_key(key, wallet);
 }
 
+/// Lets the sockets that belong to no [`Client`] sign tokens for `chain_id`. A process that names no chain signs them
+/// only for that of its first challenge.
+pub fn add_process_chain(chain_id: ChainId) {
+    let mut chain_ids = PROCESS_CHAINS.lock();
+    if !chain_ids.contains(&chain_id) {
+        chain_ids.push(chain_id);
+    }
+}
+
+/// Returns the chain that a socket without a [`Client`] expects in `challenge`.
+fn select_process_chain(challenge: Challenge) -> ChainId {
+    let mut chain_ids = PROCESS_CHAINS.lock();
+    if chain_ids.is_empty() {
+        chain_ids.push(challenge.chain_id);
+    }
+    if chain_ids.contains(&challenge.chain_id) { challenge.chain_id } else { chain_ids[0] }
+}
+
 impl Client {
     /// Lets this client read on private nodes what `key` may see. `wallet` has that key, and gives it its own limits.
     /// [`crate::Wallet`] adds its keys itself. Only the first 2,048 keys are used, so a program with more wallets needs
@@ -58,12 +77,19 @@ impl Client {
     }
 }
 
-/// Returns the token of `key` for `challenge`. `wallet` has that key.
+/// Returns the token of `key` for `challenge`, which must be for `chain_id`. `wallet` has that key.
 pub fn sign_challenge(
     challenge: Challenge,
+    chain_id: ChainId,
     key: &SigningKey,
     wallet: Option<WalletId>,
 ) -> Result<String, ClientError> {
+    // A node could otherwise obtain a token for another network on which the key has a wallet.
+    require!(
+        challenge.chain_id == chain_id,
+        "the challenge's aud is {}, expected {chain_id}",
+        challenge.chain_id
+    );
     // A node could otherwise collect tokens for a time when it is no longer a participant.
     let (actual, max_time) = (challenge.expiry_time, read_token_clock() + MAX_TOKEN_LIFETIME_SECONDS);
     require!(
@@ -78,7 +104,10 @@ pub(crate) async fn fetch_process_token(address: &str) -> Result<Option<String>,
     let Some((key, wallet)) = PROCESS_KEYS.0.lock().first().cloned() else { return Ok(None) };
     match Connection::connect(address).await?.with_timeout(CONNECT_TIMEOUT).call(&GetChallenge {}).await {
         Err(error) if error.is_unsupported() => Ok(None),
-        response => sign_challenge(response?.value, &key, wallet).map(Some),
+        response => {
+            let challenge = response?.value;
+            sign_challenge(challenge, select_process_chain(challenge), &key, wallet).map(Some)
+        }
     }
 }
 
@@ -92,10 +121,22 @@ pub(crate) trait Transport: Send {
     ) -> impl Future<Output = Result<Utf8Bytes, ClientError>> + Send;
 }
 
+/// The chain for which a socket signs tokens.
+#[derive(Default)]
+pub(crate) enum TokenScope {
+    /// See [`add_process_chain`].
+    #[default]
+    Process,
+    /// None, because the socket's client has not checked the node's chain.
+    Unchecked,
+    /// That of the socket's client, which has these keys.
+    Client(ChainId, Arc<Keyring>),
+}
+
 /// What one socket has presented.
 #[derive(Default)]
 pub(crate) struct Authenticator {
-    keyring: Arc<Keyring>,
+    scope: TokenScope,
     /// The number of times that all tokens were presented. It stays 0 on a public node.
     round: AtomicU64,
     /// The lengths of the two keyrings at the last presentation. It is locked during one.
@@ -110,8 +151,8 @@ fn is_unauthorized(text: &str) -> bool {
 }
 
 impl Authenticator {
-    pub fn new(keyring: Arc<Keyring>) -> Self {
-        Self { keyring, ..Self::default() }
+    pub fn new(scope: TokenScope) -> Self {
+        Self { scope, ..Self::default() }
     }
 
     /// Returns the response to a request, which is repeated with new tokens if the node asks for them.
@@ -139,22 +180,28 @@ impl Authenticator {
         transport: &mut impl Transport,
         refused_round: Option<u64>,
     ) -> Result<(), ClientError> {
+        let (chain_id, keyring) = match &self.scope {
+            TokenScope::Process => (None, None),
+            TokenScope::Unchecked => return Ok(()),
+            TokenScope::Client(chain_id, keyring) => (Some(*chain_id), Some(&**keyring)),
+        };
         let mut presented_counts = self.presented_counts.lock().await;
         let is_renewal = refused_round == Some(self.round.load(Ordering::Acquire));
         if is_renewal {
             *presented_counts = [0; 2];
         }
         let (mut counts, mut keys) = (*presented_counts, Vec::new());
-        for (keyring, count) in [&PROCESS_KEYS, &self.keyring].into_iter().zip(&mut counts) {
+        for (keyring, count) in std::iter::once(&PROCESS_KEYS).chain(keyring).zip(&mut counts) {
             let all_keys = keyring.0.lock();
             keys.extend_from_slice(&all_keys[std::mem::replace(count, all_keys.len())..]);
         }
         for keys in keys.chunks(MAX_CALL_TOKENS) {
             let text = transport.exchange_messages(GetChallenge::NAME, &GetChallenge {}).await?;
             let challenge = decode_response(&text)?.value;
+            let chain_id = chain_id.unwrap_or_else(|| select_process_chain(challenge));
             let tokens = keys
                 .iter()
-                .map(|(key, wallet)| sign_challenge(challenge, key, *wallet))
+                .map(|(key, wallet)| sign_challenge(challenge, chain_id, key, *wallet))
                 .collect::<Result<_, _>>()?;
             decode_response::<()>(
                 &transport.exchange_messages(Authenticate::NAME, &Authenticate { tokens }).await?,

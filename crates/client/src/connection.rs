@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
-use crate::access::{Authenticator, Keyring, Transport};
+use crate::access::{Authenticator, TokenScope, Transport};
 use crate::routing::ProbeReply;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
@@ -174,8 +174,8 @@ impl Connection {
         Self { timeout, ..self }
     }
 
-    pub(crate) fn with_keyring(self, keyring: Arc<Keyring>) -> Self {
-        Self { authenticator: Authenticator::new(keyring).into(), ..self }
+    pub(crate) fn with_token_scope(self, scope: TokenScope) -> Self {
+        Self { authenticator: Authenticator::new(scope).into(), ..self }
     }
 
     pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {

@@ -12,7 +12,7 @@ use mesa_types::Slot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::access::Keyring;
+use crate::access::{Keyring, TokenScope};
 use crate::chain_selection::{GenesisAnswer, SelectedChain};
 use crate::prober::{Prober, Route};
 use crate::{ClientError, Connection};
@@ -160,7 +160,8 @@ impl Endpoints {
     /// Opens a new connection to the node at `index`, and returns it with the node's unchecked genesis.
     pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<GenesisAnswer, ClientError> {
         let connection = Connection::connect(self.get_address(index)).await?;
-        let connection = connection.with_timeout(self.request_timeout).with_keyring(self.keyring.clone());
+        let connection =
+            connection.with_timeout(self.request_timeout).with_token_scope(TokenScope::Unchecked);
         let ServedResponse { value: info, stale, .. } =
             connection.call_with_staleness(&GetGenesis {}).await?;
         Ok(GenesisAnswer { connection, info, is_stale: stale.is_some() })
@@ -180,6 +181,8 @@ impl Endpoints {
         })?;
         // An ended chain refuses a read of the current state.
         let connection = connection.clone().with_default_min_slot(chain.tip.map(|_| Slot::GENESIS));
+        let connection =
+            connection.with_token_scope(TokenScope::Client(chain.chain_id, self.keyring.clone()));
         *self.endpoints[index].connection.lock() = Some((connection.clone(), Instant::now()));
         Ok(connection)
     }

@@ -52,7 +52,7 @@ mod wallet;
 mod wallet_keys;
 mod withheld_proofs;
 
-pub use access::{add_process_key, sign_challenge};
+pub use access::{add_process_chain, add_process_key, sign_challenge};
 pub use book::LocalBook;
 pub use catalog::VerifiedCatalog;
 pub use client::{Client, ClientOptions};

@@ -46,6 +46,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     start_worker_pool(core_count)?;
     let genesis = read_genesis(&config.genesis_file)?;
     let chain_id = genesis.compute_chain_id();
+    mesa_client::add_process_chain(chain_id);
     tracing::info!(%chain_id, core_count, role = ?config.role, "starting");
     let seal =
         config.successor_genesis_file.as_ref().map(|path| Seal::read_file(path, chain_id)).transpose()?;

@@ -75,6 +75,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (receipts, receipt_events) = ReceiptHandle::new();
     // Archives serve their blocks to the keys of validators.
     mesa_client::add_process_key(identity.keys.get_signing_key(), None);
+    mesa_client::add_process_chain(chain_id);
     let authenticator = CommitteeAuthenticator::new(identity.sets.get_latest(), identity.keys.clone());
     let authenticator = Arc::new(CachingAuthenticator::new(authenticator));
     let slot_duration = Duration::from_millis(identity.genesis.slot_duration_ms);

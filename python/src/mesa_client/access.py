@@ -23,9 +23,10 @@ class Transport(Protocol):
 
 
 class Authenticator:
-    """What one socket has presented. `keys` maps public keys to keys, and may grow."""
+    """What one socket has presented on `chain_id`. `keys` maps public keys to keys, and may grow."""
 
-    def __init__(self, keys: Mapping[str, SigningKey]) -> None:
+    def __init__(self, chain_id: str, keys: Mapping[str, SigningKey]) -> None:
+        self._chain_id = chain_id
         self._keys = keys
         self._lock = asyncio.Lock()
         self._presented_count = 0
@@ -54,6 +55,11 @@ class Authenticator:
             while self._presented_count < len(self._keys):
                 keys = list(self._keys.values())[self._presented_count :][:_MAX_CALL_TOKENS]
                 challenge = (await transport("getChallenge", {}, Response[Challenge])).value
+                # A node could otherwise obtain a token for another network on which a key has a wallet.
+                if challenge.aud != self._chain_id:
+                    raise InvalidResponseError(
+                        f"the challenge's aud is {challenge.aud}, expected {self._chain_id}"
+                    )
                 # A node could otherwise collect tokens for a time when it is no longer a participant.
                 if challenge.exp > (max_time := int(time.time()) + _MAX_TOKEN_SECONDS):
                     raise InvalidResponseError(

@@ -97,7 +97,7 @@ class Socket:
     def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
         self.address = address
         self.handshake_seconds = handshake_seconds
-        self.authenticator = Authenticator({})
+        self.authenticator = Authenticator("", {})
         self._websocket = websocket
 
     @classmethod

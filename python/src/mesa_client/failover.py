@@ -128,7 +128,7 @@ class Endpoints:
         except ChainEndedError as error:
             self.reported_end = error
             raise
-        socket.authenticator = Authenticator(self.access_keys)
+        socket.authenticator = Authenticator(socket.genesis.chain_id, self.access_keys)
         return socket
 
     async def select_chain(self, sockets: dict[int, Socket]) -> SelectedChain:

@@ -65,6 +65,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         Some(location) => audit_stored_ranges(&arguments, &genesis_json, location, &runtime)?,
         None => load_snapshot_file(&arguments, &genesis_json)?,
     };
+    mesa_client::add_process_chain(mesa_node::read_genesis(path)?.compute_chain_id());
     let mut last_print = Instant::now();
     let print_progress = |progress: Progress| match progress {
         Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {

@@ -20,8 +20,9 @@ pub struct Arguments {
 
 async fn print_token(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let KeyFile { key, wallet } = read_access_key(&arguments.key)?;
-    let challenge = arguments.network.connect_for_history().await?.call(&GetChallenge {}).await?.value;
-    let token = mesa_client::sign_challenge(challenge, &key, wallet)?;
+    let client = arguments.network.connect_for_history().await?;
+    let challenge = client.call(&GetChallenge {}).await?.value;
+    let token = mesa_client::sign_challenge(challenge, client.get_genesis().chain_id, &key, wallet)?;
     output.print_result(&serde_json::json!({ "token": token, "expiry_time": challenge.expiry_time }), || {
         token.clone()
     })

@@ -17,7 +17,7 @@ use tokio::task::AbortHandle;
 use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 use crate::ClientError;
-use crate::access::{Authenticator, Keyring, Transport};
+use crate::access::{Authenticator, Keyring, TokenScope, Transport};
 use crate::chain_selection::SelectedChain;
 use crate::connection::{Request, check_request_length, decode_response, find_response_id, write_requests};
 use crate::socket::{SocketReader, open_socket};
@@ -122,7 +122,7 @@ impl SharedSocket {
             routes,
             next_number: 0.into(),
             capacity,
-            authenticator: Authenticator::new(keyring),
+            authenticator: Authenticator::new(TokenScope::Client(chain.chain_id, keyring)),
             task: task.abort_handle(),
         });
         let mut channel = socket.open_channel().expect("a new socket has capacity");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::SinkExt;
+use futures_util::{SinkExt, StreamExt};
 use mesa_api::methods::*;
 use mesa_api::{Challenge, Commitment, ErrorCode, ReadOptions, TokenClaims, Topic, Update, read_token_clock};
 use mesa_client::{Client, ClientOptions, Outcome, Wallet, sign_challenge};
@@ -43,7 +43,8 @@ fn build_challenge(fixture: &Fixture) -> Challenge {
 }
 
 fn sign_token(fixture: &Fixture, wallet: u32) -> String {
-    sign_challenge(build_challenge(fixture), &derive_key(wallet), Some(WalletId(wallet))).unwrap()
+    let challenge = build_challenge(fixture);
+    sign_challenge(challenge, challenge.chain_id, &derive_key(wallet), Some(WalletId(wallet))).unwrap()
 }
 
 async fn call_method(socket: &mut Socket, method: &str, params: Value) -> Value {
@@ -467,4 +468,38 @@ async fn wallet_pays_and_is_notified_across_the_expiry_of_its_tokens() {
         client.get_verified_balance(method.account, ReadOptions::CONFIRMED).await.unwrap().value.balance
     };
     assert_eq!(fixture.run_with_blocks(run_wallet).await, INITIAL_BALANCE - 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_signs_no_token_for_another_chain() {
+    let fixture = start_fixture(build_private_config()).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, url) =
+        (listener.local_addr().unwrap().to_string(), format!("ws://{}", fixture.server.address));
+    let claims = [fixture.chain.chain_id, ChainId([1; 32])].map(|chain_id| format!(r#""aud":"{chain_id}""#));
+    let relay_calls = async |stream, url: String, claims: [String; 2]| {
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        let mut upstream = tokio_tungstenite::connect_async(url).await.unwrap().0;
+        while let Some(Ok(request)) = socket.next().await
+            && request.is_text()
+        {
+            upstream.send(request).await.unwrap();
+            let response = receive_json(&mut upstream).await.to_string();
+            socket.send(response.replace(&claims[0], &claims[1]).into()).await.ok();
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(relay_calls(stream, url.clone(), claims.clone()));
+        }
+    });
+    let client = Client::connect(
+        &[address],
+        ClientOptions { retry_timeout: std::time::Duration::ZERO, ..build_options() },
+    )
+    .await
+    .unwrap();
+    client.add_access_key(&derive_key(OWNER), Some(WalletId(OWNER)));
+    let error = client.call(&GetBalance { account: AccountId(2 * OWNER) }).await.unwrap_err();
+    assert!(error.to_string().contains("the challenge's aud is 0101"), "{error}");
 }
