@@ -131,6 +131,32 @@ def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
     assert alteration_count > 50
 
 
+def test_private_batch_needs_no_fee_event() -> None:
+    debit, credit = models.Debit(4, 5, 0, is_hidden=True), models.Credit(7, 5, 5)
+    record = replace(next(iter_records("execution-vectors-5.json")), transaction=b"")
+
+    def check_events(*events: models.Event) -> None:
+        check_record(CHAIN_ID, replace(record, receipt=models.Receipt("00" * 32, "applied", 0, list(events))))
+
+    check_events(debit, credit)
+    check_events(models.InstructionStarted(1), debit, credit)
+    with pytest.raises(InvalidResponseError):
+        check_events(replace(debit, is_hidden=False), credit)
+
+
+def test_payment_after_an_unknown_event_has_a_result_only_if_none_failed() -> None:
+    def decode_batch(index: int, third_event: bytes) -> models.Receipt:
+        payment = encode_event(models.Debit(4, 5, 0)) + encode_event(models.Credit(7, 5, 5))
+        return decode_receipt(struct.pack("<32xHHI", 0, index, 5) + payment + third_event + payment)
+
+    known, hidden = (decode_batch(code, struct.pack("<BBH", 18, 1, code)) for code in (124, 999))
+    assert known.list_payment_codes(3) == ["applied", "frozen", "applied"]
+    assert hidden.list_payment_codes(1) == ["applied"]
+    with pytest.raises(ValueError, match="hides the result of payment 1"):
+        hidden.list_payment_codes(3)
+    assert decode_batch(0, b"\xfa").list_payment_codes(2) == ["applied"] * 2
+
+
 def decode_and_check(record: models.TransactionRecord, **receipt_fields: Any) -> models.Receipt:
     """Sends `record` through JSON with other receipt fields."""
     value = msgspec.to_builtins(record)

@@ -131,18 +131,41 @@ impl BatchEvent for EventInfo {
     }
 }
 
+/// A batch has a failed payment, and an event of a later rules version hides the result of this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "an unknown event hides the result of payment {payment_index} of transaction {id}; upgrade the client"
+)]
+pub struct UnknownPaymentResult {
+    /// The batch's transaction.
+    pub id: TransactionId,
+    /// The payment, which may have applied.
+    pub payment_index: usize,
+}
+
 impl Receipt {
-    /// Returns the result of each of the `payment_count` payments of a `transfer_batch`. Only [`Code::Applied`] paid.
-    pub fn list_payment_codes(&self, payment_count: usize) -> Vec<Code> {
-        let mut codes = vec![self.code; payment_count];
-        for event in &self.events {
-            if let EventInfo::PaymentFailed { index, code } = *event
-                && let Some(payment_code) = codes.get_mut(usize::from(index))
-            {
-                *payment_code = code;
-            }
+    /// Returns the result of the payment at `payment_index` of a `transfer_batch`. Only [`Code::Applied`] paid.
+    pub fn get_payment_code(&self, payment_index: usize) -> Result<Code, UnknownPaymentResult> {
+        // The `index` of an applied batch is 0 unless a payment failed.
+        if self.code != Code::Applied || self.index == 0 {
+            return Ok(self.code);
         }
-        codes
+        let failure = self.events.iter().find_map(|event| match *event {
+            EventInfo::PaymentFailed { index, code } if usize::from(index) == payment_index => Some(code),
+            _ => None,
+        });
+        let is_hidden =
+            self.events.iter().position(|event| *event == EventInfo::Unknown).is_some_and(|end| {
+                self.events[..end].iter().filter(|event| event.starts_payment()).count() <= payment_index
+            });
+        failure
+            .or((!is_hidden).then_some(Code::Applied))
+            .ok_or(UnknownPaymentResult { id: self.id, payment_index })
+    }
+
+    /// Like [`Self::get_payment_code`] for each of the `payment_count` payments.
+    pub fn list_payment_codes(&self, payment_count: usize) -> Result<Vec<Code>, UnknownPaymentResult> {
+        (0..payment_count).map(|index| self.get_payment_code(index)).collect()
     }
 
     /// Whether the code, an event or a reason belongs to a later rules version.
@@ -249,6 +272,25 @@ pub fn list_event_accounts(event: &Event) -> impl Iterator<Item = AccountId> + u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn payment_after_an_unknown_event_has_a_result_only_if_none_failed() {
+        let (id, change) =
+            (TransactionId([1; 32]), BalanceChange { account: AccountId(1), amount: 2, balance: 3 });
+        let failure = Event::PaymentFailed { index: 1, code: Code::Frozen };
+        let decode = |index: u16, third_event: &[u8]| {
+            let payment = borsh::to_vec(&(Event::Debit(change), Event::Credit(change))).unwrap();
+            let header = borsh::to_vec(&(id, 0u16, index, 5u32)).unwrap();
+            Receipt::decode_proven(&[&header, &payment, third_event, &payment].concat()).unwrap()
+        };
+        let known = decode(Code::Frozen as u16, &borsh::to_vec(&failure).unwrap());
+        assert_eq!(known.list_payment_codes(3).unwrap(), [Code::Applied, Code::Frozen, Code::Applied]);
+        // `payment_failed` with index 1 and code 999.
+        let hidden = decode(999, &[18, 1, 0xe7, 3]);
+        assert_eq!(hidden.get_payment_code(0), Ok(Code::Applied));
+        assert_eq!(hidden.list_payment_codes(3), Err(UnknownPaymentResult { id, payment_index: 1 }));
+        assert_eq!(decode(0, &[250]).list_payment_codes(2).unwrap(), [Code::Applied; 2]);
+    }
 
     #[test]
     fn proven_receipt_is_decoded_up_to_its_first_unknown_value() {

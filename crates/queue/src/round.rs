@@ -50,16 +50,17 @@ fn decode_transactions(wallet: &Wallet, bindings: &[Binding]) -> Result<Vec<Sign
         .collect()
 }
 
-fn pair_resolutions(bindings: Vec<Binding>, resolutions: Vec<Resolution>) -> Resolutions {
+fn pair_resolutions(bindings: Vec<Binding>, resolutions: Vec<Resolution>) -> Result<Resolutions, QueueError> {
     let pair_resolution = |(binding, resolution): (Binding, _)| {
         let execution = match resolution {
             Resolution::Executed(Response { context, value: receipt }) => {
                 let codes = receipt.list_payment_codes(binding.payment_ids.len());
+                let codes = codes.map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
                 Some(Execution { slot: context.slot, height: context.height, codes })
             }
             Resolution::Superseded(_) | Resolution::Expired(_) => None,
         };
-        (binding, execution)
+        Ok((binding, execution))
     };
     bindings.into_iter().zip(resolutions).map(pair_resolution).collect()
 }
@@ -70,7 +71,7 @@ pub(crate) async fn resolve_bindings(
     bindings: Vec<Binding>,
 ) -> Result<Resolutions, QueueError> {
     let transactions = decode_transactions(wallet, &bindings)?;
-    Ok(pair_resolutions(bindings, wallet.resolve_transactions(&transactions, Commitment::Finalized).await?))
+    pair_resolutions(bindings, wallet.resolve_transactions(&transactions, Commitment::Finalized).await?)
 }
 
 /// Like [`resolve_bindings`] for new transactions, with fewer round trips if all execute. A refusal is an error, so that
@@ -98,5 +99,5 @@ pub(crate) async fn submit_bindings(
         wallet.get_client().get_verified_receipt(id, ReadOptions::FINALIZED.with_min_slot(slot))
     });
     let resolutions = proofs.buffered(CONCURRENT_PROOFS).map_ok(Resolution::Executed).try_collect().await?;
-    Ok(pair_resolutions(bindings, resolutions))
+    pair_resolutions(bindings, resolutions)
 }

@@ -490,8 +490,20 @@ class Receipt(_Model):
     events: list[Event]
 
     def list_payment_codes(self, payment_count: int) -> list[str]:
-        """Returns the result of each payment of a `transfer_batch`. Only `applied` paid."""
+        """Returns the result of each payment of a `transfer_batch`. Only `applied` paid.
+
+        Raises `ValueError` if a payment failed, and an event of a later rules version hides a result.
+        """
         codes = {event.index: event.code for event in self.events if isinstance(event, PaymentFailed)}
+        types = list(map(type, self.events))
+        # The `index` of an applied batch is 0 unless a payment failed.
+        if self.code == "applied" and self.index and UnknownEvent in types:
+            known_count = sum(kind in (Debit, PaymentFailed) for kind in types[: types.index(UnknownEvent)])
+            if hidden_indexes := set(range(known_count, payment_count)) - codes.keys():
+                raise ValueError(
+                    f"an unknown event hides the result of payment {min(hidden_indexes)} of transaction "
+                    f"{self.id}; upgrade the client"
+                )
         return [codes.get(index, self.code) for index in range(payment_count)]
 
     def list_skipped_quotes(self) -> list[OrderCancelled]:

@@ -37,9 +37,10 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
     """Checks that `record` describes its own `transaction`, and that its events are a possible result."""
     require(_has_continuous_balances(record.receipt.events), "a receipt's balances contradict its amounts")
     if not record.transaction:
-        # A private node omits the bytes of another wallet's batch.
-        if any(isinstance(event, models.Fee) and event.is_hidden for event in record.receipt.events):
-            return require_equal("the code of a batch", record.receipt.code, "applied")
+        # A private node omits the bytes of another wallet's batch. A fee of 0 has no event.
+        match record.receipt.events[:1]:
+            case [models.Fee(is_hidden=True) | models.Debit(is_hidden=True) | models.InstructionStarted()]:
+                return require_equal("the code of a batch", record.receipt.code, "applied")
         return require_equal("the block receipt's sender", record.wallet, None)
     try:
         _check_transaction_record(SignedTransaction.decode(chain_id, record.transaction), record)

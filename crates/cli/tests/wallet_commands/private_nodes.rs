@@ -67,6 +67,23 @@ fn no_payment_of_a_batch_has_the_reference_of_another() {
 }
 
 #[test]
+fn payee_reads_a_batch_without_a_fee() {
+    let mut network = TestNetwork::new_local(1);
+    (network.parameters.min_fee, network.tuning.rpc.access) = (Some(0), mesa_node::Access::Private);
+    let shell = Shell::start_network(network);
+    for command in [
+        "transfer-batch --key alice --asset ACME --payment bob,1,INV-1 --payment carol,2,INV-2",
+        "order deposit --key bob --amount 10 --asset ACME",
+        "order replace --key bob --ask 10@20",
+        "order convert --key alice --side buy --quantity 3 --price 20 --to carol --amount 3 --asset ACME --reference FX-1",
+    ] {
+        shell.run_text(command);
+    }
+    let rows = shell.run_json("history carol --asset ACME")["rows"].take();
+    assert_eq!([&rows[0]["reference"], &rows[1]["reference"]], ["FX-1", "INV-2"]);
+}
+
+#[test]
 fn gateway_follows_with_a_participants_key_and_accepts_a_validators_challenge() {
     let mut shell = start_private_network(1);
     let gateway = shell.cluster.add_gateway(None).unwrap().get_rpc_address();

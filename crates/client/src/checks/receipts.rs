@@ -19,8 +19,12 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     let (id, code, events) = (record.receipt.id, record.receipt.code, &record.receipt.events[..]);
     require!(has_continuous_balances(events), "the balances in the receipt of {id} contradict its amounts");
     if record.transaction.0.is_empty() {
-        // A private node omits the bytes of another wallet's batch.
-        if matches!(events, [EventInfo::Fee(fee), ..] if fee.is_hidden) {
+        // A private node omits the bytes of another wallet's batch. A fee of 0 has no event.
+        let is_hidden_batch = match events {
+            [EventInfo::Fee(change) | EventInfo::Debit(change), ..] => change.is_hidden,
+            events => matches!(events, [EventInfo::InstructionStarted { .. }, ..]),
+        };
+        if is_hidden_batch {
             return require_equal("the code of a batch", code, Code::Applied);
         }
         return require_equal(
