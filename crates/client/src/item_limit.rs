@@ -10,8 +10,7 @@ use tokio::time::Instant;
 
 use crate::{Client, ClientError};
 
-const MIN_ITEM_COUNT: usize = 16;
-/// One reduction should suffice, because the default retry timeout allows two attempts.
+/// One reduction suffices for single payments, and two for batches, whose records are up to 70 times as long.
 const REDUCTION_DIVISOR: usize = 16;
 /// The limit doubles after a full response that took less than the timeout divided by this.
 const FAST_RESPONSE_DIVISOR: u32 = 8;
@@ -52,10 +51,8 @@ impl ItemLimit {
                 self.count
                     .fetch_max(MAX_BATCH_TRANSACTIONS.min(2 * count_items(response)), Ordering::Relaxed);
             }
-            (Err(ClientError::Transport { .. }), elapsed)
-                if elapsed >= self.request_timeout && count > MIN_ITEM_COUNT =>
-            {
-                self.count.fetch_min(MIN_ITEM_COUNT.max(count / REDUCTION_DIVISOR), Ordering::Relaxed);
+            (Err(ClientError::Transport { .. }), elapsed) if elapsed >= self.request_timeout && count > 1 => {
+                self.count.fetch_min(count.div_ceil(REDUCTION_DIVISOR), Ordering::Relaxed);
             }
             _ => {}
         }
@@ -85,6 +82,15 @@ impl Client {
         };
         let is_final =
             |error: &ClientError| is_stored && error.get_code() == Some(ErrorCode::HistoryUnavailable);
-        Ok(self.retry_race_until(attempt, is_final).await?.1)
+        let initial_limit = self.get_batch_limit();
+        match self.retry_race_until(attempt, is_final).await {
+            // The default retry timeout allows only two attempts, so it ends with the second reduction.
+            Err(ClientError::Transport { .. })
+                if self.get_batch_limit() <= initial_limit / REDUCTION_DIVISOR.pow(2) =>
+            {
+                Ok(self.retry_race_until(attempt, is_final).await?.1)
+            }
+            result => Ok(result?.1),
+        }
     }
 }

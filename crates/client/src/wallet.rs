@@ -212,6 +212,7 @@ impl Wallet {
     /// Like [`Self::sign_instructions`] for up to 2,048 `transfers`, of which the first reserves the nonces of the
     /// others. Start at the nonce from [`Client::wait_until_unreserved`], or after a batch that applied wholly, and
     /// send the others only once the first is proven to have applied. No two such batches then interleave.
+    /// Each `noop` among `transfers` also reserves the nonces after it, so any one of several can start the batch.
     pub async fn sign_batch(
         &self,
         transfers: Vec<Instruction>,

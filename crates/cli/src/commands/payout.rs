@@ -7,25 +7,27 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
-use mesa_api::{AccountInfo, Commitment, ErrorCode, EventInfo, ReadOptions, WalletInfo};
-use mesa_client::Outcome;
-use mesa_types::{AssetId, Instruction, Leg, WalletId};
+use mesa_api::{AccountInfo, Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_types::batch::BATCH_RULES_VERSION;
+use mesa_types::{AssetId, Leg, WalletId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_chains::EarlierChains;
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
 use crate::payout::file_arguments::FileArguments;
+use crate::payout::later_payments::{Checkpoint, LaterPayments};
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, Totals, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
 };
+use crate::payout::rounds::{Rounds, build_instruction, estimate_fees};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::user::account_history::parse_time;
 use crate::user::catalog::{describe_missing_account, verify_owners};
-use crate::user::execution::{KeyArguments, Sender, parse_reference};
-use crate::user::journal::{Action, Contents, Cutoff, Ending, Entry, Journal, Record, RowKey};
+use crate::user::execution::{KeyArguments, Sender};
+use crate::user::journal::{Contents, Cutoff, Ending, Entry, Journal, Record, RowKey};
 use crate::user::network::NetworkArguments;
 use crate::user::run_future;
 use crate::user::text_file::EncodingArguments;
@@ -57,6 +59,9 @@ pub struct Arguments {
     /// Accept the answer of --old-archive, which no validator can confirm, that a row was not paid before the recovery.
     #[arg(long, env = "MESA_TRUST_OLD_ARCHIVE", value_parser = clap::builder::BoolishValueParser::new())]
     trust_old_archive: bool,
+    /// Pay each row with its own transaction, for payees whose software cannot read a batch. It costs more fees.
+    #[arg(long)]
+    single_transfers: bool,
     #[command(flatten)]
     file_arguments: FileArguments,
     #[command(flatten)]
@@ -78,6 +83,7 @@ struct Payout<'a> {
     /// The lines that name their recipient only by an id.
     id_lines: HashSet<u64>,
     node_cache: NodeCache,
+    rules_version: u8,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -86,7 +92,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             .encoding
             .read_text(&arguments.file)
             .with_context(|| format!("cannot read {}", arguments.file.display()))?;
-        let payout = Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments)?;
+        let payout =
+            Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments).await?;
         // A link shares the identity and the result file of its target.
         let path =
             if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
@@ -137,11 +144,6 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     })
 }
 
-fn build_instruction(&Transfer { row, leg, .. }: &Transfer<'_>) -> Instruction {
-    let reference = parse_reference(&row.payment.reference).expect("the sheet's references are valid");
-    Instruction::Transfer { leg, reference }
-}
-
 fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} left")
         .expect("the template is valid");
@@ -149,7 +151,7 @@ fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
 }
 
 impl<'a> Payout<'a> {
-    fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
+    async fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
         let rows = arguments.file_arguments.parse_rows(text, &sender.catalog, sender.wallet.get_id())?;
         let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();
@@ -158,7 +160,12 @@ impl<'a> Payout<'a> {
             (line, RowKey { payment, occurrence })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
-        Ok(Self { arguments, sender, rows, id_lines, node_cache: NodeCache::default() })
+        let rules_version = sender.get_client().call(&GetStatus {}).await?.value.rules_version;
+        Ok(Self { arguments, sender, rows, id_lines, node_cache: NodeCache::default(), rules_version })
+    }
+
+    fn uses_batches(&self) -> bool {
+        self.rules_version >= BATCH_RULES_VERSION && !self.arguments.single_transfers
     }
 
     async fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
@@ -252,12 +259,12 @@ impl<'a> Payout<'a> {
         Ok(Transfer { line: *line, row, leg: Leg { from: from?.id, to: to?.id, amount } })
     }
 
-    /// Checks every unsent row, the ledger and the funds. Also returns the payer's nonce in the state that was searched.
+    /// Checks every unsent row, the ledger and the funds. Also returns the state that was searched.
     async fn plan_transfers<'r>(
         &'r self,
         contents: &Contents,
         choices: &Choices<'r>,
-    ) -> anyhow::Result<(Plan<'r>, Totals, u64)> {
+    ) -> anyhow::Result<(Plan<'r>, Totals, Checkpoint)> {
         let (rows, wallets) = self.read_unsent_rows(contents).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
@@ -273,15 +280,15 @@ impl<'a> Payout<'a> {
             [(leg.to, wallet, asset), (leg.from, self.sender.wallet.get_id(), asset)]
         };
         verify_owners(self.sender.get_client(), transfers.iter().flat_map(list_owners)).await?;
-        let (plan, nonce) = self.check_ledger(&transfers, contents, choices).await?;
-        self.check_transfers(&plan.transfers, &wallets).await?;
+        let (plan, checkpoint) = self.check_ledger(&transfers, contents, choices).await?;
+        self.check_transfers(&plan.transfers, &wallets)?;
         let totals = self.check_funds(&plan.transfers, &wallets).await?;
-        Ok((plan, totals, nonce))
+        Ok((plan, totals, checkpoint))
     }
 
     /// Refuses the `transfers` that may name a stranger, or that the network would not execute.
-    async fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
-        let rules_version = self.sender.get_client().call(&GetStatus {}).await?.value.rules_version;
+    fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
+        let rules_version = self.rules_version;
         let check_transfer = |transfer: &Transfer<'_>| {
             let Payment { wallet, asset, ref reference, .. } = transfer.row.payment;
             if self.id_lines.contains(&transfer.line) {
@@ -309,22 +316,10 @@ impl<'a> Payout<'a> {
         report_line_errors(&errors)
     }
 
-    /// Returns the fees of `transfers`, which depend on the signers and on the length of each reference.
-    async fn compute_fees(&self, transfers: &[Transfer<'_>]) -> anyhow::Result<i128> {
-        let mut groups = BTreeMap::new();
-        for transfer in transfers {
-            groups.entry(transfer.row.payment.reference.len()).or_insert((transfer, 0)).1 += 1;
-        }
-        let mut fees = 0;
-        for (transfer, count) in groups.into_values() {
-            fees += count * i128::from(self.sender.wallet.estimate_fee(build_instruction(transfer)).await?);
-        }
-        Ok(fees)
-    }
-
     /// Checks that the payer and the sponsor can afford `transfers`, and returns their totals.
     async fn check_funds(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<Totals> {
-        let (Sender { catalog, wallet, .. }, fees) = (&self.sender, self.compute_fees(transfers).await?);
+        let Sender { catalog, wallet, .. } = &self.sender;
+        let fees = estimate_fees(transfers, self.uses_batches(), wallet).await?;
         let mut totals = Totals { fees, ..Totals::default() };
         for transfer in transfers {
             totals.add_row(transfer.row);
@@ -382,27 +377,17 @@ impl<'a> Payout<'a> {
         Search { sender, client, node_cache, transfers, contents, first_height, since_ms, options }
     }
 
-    /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the payer's nonce before that.
+    /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the state before that.
     async fn check_ledger<'r>(
         &'r self,
         transfers: &[Transfer<'r>],
         contents: &Contents,
         choices: &Choices<'r>,
-    ) -> anyhow::Result<(Plan<'r>, u64)> {
+    ) -> anyhow::Result<(Plan<'r>, Checkpoint)> {
         const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
                                     or pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
-        let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await;
-        let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
-        let (end_height, options) =
-            (payer.context.height + 1, ReadOptions::CONFIRMED.with_min_slot(payer.context.slot));
-        // A confirmation would otherwise cover later payments.
-        let proven = self.sender.get_client().get_verified_catalog(options).await?.context;
-        ensure!(
-            proven.height >= payer.context.height,
-            "the validator reports height {}, but proves only height {}",
-            payer.context.height,
-            proven.height
-        );
+        let checkpoint = Checkpoint::read_unreserved(&self.sender).await?;
+        let (end_height, options) = (checkpoint.end_height, checkpoint.get_options());
         let build_plan =
             |payments: &[_]| choices.plan_transfers(&self.rows, transfers, payments, contents, end_height);
         let cutoffs = choices.list_cutoffs(transfers, contents, end_height);
@@ -411,7 +396,7 @@ impl<'a> Payout<'a> {
             .iter()
             .all(|cutoff| matches!(cutoff, Some(Cutoff::Height(height)) if *height >= end_height))
         {
-            return Ok((build_plan(&[])?, payer.value.nonce));
+            return Ok((build_plan(&[])?, checkpoint));
         }
         let search = self.build_search(transfers, contents, first_height, options);
         let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
@@ -422,7 +407,8 @@ impl<'a> Payout<'a> {
         check_node_count(search.client).await?;
         earlier.check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
         let first_nonce = first_nonce.max(earlier.next_nonce);
-        let bounds = NonceBounds { first_nonce, end_nonce: payer.value.nonce, slot: payer.context.slot };
+        let bounds =
+            NonceBounds { first_nonce, end_nonce: checkpoint.nonce, slot: checkpoint.slot, is_exact: false };
         ensure!(
             first_nonce <= bounds.end_nonce,
             "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",
@@ -430,9 +416,7 @@ impl<'a> Payout<'a> {
         );
         match search.list_all_payments(bounds).await {
             Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
-            payments => {
-                Ok((build_plan(&earlier.list_with(payments.context(SEARCH_ERROR)?))?, payer.value.nonce))
-            }
+            payments => Ok((build_plan(&earlier.list_with(payments.context(SEARCH_ERROR)?))?, checkpoint)),
         }
     }
 
@@ -471,61 +455,6 @@ impl<'a> Payout<'a> {
         Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }
 
-    /// Signs, journals and sends `batch`, whose first row reserves the nonces of the others.
-    async fn pay_batch(
-        &self,
-        journal: &mut Journal,
-        batch: &[Transfer<'_>],
-        expected_nonce: u64,
-        summary: &mut Summary,
-        totals: &mut Totals,
-    ) -> anyhow::Result<()> {
-        let wallet = &self.sender.wallet;
-        let transactions = wallet.sign_batch(batch.iter().map(build_instruction).collect()).await?;
-        let nonce = transactions[0].envelope.nonce;
-        ensure!(
-            nonce == expected_nonce,
-            "the wallet's nonce is {nonce}, expected {expected_nonce}; another process uses it"
-        );
-        let entries =
-            transactions.iter().zip(batch).map(|(signed, transfer)| Entry::new(signed, Some(transfer.row)));
-        journal.append_record(Record::Signed(entries.collect()))?;
-        let (head, tail) = transactions.split_at(1);
-        let mut outcomes = Vec::<Outcome>::new();
-        for part in [head, tail] {
-            if outcomes.iter().all(|outcome| outcome.get_applied().is_some()) {
-                let mut tracker = wallet.track_transactions(part, false);
-                tracker.wait_for_outcomes(Commitment::Confirmed).await?;
-                outcomes.extend(tracker.iter_outcomes().cloned());
-                if tracker.iter_outcomes().any(|outcome| outcome.get_applied().is_some()) {
-                    tracker.prove_outcomes().await?;
-                }
-            }
-        }
-        let records: Vec<_> = outcomes.iter().filter_map(Outcome::get_applied).collect();
-        let endings = records.iter().map(|record| (record.receipt.id, Ending::Applied { slot: record.slot }));
-        journal.append_record(Record::Ended(endings.collect()))?;
-        summary.paid += records.len();
-        for (outcome, transfer) in outcomes.iter().zip(batch) {
-            if let Outcome::Executed(record) = outcome
-                && let Some(EventInfo::Fee(fee)) = record.receipt.events.first()
-            {
-                totals.fees += i128::from(fee.amount);
-            }
-            if outcome.get_applied().is_some() {
-                totals.add_row(transfer.row);
-            }
-        }
-        records.last().inspect(|record| self.sender.state.log_nonce(record));
-        // Later rows would fail for the same cause, and each failure costs a fee.
-        if let Some(outcome) = outcomes.iter().find(|outcome| outcome.get_applied().is_none()) {
-            let result = journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
-            result.with_context(|| format!("cannot prove that a payment is {outcome}"))?;
-            bail!("a payment did not apply: {outcome}");
-        }
-        Ok(())
-    }
-
     async fn pay_rows<'r>(
         &'r self,
         journal: &mut Journal,
@@ -538,13 +467,13 @@ impl<'a> Payout<'a> {
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_contents()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
-        let (Plan { transfers, skipped, decisions }, _, first_nonce) =
+        let (Plan { transfers, skipped, decisions }, _, checkpoint) =
             self.plan_transfers(journal.get_contents(), choices).await?;
         // Another machine may have begun during the search.
         self.check_result_file(journal.get_contents(), result_path)?;
         journal.append_record(Record::Decisions(decisions))?;
         if !skipped.is_empty() {
-            journal.append_record(Record::Signed(skipped))?;
+            journal.append_record(Record::Signed(Entry::from_attempts(skipped)))?;
         }
         // After an interruption, this stops a run that has the file's directory but not the journal.
         write_results(
@@ -554,16 +483,16 @@ impl<'a> Payout<'a> {
             result_path,
             &UnpaidRows::Unknown("the payout is running or was interrupted"),
         )?;
-        let progress = start_progress_bar("Paying", transfers.len());
-        wallet.observe_chain_nonce(first_nonce);
-        let (mut unpaid, mut expected_nonce) = (&transfers[..], first_nonce);
-        // These rows are signed, journaled and confirmed together.
-        while let Some(batch) = unpaid.chunks(wallet.get_client().get_batch_limit()).next() {
-            self.pay_batch(journal, batch, expected_nonce, summary, totals).await?;
-            progress.inc(batch.len() as u64);
-            (unpaid, expected_nonce) = (&unpaid[batch.len()..], expected_nonce + batch.len() as u64);
-        }
-        progress.finish_and_clear();
+        let rounds = Rounds {
+            sender: &self.sender,
+            journal,
+            later_payments: LaterPayments::new(&self.sender, &self.node_cache, checkpoint),
+            uses_batches: self.uses_batches(),
+            summary,
+            totals,
+            progress: start_progress_bar("Paying", transfers.len()),
+        };
+        rounds.pay_transfers(transfers, checkpoint.nonce).await?;
         let paid_slots = journal.get_contents().attempts.iter().filter_map(|attempt| match attempt.ending {
             Some(Ending::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
             _ => None,

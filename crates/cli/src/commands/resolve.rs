@@ -121,14 +121,17 @@ async fn resolve_unjournaled(sender: &Sender, id: TransactionId, action: Action)
 /// Proves how the transactions in the `journal` of an earlier chain ended. It omits a payout's rows whose recorded
 /// ending the recovery has kept.
 async fn resolve_earlier_journal(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
-    let mut results = journal.resolve_on_archive(sender.get_client(), |_| true).await?;
-    results.retain(|(attempt, resolution)| {
-        let is_applied = matches!(Some(resolution).into(), Ending::Applied { .. });
-        attempt.row.is_none() || attempt.ending.is_none() || attempt.may_have_applied() != is_applied
+    let mut results =
+        journal.resolve_on_archive(sender.get_client(), &journal.get_contents().attempts).await?;
+    results.retain(|result| {
+        result.endings.iter().any(|(attempt, ending)| {
+            let is_applied = matches!(ending, Ending::Applied { .. });
+            attempt.row.is_none() || attempt.ending.is_none() || attempt.may_have_applied() != is_applied
+        })
     });
-    let reports = results.into_iter().map(|(attempt, resolution)| Report {
+    let reports = results.into_iter().map(|result| Report {
         earlier_chain_id: Some(journal.get_chain_id()),
-        ..Report::new((attempt.transaction.id, Some(resolution)))
+        ..Report::new((result.id, Some(result.resolution)))
     });
     Ok(reports.collect())
 }

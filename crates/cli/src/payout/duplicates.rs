@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::{Context, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetSlot;
+use mesa_client::SignedTransaction;
 use mesa_types::{Instruction, Transaction};
 
 use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
@@ -15,7 +16,7 @@ use super::references::PaymentIndex;
 use super::sheet::MAX_REPORTED_ERRORS;
 use crate::user::execution::Sender;
 use crate::user::format::{escape_for_terminal, format_time};
-use crate::user::journal::{Action, Contents, Cutoff, Decisions, Ending, Entry, RowKey};
+use crate::user::journal::{Action, Attempt, Contents, Cutoff, Decisions, Ending, RowKey};
 
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
 ///
@@ -87,7 +88,7 @@ pub struct Choices<'a> {
 pub struct Plan<'a> {
     pub transfers: Vec<Transfer<'a>>,
     /// The rows that `--skip-paid` counts as paid.
-    pub skipped: Vec<Entry>,
+    pub skipped: Vec<Attempt>,
     pub decisions: Decisions,
 }
 
@@ -206,18 +207,20 @@ impl<'a> Choices<'a> {
         };
         let (mut plan, mut conflicts) =
             (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
+        let mut envelopes = HashMap::new();
         for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
             let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
-            if let Some(PaymentRecord { id, transaction, slot, earlier_chain_id, .. }) =
+            if let Some(PaymentRecord { id, transaction, payment_index, slot, earlier_chain_id, .. }) =
                 skipped[index].and_then(|earlier| earlier.record.as_ref())
             {
-                ensure!(
-                    Transaction::decode(&transaction.0).is_ok(),
-                    "cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa"
-                );
+                let decode_envelope = || Some(Transaction::decode(&transaction.0).ok()?.body.envelope);
+                let envelope = envelopes.entry(id).or_insert_with(decode_envelope).with_context(|| {
+                    format!("cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa")
+                })?;
                 let ending = Some(Ending::Applied { slot: *slot });
-                plan.skipped.push(Entry {
-                    transaction: transaction.clone(),
+                plan.skipped.push(Attempt {
+                    transaction: SignedTransaction { id: *id, envelope, bytes: transaction.0.clone() },
+                    payment_index: *payment_index,
                     row: Some(row.clone()),
                     ending,
                     earlier_chain_id: *earlier_chain_id,
@@ -245,7 +248,9 @@ impl<'a> Choices<'a> {
             format_conflicts(&conflicts)
         );
         plan.decisions.repeated_rows = self.check_repeated_rows(rows, &plan.transfers, contents)?;
-        plan.transfers.sort_by_key(|transfer| &transfer.row.payment);
+        // A batch pays from one account, and the journal stores it once for consecutive rows.
+        plan.transfers.sort_by_key(|transfer| (transfer.leg.from, &transfer.row.payment));
+        plan.skipped.sort_by_key(|attempt| attempt.transaction.id);
         Ok(plan)
     }
 
@@ -322,7 +327,7 @@ fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String 
     )
 }
 
-fn format_conflicts(conflicts: &[(u64, String)]) -> String {
+pub fn format_conflicts(conflicts: &[(u64, String)]) -> String {
     conflicts
         .iter()
         .take(MAX_REPORTED_ERRORS)
@@ -334,11 +339,10 @@ fn format_conflicts(conflicts: &[(u64, String)]) -> String {
 /// search matches one of them.
 pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Result<Action> {
     let (mut transfers, mut expiry_slot) = (Vec::new(), None);
-    for attempt in contents.attempts.iter().filter(|attempt| attempt.ending.is_none()) {
-        let body = Transaction::decode(&attempt.transaction.bytes)?.body;
-        if let (Some(row), Instruction::Transfer { leg, .. }) = (&attempt.row, body.instruction) {
+    for (attempt, instruction) in contents.list_instructions(|attempt, _| attempt.ending.is_none())? {
+        if let (Some(row), Instruction::Transfer { leg, .. }) = (&attempt.row, instruction) {
             transfers.push(Transfer { line: 0, row, leg });
-            expiry_slot = expiry_slot.max(Some(body.envelope.expiry_slot));
+            expiry_slot = expiry_slot.max(Some(attempt.transaction.envelope.expiry_slot));
         }
     }
     let Some(expiry_slot) = expiry_slot else { return Ok(Action::Resend) };

@@ -50,6 +50,7 @@ impl EarlierChains {
                 first_nonce: first_nonce.max(result.next_nonce),
                 end_nonce: wallet.nonce,
                 slot: Slot(u64::MAX),
+                is_exact: false,
             };
             let mut own_transactions = OwnTransactions::new(&search, bounds);
             let mut payments =

@@ -1,7 +1,7 @@
 //! Finds the payer's payments with the recipient and the amount of a payout's row, however they were made.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt};
@@ -41,6 +41,8 @@ pub struct Transfer<'a> {
 pub struct PaymentRecord {
     pub id: TransactionId,
     pub transaction: Base64,
+    /// The payment's index in a `transfer_batch`.
+    pub payment_index: Option<u8>,
     pub slot: Slot,
     pub timestamp_ms: u64,
     /// Its chain, if a recovery has ended that.
@@ -80,6 +82,7 @@ impl EarlierPayment {
             record: Some(PaymentRecord {
                 id: record.receipt.id,
                 transaction: record.transaction.clone(),
+                payment_index: None,
                 slot: record.slot,
                 timestamp_ms: record.timestamp_ms,
                 earlier_chain_id: None,
@@ -384,12 +387,13 @@ impl Search<'_> {
     ) -> anyhow::Result<Vec<EarlierPayment>> {
         let (client, payer) = (self.client, self.sender.wallet.get_id());
         let rows = self.index_rows();
-        // A settlement pays several rows with one id.
-        let mut assigned_counts = HashMap::<_, usize>::new();
+        // A settlement or a batch pays several rows with one id.
+        let mut assigned_rows = HashMap::<_, VecDeque<_>>::new();
         for attempt in self.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
-            let Some(RowKey { payment, .. }) = &attempt.row else { continue };
-            let key = (attempt.transaction.id, payment.wallet, payment.asset, payment.amount);
-            *assigned_counts.entry(key).or_default() += 1;
+            assigned_rows
+                .entry(attempt.transaction.id)
+                .or_default()
+                .extend(attempt.row.iter().map(|row| &row.payment));
         }
         let mut payments = Vec::new();
         for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
@@ -417,7 +421,8 @@ impl Search<'_> {
                     verify_records(client, &records).await?;
                     records.into_iter().try_for_each(&mut visit_record)?;
                 }
-                for Posting { record, kind, reference, other_account, amount, .. } in postings {
+                for Posting { record, kind, reference, payment_index, other_account, amount, .. } in postings
+                {
                     let Ok(amount) = u64::try_from(-amount) else { continue };
                     let hold_id = (kind == "capture_hold").then(|| get_captured_hold_id(record)).flatten();
                     if let Some((hold_id, recipient)) = hold_id.zip(other_account) {
@@ -440,18 +445,26 @@ impl Search<'_> {
                         None => record.receipt.events.iter().find_map(find_credited_row),
                     };
                     let Some(row) = row else { continue };
-                    let key = (record.receipt.id, row.wallet, row.asset, amount);
-                    if let Some(count @ 1..) = assigned_counts.get_mut(&key) {
-                        *count -= 1;
+                    // The recipient chooses the reference of a capture.
+                    let is_assigned = |paid: &&Payment| {
+                        (paid.wallet, paid.asset, paid.amount) == (row.wallet, row.asset, amount)
+                            && (hold_id.is_some() || paid.reference == reference)
+                    };
+                    if let Some(paid_rows) = assigned_rows.get_mut(&record.receipt.id)
+                        && let Some(index) = paid_rows.iter().position(is_assigned)
+                    {
+                        paid_rows.remove(index);
                         continue;
                     }
-                    payments.push(match hold_id {
+                    let mut payment = match hold_id {
                         Some(hold_id) => self.build_capture(record, row, hold_id, verifies_records).await?,
                         None => EarlierPayment {
                             payment: Payment { reference, ..**row },
                             ..EarlierPayment::new(record, row, payer, false)
                         },
-                    });
+                    };
+                    payment.record.iter_mut().for_each(|record| record.payment_index = payment_index);
+                    payments.push(payment);
                 }
                 Ok(())
             };

@@ -1,5 +1,5 @@
-//! The parts of `mesa payout`: reading the CSV file, the ledger search and the rule that prevent a second payment, and
-//! the results.
+//! The parts of `mesa payout`: reading the CSV file, the ledger search and the rule that prevent a second payment, the
+//! rounds that send the rows, and the results.
 
 mod cell;
 mod columns;
@@ -10,11 +10,13 @@ pub mod earlier_chains;
 pub mod earlier_payments;
 pub mod file_arguments;
 mod ignored;
+pub mod later_payments;
 mod misreads;
 pub mod node_searches;
 pub mod own_transactions;
 mod references;
 pub mod results;
+pub mod rounds;
 pub mod sheet;
 mod totals;
 pub mod wallet_list;

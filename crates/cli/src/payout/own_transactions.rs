@@ -8,7 +8,7 @@ use futures_util::{Stream, StreamExt};
 use mesa_api::methods::GetTransactionByNonce;
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::{Connection, SignedTransaction};
-use mesa_types::{AccountId, Code, Slot};
+use mesa_types::{AccountId, Code, Slot, TransactionId};
 
 use super::earlier_payments::{Search, verify_records};
 use crate::user::execution::check_against_proof;
@@ -23,11 +23,18 @@ const PROOF_BATCH_RECORDS: usize = 4096;
 pub struct NonceBounds {
     /// The user, or an earlier proof, shows that lower nonces need no search.
     pub first_nonce: u64,
-    /// The payer's next nonce. It needs no proof, because no transaction applies with another one.
+    /// The nonce of the payout's reservation. It needs no proof, because no transaction applies with another one.
     pub end_nonce: u64,
     /// A slot in which `end_nonce` was the next one.
     pub slot: Slot,
+    /// Whether `first_nonce` was the next one at the search's first height, so that no later one may precede the search.
+    pub is_exact: bool,
 }
+
+/// The transaction with this id has reserved the nonce at which a search ends.
+#[derive(Debug, thiserror::Error)]
+#[error("the validator's history omitted the running payout that sent transaction {0}")]
+pub struct RunningPayout(TransactionId);
 
 /// What the proven records show of the payer's transactions.
 pub struct OwnTransactions<'a> {
@@ -91,8 +98,7 @@ impl<'a> OwnTransactions<'a> {
             ensure!(
                 transaction.envelope.expiry_slot <= slot
                     || transaction.get_reserved_count() < end_nonce - nonce,
-                "the validator's history omitted the running payout that sent transaction {}",
-                transaction.id
+                RunningPayout(transaction.id)
             );
         }
         for event in &record.receipt.events {
@@ -125,6 +131,11 @@ impl<'a> OwnTransactions<'a> {
             match result? {
                 Some(record) if record.height >= search.first_height => records.push(record),
                 record => {
+                    ensure!(
+                        !self.bounds.is_exact,
+                        "nonce {nonce} is pruned or precedes height {}, at which a validator reported it as unconsumed",
+                        search.first_height
+                    );
                     verify_boundary(search, nonce, record).await?;
                     break;
                 }

@@ -14,6 +14,8 @@ pub struct Posting<'a> {
     pub kind: &'static str,
     /// The reference of the instruction, or of the batch's payment.
     pub reference: String,
+    /// Its index in a `transfer_batch`.
+    pub payment_index: Option<u8>,
     /// The other account of a payment.
     pub other_account: Option<AccountId>,
     /// The owner of `other_account`, or the sender of a sponsored fee, once [`resolve_counterparties`] has run.
@@ -76,10 +78,13 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
         );
     };
     let groups = transaction.body.instruction.split_events(&events);
-    Vec::from_iter(groups.flat_map(|group| {
+    Vec::from_iter(groups.enumerate().flat_map(|(group_index, group)| {
         let is_batched = matches!(group.instruction, Instruction::TransferBatch { .. });
         let name = if is_batched { "transfer" } else { get_tag_name(group.instruction) };
-        list_group_postings(record, account, name, group.reference, group.events)
+        // The first group is the fee.
+        let payment_index = group_index.checked_sub(1).filter(|_| is_batched).map(|index| index as u8);
+        let postings = list_group_postings(record, account, name, group.reference, group.events);
+        postings.into_iter().map(move |posting| Posting { payment_index, ..posting })
     }))
 }
 
@@ -112,6 +117,7 @@ fn list_group_postings<'a>(
             record,
             kind,
             reference: String::from_utf8_lossy(reference).into(),
+            payment_index: None,
             other_account,
             counterparty: None,
             counterparty_address: None,

@@ -12,6 +12,13 @@ use super::catalog::{Catalog, read_verified_accounts};
 use super::format::{escape_for_terminal, format_table};
 use crate::output::OutputFormat;
 
+/// Returns the single transfer that equals the payment at `payment_index` of a `transfer_batch`.
+pub fn extract_transfer(batch: &Instruction, payment_index: usize) -> Option<Instruction> {
+    let Instruction::TransferBatch { from, payments } = batch else { return None };
+    let payment = payments.get(payment_index)?;
+    Some(Instruction::Transfer { leg: payment.to_leg(*from), reference: payment.reference.clone() })
+}
+
 /// Writes `draft` to a new file, and prints its terms.
 pub async fn create_draft_file(
     client: &Client,

@@ -117,7 +117,9 @@ impl Wallet {
             for request in requests {
                 for (index, instruction) in request.instructions.iter().enumerate() {
                     let nonce = nonces.1.start + bodies.len() as u64;
-                    let reserved_count = if index == 0 { request.reserved_count } else { 0 };
+                    let reserves_nonces = index == 0 || *instruction == Instruction::Noop;
+                    let reserved_count =
+                        if reserves_nonces { request.reserved_count.saturating_sub(index as u16) } else { 0 };
                     bodies.push(self.build_body(
                         nonce,
                         expiry_slot,

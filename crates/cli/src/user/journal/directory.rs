@@ -8,7 +8,9 @@ use anyhow::{Context, ensure};
 use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Hash, Slot, TransactionId, WalletId};
 
-use super::{Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION};
+use super::{
+    Attempt, Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
+};
 
 /// One chain's part of the state directory.
 pub struct StateDirectory {
@@ -102,7 +104,14 @@ impl StateDirectory {
         let mut journal = Journal::load(self.path.join(&name), self.lock_file(&name)?, self.chain_id)?;
         let is_retry = !journal.contents.attempts.is_empty();
         if !is_retry {
-            journal.append_record(Record::Signed(vec![Entry::new(transaction, None)]))?;
+            let attempt = Attempt {
+                transaction: transaction.clone(),
+                payment_index: None,
+                row: None,
+                ending: None,
+                earlier_chain_id: None,
+            };
+            journal.append_record(Record::Signed(Entry::from_attempts([attempt])))?;
         }
         Ok((journal, is_retry))
     }

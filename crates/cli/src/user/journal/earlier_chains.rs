@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, bail};
 use mesa_client::{Client, Resolution};
-use mesa_types::{ChainId, Instruction, Transaction, WalletId};
+use mesa_types::{ChainId, Instruction, Transaction, TransactionId, WalletId};
 
 use super::directory::lock_if_idle;
 use super::resolution::clear_generated_fields;
@@ -13,6 +13,14 @@ use super::{
     Attempt, Contents, Cutoff, Decisions, Ending, Entry, Journal, Record, StateDirectory, UNPROVEN_EXTENSION,
 };
 use crate::user::predecessors::find_generation;
+
+/// How a transaction ended on an earlier chain.
+pub struct ArchivedTransaction<'a> {
+    pub id: TransactionId,
+    pub resolution: Resolution,
+    /// Its attempts, with their proven endings.
+    pub endings: Vec<(&'a Attempt, Ending)>,
+}
 
 impl Contents {
     /// Returns the current decisions, with those under which the rows were sent that `paid_entries` lacks. Each
@@ -46,20 +54,29 @@ impl Journal {
         self.chain_id
     }
 
-    /// Proves how each transaction that `is_selected` ended on this journal's chain, which precedes that of `client`.
-    pub async fn resolve_on_archive(
+    /// Proves how each of `attempts` ended on this journal's chain, which precedes that of `client`. It omits the
+    /// inherited ones.
+    pub async fn resolve_on_archive<'a>(
         &self,
         client: &Client,
-        is_selected: impl Fn(&Attempt) -> bool,
-    ) -> anyhow::Result<Vec<(&Attempt, Resolution)>> {
-        let mut attempts = Vec::from_iter(&self.contents.attempts);
-        attempts.retain(|attempt| attempt.earlier_chain_id.is_none() && is_selected(attempt));
+        attempts: impl IntoIterator<Item = &'a Attempt>,
+    ) -> anyhow::Result<Vec<ArchivedTransaction<'a>>> {
+        let attempts =
+            Vec::from_iter(attempts.into_iter().filter(|attempt| attempt.earlier_chain_id.is_none()));
         if attempts.is_empty() {
             return Ok(Vec::new());
         }
-        let transactions = Vec::from_iter(attempts.iter().map(|attempt| attempt.transaction.clone()));
+        let groups =
+            Vec::from_iter(attempts.chunk_by(|first, second| first.transaction.id == second.transaction.id));
+        let transactions = Vec::from_iter(groups.iter().map(|group| group[0].transaction.clone()));
         let resolutions = client.connect_ancestor(self.chain_id).await?.resolve_at_tip(&transactions).await?;
-        Ok(attempts.into_iter().zip(resolutions).collect())
+        let build_result = |(group, resolution): (&[&'a Attempt], Resolution)| {
+            let endings =
+                group.iter().map(|attempt| Ok((*attempt, attempt.compute_ending(Some(&resolution))?)));
+            let endings = endings.collect::<anyhow::Result<_>>()?;
+            Ok(ArchivedTransaction { id: group[0].transaction.id, resolution, endings })
+        };
+        groups.into_iter().zip(resolutions).map(build_result).collect()
     }
 
     /// If this new journal's payout began on an earlier chain, copies its decisions and its proven payments.
@@ -74,18 +91,23 @@ impl Journal {
         };
         for directory in &state.predecessors {
             let Some(earlier) = directory.open_begun_payout(payer, &id)? else { continue };
-            let results = earlier.resolve_on_archive(client, |_| true).await.with_context(|| {
-                format!("nothing was paid, because payout {id} began on chain {}", directory.chain_id)
-            })?;
+            let results =
+                earlier.resolve_on_archive(client, &earlier.contents.attempts).await.with_context(|| {
+                    format!("nothing was paid, because payout {id} began on chain {}", directory.chain_id)
+                })?;
             let inherited =
                 earlier.contents.attempts.iter().filter(|attempt| attempt.earlier_chain_id.is_some());
-            let endings = (inherited.map(|attempt| (attempt, attempt.ending.clone())))
-                .chain(results.iter().map(|(attempt, resolution)| (*attempt, Some(Some(resolution).into()))));
+            let endings = (inherited.map(|attempt| (attempt, attempt.ending.clone()))).chain(
+                results
+                    .into_iter()
+                    .flat_map(|result| result.endings)
+                    .map(|(attempt, ending)| (attempt, Some(ending))),
+            );
             let paid = endings.filter(|(_, ending)| matches!(ending, Some(Ending::Applied { .. })));
-            let entries = Vec::from_iter(paid.map(|(attempt, ending)| Entry {
+            let entries = Entry::from_attempts(paid.map(|(attempt, ending)| Attempt {
                 ending,
                 earlier_chain_id: attempt.earlier_chain_id.or(Some(directory.chain_id)),
-                ..Entry::new(&attempt.transaction, attempt.row.as_ref())
+                ..attempt.clone()
             }));
             let mut decisions = earlier.contents.restore_decisions(&entries);
             let generation =
@@ -145,15 +167,14 @@ impl StateDirectory {
                     "nothing was sent, because this could pay twice: {}",
                     journal.describe_interruption()
                 );
-                let results =
-                    journal.resolve_on_archive(client, |attempt| has_instruction(&attempt.transaction.bytes));
+                let attempts = journal.contents.list_equal_attempts(instruction)?;
+                let results = journal.resolve_on_archive(client, attempts.iter().copied());
                 let results = results.await.with_context(|| refusal.clone())?;
                 let applied = results
                     .iter()
-                    .filter(|(_, resolution)| matches!(Some(resolution).into(), Ending::Applied { .. }));
-                let inherited = (journal.contents.attempts.iter()).filter(|attempt| {
-                    attempt.earlier_chain_id.is_some() && has_instruction(&attempt.transaction.bytes)
-                });
+                    .flat_map(|result| &result.endings)
+                    .filter(|(_, ending)| matches!(ending, Ending::Applied { .. }));
+                let inherited = attempts.into_iter().filter(|attempt| attempt.earlier_chain_id.is_some());
                 if let Some(attempt) = applied.map(|(attempt, _)| *attempt).chain(inherited).next() {
                     bail!(
                         "{refusal}; a proof shows that transaction {} applied on chain {}",
@@ -161,10 +182,10 @@ impl StateDirectory {
                         attempt.earlier_chain_id.unwrap_or(directory.chain_id)
                     );
                 }
-                if let ([(attempt, _)], None) = (&results[..], &journal.contents.payout_id) {
+                if let ([result], None) = (&results[..], &journal.contents.payout_id) {
                     eprintln!(
                         "Transaction {} did not apply on chain {}, and never will",
-                        attempt.transaction.id, directory.chain_id
+                        result.id, directory.chain_id
                     );
                     journal.mark_reported(self);
                 }

@@ -70,7 +70,8 @@ impl Journal {
                     (1.., PayoutRecordV1::Signed { row, transaction }) => {
                         entry_indexes.insert(row.clone(), entries.len());
                         entries.push(Entry {
-                            transaction,
+                            transaction: Some(transaction),
+                            payment_index: None,
                             row: Some(row),
                             ending: None,
                             earlier_chain_id: None,

@@ -14,14 +14,17 @@ mod unproven;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 pub use directory::StateDirectory;
 use mesa_client::SignedTransaction;
-use mesa_types::{ChainId, TransactionId};
+use mesa_types::{ChainId, Instruction, Transaction, TransactionId};
 pub use records::{Cutoff, Decisions, Ending, Entry, Record, RowKey};
 pub use resolution::Action;
+
+use super::terms::extract_transfer;
 
 /// Version 3 adds only a payout's [`Decisions`].
 const COMMAND_VERSION: u32 = 2;
@@ -33,9 +36,12 @@ const ENDED_EXTENSION: &str = "ended";
 /// The extension of a command's journal after it has reported an outcome that has no proof.
 const UNPROVEN_EXTENSION: &str = "unproven";
 
-/// A journaled transaction.
+/// A journaled transaction, or one row's payment in a batch.
+#[derive(Clone)]
 pub struct Attempt {
     pub transaction: SignedTransaction,
+    /// The row's index in a `transfer_batch`.
+    pub payment_index: Option<u8>,
     pub row: Option<RowKey>,
     /// `None` while the outcome is unknown.
     pub ending: Option<Ending>,
@@ -62,7 +68,8 @@ pub struct Contents {
     version_2_rows: Vec<RowKey>,
     /// In the order of signing.
     pub attempts: Vec<Attempt>,
-    attempt_indexes: HashMap<TransactionId, usize>,
+    /// The latest attempts of each transaction.
+    attempt_indexes: HashMap<TransactionId, Range<usize>>,
     /// The length of the complete lines.
     byte_count: usize,
 }
@@ -105,28 +112,79 @@ impl Contents {
                 self.apply_record(Record::Signed(entries), chain_id)?;
             }
             Record::Signed(entries) => {
-                for Entry { transaction, row, ending, earlier_chain_id } in entries {
-                    let transaction =
-                        SignedTransaction::decode(&earlier_chain_id.unwrap_or(*chain_id), transaction.0)?;
+                let mut first_index = self.attempts.len();
+                for Entry { transaction, payment_index, row, ending, earlier_chain_id } in entries {
+                    let transaction = match transaction {
+                        Some(encoding) => {
+                            first_index = self.attempts.len();
+                            SignedTransaction::decode(&earlier_chain_id.unwrap_or(*chain_id), encoding.0)?
+                        }
+                        None => self
+                            .attempts
+                            .get(first_index)
+                            .context("the first entry has no transaction")?
+                            .transaction
+                            .clone(),
+                    };
                     if ending.is_none() && !self.version_2_rows.is_empty() {
                         self.convert_version_2_rows(transaction.envelope.nonce);
                     }
-                    self.attempt_indexes.insert(transaction.id, self.attempts.len());
-                    self.attempts.push(Attempt { transaction, row, ending, earlier_chain_id });
+                    self.attempt_indexes.insert(transaction.id, first_index..self.attempts.len() + 1);
+                    self.attempts.push(Attempt { transaction, payment_index, row, ending, earlier_chain_id });
+                }
+            }
+            Record::PaymentsFailed(failures) => {
+                for (id, index, ending) in failures {
+                    let attempt = self
+                        .get_attempts_mut(id)?
+                        .iter_mut()
+                        .find(|attempt| attempt.payment_index == Some(index));
+                    attempt.with_context(|| format!("transaction {id} has no payment {index}"))?.ending =
+                        Some(ending);
                 }
             }
             Record::Ended(endings) => {
                 for (id, ending) in endings {
-                    let index = self
-                        .attempt_indexes
-                        .get(&id)
-                        .with_context(|| format!("transaction {id} has an ending but no signed record"))?;
-                    self.attempts[*index].ending = Some(ending);
+                    for attempt in self.get_attempts_mut(id)? {
+                        if attempt.payment_index.is_none() || attempt.ending.is_none() {
+                            attempt.ending = Some(ending.clone());
+                        }
+                    }
                 }
             }
             Record::Completed => self.replaced_decisions.push(std::mem::take(&mut self.decisions)),
         }
         Ok(())
+    }
+
+    fn get_attempts_mut(&mut self, id: TransactionId) -> anyhow::Result<&mut [Attempt]> {
+        let indexes = self
+            .attempt_indexes
+            .get(&id)
+            .with_context(|| format!("transaction {id} has an ending but no signed record"))?;
+        Ok(&mut self.attempts[indexes.clone()])
+    }
+
+    /// Lists each attempt that `is_selected` with its instruction. That of a row in a batch is the equal single transfer.
+    pub fn list_instructions(
+        &self,
+        is_selected: impl Fn(&Attempt, &Instruction) -> bool,
+    ) -> anyhow::Result<Vec<(&Attempt, Instruction)>> {
+        let mut selected = Vec::new();
+        for attempts in self.attempts.chunk_by(|first, second| first.transaction.id == second.transaction.id)
+        {
+            let signed = Transaction::decode(&attempts[0].transaction.bytes)?.body.instruction;
+            for attempt in attempts {
+                let instruction = match attempt.payment_index {
+                    Some(index) => extract_transfer(&signed, index.into()).with_context(|| {
+                        format!("transaction {} has no payment {index}", attempt.transaction.id)
+                    })?,
+                    None => signed.clone(),
+                };
+                selected.extend(is_selected(attempt, &instruction).then_some((attempt, instruction)));
+            }
+        }
+        Ok(selected)
     }
 
     /// Limits the confirmations of version 2 to the payments before `nonce`, which followed their search. Each of its
@@ -166,7 +224,9 @@ impl Contents {
     pub fn list_unresolved(&self) -> Vec<SignedTransaction> {
         let attempts =
             self.attempts.iter().filter(|attempt| attempt.ending.is_none() || attempt.row.is_none());
-        attempts.map(|attempt| attempt.transaction.clone()).collect()
+        let mut transactions = Vec::from_iter(attempts.map(|attempt| attempt.transaction.clone()));
+        transactions.dedup_by_key(|transaction| transaction.id);
+        transactions
     }
 }
 

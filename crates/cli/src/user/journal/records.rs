@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use mesa_api::encoding::Base64;
-use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Slot, TransactionId};
 use serde::{Deserialize, Serialize};
 
+use super::Attempt;
 use crate::payout::sheet::Payment;
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Record {
         decisions: Decisions,
     },
     Signed(Vec<Entry>),
+    /// The transaction, the index and the ending of each failed payment of a batch. It precedes the batch's ending.
+    PaymentsFailed(Vec<(TransactionId, u8, Ending)>),
     Ended(Vec<(TransactionId, Ending)>),
     Completed,
 }
@@ -34,7 +36,12 @@ pub enum Record {
 /// A transaction, with the payout row that it pays and an ending that is already known.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
-    pub transaction: Base64,
+    /// `None` for a further payment of the preceding entry's batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction: Option<Base64>,
+    /// The row's index in a `transfer_batch`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_index: Option<u8>,
     pub row: Option<RowKey>,
     pub ending: Option<Ending>,
     /// The ended chain on which it is proven to have applied.
@@ -43,13 +50,16 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(transaction: &SignedTransaction, row: Option<&RowKey>) -> Self {
-        Self {
-            transaction: Base64(transaction.bytes.clone()),
-            row: row.cloned(),
-            ending: None,
-            earlier_chain_id: None,
-        }
+    /// Encodes `attempts`. Consecutive payments of a batch share one copy of it.
+    pub fn from_attempts(attempts: impl IntoIterator<Item = Attempt>) -> Vec<Self> {
+        let mut previous_id = None;
+        let build_entry = |Attempt { transaction, payment_index, row, ending, earlier_chain_id }| {
+            let is_shared =
+                previous_id.replace(transaction.id) == Some(transaction.id) && payment_index.is_some();
+            let transaction = (!is_shared).then_some(Base64(transaction.bytes));
+            Self { transaction, payment_index, row, ending, earlier_chain_id }
+        };
+        attempts.into_iter().map(build_entry).collect()
     }
 }
 

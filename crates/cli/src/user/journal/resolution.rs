@@ -6,7 +6,7 @@ use mesa_api::{Commitment, ReadOptions};
 use mesa_client::{Client, Resolution, SignedTransaction, Wallet};
 use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
-use super::{Contents, Ending, Journal, PENDING_EXTENSION, Record, StateDirectory};
+use super::{Attempt, Contents, Ending, Journal, PENDING_EXTENSION, Record, StateDirectory};
 use crate::user::format::format_name;
 
 /// What to do with a transaction that can still apply.
@@ -22,13 +22,30 @@ impl From<Option<&Resolution>> for Ending {
             Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => {
                 return Self::Applied { slot: proven.context.slot };
             }
-            Some(Resolution::Executed(proven)) => format!("failed with {}", format_name(&proven.value.code)),
+            Some(Resolution::Executed(proven)) => describe_failure(proven.value.code),
             Some(Resolution::Superseded(_)) => "superseded by another transaction with the same nonce".into(),
             Some(Resolution::Expired(_)) => "expired".into(),
             None => "not sent".into(),
         };
         Self::Unapplied { cause }
     }
+}
+
+impl Attempt {
+    /// Returns how this attempt ended, given the `resolution` of its transaction.
+    pub(super) fn compute_ending(&self, resolution: Option<&Resolution>) -> anyhow::Result<Ending> {
+        if let (Some(Resolution::Executed(proven)), Some(index)) = (resolution, self.payment_index) {
+            let code = proven.value.get_payment_code(index.into())?;
+            if code != Code::Applied {
+                return Ok(Ending::Unapplied { cause: describe_failure(code) });
+            }
+        }
+        Ok(resolution.into())
+    }
+}
+
+fn describe_failure(code: Code) -> String {
+    format!("failed with {}", format_name(&code))
 }
 
 /// Clears the fields that differ between two runs of one command.
@@ -47,6 +64,13 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
 }
 
 impl Contents {
+    /// Lists the attempts that have `instruction`, whose generated fields are cleared.
+    pub(super) fn list_equal_attempts(&self, instruction: &Instruction) -> anyhow::Result<Vec<&Attempt>> {
+        let equal =
+            self.list_instructions(|_, earlier| clear_generated_fields(earlier.clone()) == *instruction)?;
+        Ok(equal.into_iter().map(|(attempt, _)| attempt).collect())
+    }
+
     /// Tells the user what an interrupted command has left undone besides its transactions.
     pub fn describe_remaining_work(&self) -> Option<String> {
         if let Some(id) = &self.payout_id {
@@ -99,9 +123,29 @@ impl Journal {
         let mut resolutions = resolutions.into_iter();
         let results: Vec<_> =
             transactions.iter().map(|transaction| (transaction.id, resolutions.next())).collect();
-        let endings = results.iter().map(|(id, resolution)| (*id, resolution.as_ref().into()));
-        self.append_record(Record::Ended(endings.collect()))?;
-        Ok(results)
+        self.record_resolutions(&results).map(|()| results)
+    }
+
+    /// Records how the transactions of `results` ended. One without a resolution was never sent.
+    pub fn record_resolutions(
+        &mut self,
+        results: &[(TransactionId, Option<Resolution>)],
+    ) -> anyhow::Result<()> {
+        let (mut endings, mut failures) = (Vec::new(), Vec::new());
+        for (id, resolution) in results {
+            let ending = Ending::from(resolution.as_ref());
+            for attempt in self.contents.get_attempts_mut(*id)? {
+                let own_ending = attempt.compute_ending(resolution.as_ref())?;
+                if let Some(index) = attempt.payment_index.filter(|_| own_ending != ending) {
+                    failures.push((*id, index, own_ending));
+                }
+            }
+            endings.push((*id, ending));
+        }
+        if !failures.is_empty() {
+            self.append_record(Record::PaymentsFailed(failures))?;
+        }
+        self.append_record(Record::Ended(endings))
     }
 
     /// Names the interrupted command and its remedy.
@@ -142,11 +186,10 @@ impl StateDirectory {
         let (_lock, journals) = self.open_interrupted(wallet)?;
         for journal in journals {
             let is_replaceable = journal.contents.payout_id.is_none();
-            for attempt in journal.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
-                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
+            for attempt in journal.contents.list_equal_attempts(&instruction)? {
                 ensure!(
                     Some(attempt.transaction.id) == own_id
-                        || clear_generated_fields(earlier.instruction) != instruction
+                        || !attempt.may_have_applied()
                         || is_replaceable && is_replaced(&attempt.transaction).await.unwrap_or(false),
                     "nothing was sent, because this could pay twice: {}",
                     journal.describe_interruption()
@@ -161,11 +204,9 @@ impl StateDirectory {
     pub(super) fn check_running(&self, body: &TransactionBody) -> anyhow::Result<()> {
         let instruction = clear_generated_fields(body.instruction.clone());
         for (_, contents) in self.read_journals(&format!("{}.", body.envelope.wallet), PENDING_EXTENSION)? {
-            for attempt in contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
-                let earlier = Transaction::decode(&attempt.transaction.bytes)?.body;
+            for attempt in contents.list_equal_attempts(&instruction)? {
                 ensure!(
-                    earlier.envelope.nonce == body.envelope.nonce
-                        || clear_generated_fields(earlier.instruction) != instruction,
+                    attempt.transaction.envelope.nonce == body.envelope.nonce || !attempt.may_have_applied(),
                     "nothing was sent, because this could pay twice: {} has not reported its outcome; wait for it, \
                      or end it and run `mesa resolve`",
                     contents.describe_command()

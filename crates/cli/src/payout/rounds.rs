@@ -1,0 +1,334 @@
+//! Sends a payout's rows in rounds, so that no two payouts interleave (`journal/payout-rounds.md`).
+//!
+//! A round's transactions have consecutive nonces, which one of them reserves. Normally that is its first transfer, at
+//! the nonce of the searched state. A busy payer on the wallet always consumes that nonce first. The round then starts
+//! with `noop`s, of which any one makes the reservation, and searches up to that one before it sends a payment.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::ProgressBar;
+use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
+use mesa_api::{Commitment, EventInfo};
+use mesa_client::{Outcome, Resolution, SignedTransaction, TransactionState, Wallet};
+use mesa_types::batch::{self, split_payments};
+use mesa_types::{Instruction, Reference};
+
+use super::earlier_payments::Transfer;
+use super::later_payments::LaterPayments;
+use super::results::{Summary, Totals};
+use crate::user::execution::{Sender, parse_reference};
+use crate::user::journal::{Action, Attempt, Ending, Entry, Journal, Record};
+use crate::user::terms::extract_transfer;
+
+/// The fewest rows of a round without batches, which shrinks on a slow link.
+const MIN_ROUND_TRANSFERS: usize = 16;
+const MIN_ROUND_ROWS: usize = MAX_BATCH_TRANSACTIONS;
+/// The receipts of this many batched rows fit in one response.
+const MAX_ROUND_ROWS: usize = 16_384;
+/// A round of batches gets the rows that the previous one would have paid in this time, which is half a request timeout.
+const ROUND_DURATION: Duration = Duration::from_secs(4);
+const MIN_NOOP_COUNT: usize = 8;
+const MAX_NOOP_COUNT: usize = MAX_BATCH_TRANSACTIONS / 2;
+/// One in this many `noop`s competes for the reservation. The others keep the payments' nonces free during the search.
+const NOOPS_PER_RESERVATION: usize = 4;
+/// A payout stops after this many consecutive rounds that paid no row.
+const MAX_STALLED_ROUNDS: usize = 12;
+
+fn build_reference(transfer: &Transfer<'_>) -> Reference {
+    parse_reference(&transfer.row.payment.reference).expect("the sheet's references are valid")
+}
+
+pub fn build_instruction(transfer: &Transfer<'_>) -> Instruction {
+    Instruction::Transfer { leg: transfer.leg, reference: build_reference(transfer) }
+}
+
+/// Returns the instructions that pay the `transfers` of one round, in order. The first is a single transfer, because
+/// releases without batches must be able to decode its reservation.
+fn build_round(transfers: &[Transfer<'_>], uses_batches: bool, wallet: &Wallet) -> Vec<Instruction> {
+    let (singles, batched) = transfers.split_at(if uses_batches { 1 } else { transfers.len() });
+    let mut instructions = Vec::from_iter(singles.iter().map(build_instruction));
+    for group in batched.chunk_by(|first, second| first.leg.from == second.leg.from) {
+        let (from, payments) = (
+            group[0].leg.from,
+            Vec::from_iter(group.iter().map(|transfer| batch::Payment {
+                to: transfer.leg.to,
+                amount: transfer.leg.amount,
+                reference: build_reference(transfer),
+            })),
+        );
+        instructions.extend(split_payments(from, &payments, wallet.count_cosigners()).map(|batch| {
+            extract_transfer(&batch, 0).filter(|_| batch.get_payments().len() == 1).unwrap_or(batch)
+        }));
+    }
+    instructions
+}
+
+/// Returns the fees of `transfers` on a fast link and without another payer.
+pub async fn estimate_fees(
+    transfers: &[Transfer<'_>],
+    uses_batches: bool,
+    wallet: &Wallet,
+) -> anyhow::Result<i128> {
+    let (first, others) = transfers.split_at(transfers.len().min(MIN_ROUND_ROWS));
+    let (mut total, mut fees) = (0, HashMap::new());
+    for round in first.chunks(MIN_ROUND_ROWS).chain(others.chunks(MAX_ROUND_ROWS)) {
+        for instruction in build_round(round, uses_batches, wallet) {
+            let size = (
+                instruction.get_payments().len(),
+                instruction.iter_references().map(<[u8]>::len).sum::<usize>(),
+            );
+            let fee = match fees.get(&size) {
+                Some(fee) => *fee,
+                None => wallet.estimate_fee(instruction).await?,
+            };
+            fees.insert(size, fee);
+            total += i128::from(fee);
+        }
+    }
+    Ok(total)
+}
+
+/// How other payers affected a round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Contention {
+    /// They consumed none of its nonces.
+    None,
+    /// They superseded only `noop`s.
+    Absorbed,
+    /// Some of its rows are proven to be unpaid, or were not sent.
+    Superseded,
+}
+
+/// What the rounds of one run share.
+pub struct Rounds<'a> {
+    pub sender: &'a Sender,
+    pub journal: &'a mut Journal,
+    pub later_payments: LaterPayments<'a>,
+    pub uses_batches: bool,
+    pub summary: &'a mut Summary,
+    pub totals: &'a mut Totals,
+    pub progress: ProgressBar,
+}
+
+impl Rounds<'_> {
+    /// Pays the `unpaid` rows, which no payment below `next_nonce` matches.
+    pub async fn pay_transfers(
+        mut self,
+        mut unpaid: Vec<Transfer<'_>>,
+        mut next_nonce: u64,
+    ) -> anyhow::Result<()> {
+        let (mut row_limit, mut noop_count, mut stalled_count) = (MIN_ROUND_ROWS, 0, 0);
+        let (sender, mut wallet_copy, mut previous_contention) = (self.sender, None, Contention::None);
+        while !unpaid.is_empty() {
+            if previous_contention != Contention::None {
+                ensure!(
+                    stalled_count < MAX_STALLED_ROUNDS,
+                    "other payers consumed the nonces of {stalled_count} consecutive rounds; slow them, or use another wallet"
+                );
+                next_nonce =
+                    self.later_payments.advance_checkpoint(&unpaid, self.journal.get_contents()).await?;
+                // The previous wallet still assigns nonces to the transactions that were signed and not sent.
+                wallet_copy = Some(sender.wallet.copy_with_chain_nonce().await?);
+            }
+            let wallet = wallet_copy.as_ref().unwrap_or(&sender.wallet);
+            wallet.observe_chain_nonce(next_nonce);
+            if !self.uses_batches {
+                row_limit = wallet
+                    .get_client()
+                    .get_batch_limit()
+                    .clamp(MIN_ROUND_TRANSFERS, MAX_BATCH_TRANSACTIONS - noop_count);
+            }
+            let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
+            let first_attempt = self.journal.get_contents().attempts.len();
+            let result = self.pay_round(wallet, &unpaid, row_count, noop_count, next_nonce).await;
+            let paid_count = self.remove_paid(&mut unpaid, first_attempt);
+            let contention;
+            (contention, next_nonce) = result?;
+            stalled_count = if paid_count == 0 { stalled_count + 1 } else { 0 };
+            noop_count = match (previous_contention, contention) {
+                // After one payment of another payer, a second attempt costs no fee.
+                (_, Contention::None) | (Contention::None, _) => 0,
+                (_, Contention::Absorbed) => noop_count,
+                (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
+            };
+            previous_contention = contention;
+            let affordable_count = row_count as f64 * ROUND_DURATION.div_duration_f64(start_time.elapsed());
+            row_limit = (affordable_count as usize).clamp(MIN_ROUND_ROWS, MAX_ROUND_ROWS);
+        }
+        self.progress.finish_and_clear();
+        Ok(())
+    }
+
+    /// Moves the rows that the attempts from `first_attempt` on have paid from `unpaid` to the totals, and counts them.
+    fn remove_paid(&mut self, unpaid: &mut Vec<Transfer<'_>>, first_attempt: usize) -> usize {
+        // These attempts are those of the first rows, in order.
+        let (mut attempts, row_count) =
+            (self.journal.get_contents().attempts[first_attempt..].iter(), unpaid.len());
+        unpaid.retain(|transfer| {
+            let is_paid =
+                attempts.next().is_some_and(|attempt| matches!(attempt.ending, Some(Ending::Applied { .. })));
+            if is_paid {
+                self.totals.add_row(transfer.row);
+            }
+            !is_paid
+        });
+        let paid_count = row_count - unpaid.len();
+        self.summary.paid += paid_count;
+        self.progress.inc(paid_count as u64);
+        paid_count
+    }
+
+    /// Signs, journals and sends the first `row_count` of the `unpaid` rows. If this succeeds, each of them is proven to
+    /// be paid or can never apply. Also returns the nonce after the round.
+    async fn pay_round(
+        &mut self,
+        wallet: &Wallet,
+        unpaid: &[Transfer<'_>],
+        row_count: usize,
+        noop_count: usize,
+        searched_nonce: u64,
+    ) -> anyhow::Result<(Contention, u64)> {
+        let mut instructions = vec![Instruction::Noop; noop_count];
+        instructions.extend(build_round(&unpaid[..row_count], self.uses_batches, wallet));
+        let payment_counts =
+            Vec::from_iter(instructions[noop_count..].iter().map(|item| item.get_payments().len()));
+        let transactions = wallet.sign_batch(instructions).await?;
+        let first_nonce = transactions[0].envelope.nonce;
+        let end_nonce = first_nonce + transactions.len() as u64;
+        let first_index = match noop_count {
+            0 => (first_nonce == searched_nonce).then_some(0),
+            _ => {
+                self.reserve_nonces(wallet, &transactions[..noop_count / NOOPS_PER_RESERVATION], unpaid)
+                    .await?
+            }
+        };
+        let Some(first_index) = first_index.filter(|index| *index < transactions.len()) else {
+            return Ok((Contention::Superseded, end_nonce));
+        };
+        let first_attempt = self.journal.get_contents().attempts.len();
+        self.record_payments(&transactions[noop_count..], &payment_counts, unpaid)?;
+        let (head, tail) = transactions[first_index.min(noop_count)..].split_at(usize::from(noop_count == 0));
+        let mut results = self.send_transactions(wallet, head).await?;
+        if results.iter().all(|(outcome, _)| outcome.get_applied().is_some()) {
+            results.extend(self.send_transactions(wallet, tail).await?);
+        }
+        self.record_results(wallet, results.split_off(noop_count.saturating_sub(first_index)), first_attempt)
+            .await?;
+        let attempts = &self.journal.get_contents().attempts[first_attempt..];
+        let contention = if !attempts.iter().all(Attempt::may_have_applied) {
+            Contention::Superseded
+        } else if noop_count > 0 {
+            Contention::Absorbed
+        } else {
+            Contention::None
+        };
+        Ok((contention, end_nonce))
+    }
+
+    /// Sends the first `noops` of a round, and checks the `unpaid` rows against all that precedes their reservation.
+    /// Returns the index of the round's first unconsumed nonce, or `None` if another payout may use its nonces.
+    async fn reserve_nonces(
+        &mut self,
+        wallet: &Wallet,
+        noops: &[SignedTransaction],
+        unpaid: &[Transfer<'_>],
+    ) -> anyhow::Result<Option<usize>> {
+        let results = self.send_transactions(wallet, noops).await?;
+        for (noop, (outcome, _)) in noops.iter().zip(&results) {
+            let Some(record) = outcome.get_applied() else {
+                ensure!(
+                    *outcome == Outcome::Superseded,
+                    "a noop that reserves nonces did not apply: {outcome}"
+                );
+                continue;
+            };
+            let contents = self.journal.get_contents();
+            if !self.later_payments.check_reservation(unpaid, contents, record, noop.envelope.nonce).await? {
+                break;
+            }
+            let chain_nonce = wallet.refresh_nonce(mesa_api::ReadOptions::CONFIRMED).await?.value;
+            return Ok(Some(noops.len().max(chain_nonce.saturating_sub(noops[0].envelope.nonce) as usize)));
+        }
+        Ok(None)
+    }
+
+    /// Journals `transactions` with the first of `transfers`. A single transfer has 0 in `payment_counts`.
+    fn record_payments(
+        &mut self,
+        transactions: &[SignedTransaction],
+        payment_counts: &[usize],
+        transfers: &[Transfer<'_>],
+    ) -> anyhow::Result<()> {
+        let payments = transactions.iter().zip(payment_counts).flat_map(|(transaction, &count)| {
+            (0..count.max(1)).map(move |index| (transaction, (count > 0).then_some(index as u8)))
+        });
+        let attempts = payments.zip(transfers).map(|((transaction, payment_index), transfer)| Attempt {
+            transaction: transaction.clone(),
+            payment_index,
+            row: Some(transfer.row.clone()),
+            ending: None,
+            earlier_chain_id: None,
+        });
+        self.journal.append_record(Record::Signed(Entry::from_attempts(attempts)))
+    }
+
+    /// Returns the outcome of each of `transactions`, and counts their fees. Each applied one has its proof.
+    async fn send_transactions(
+        &mut self,
+        wallet: &Wallet,
+        transactions: &[SignedTransaction],
+    ) -> anyhow::Result<Vec<(Outcome, Option<Resolution>)>> {
+        let mut tracker = wallet.track_transactions(transactions, false);
+        tracker.wait_for_outcomes(Commitment::Confirmed).await?;
+        let outcomes = Vec::from_iter(tracker.iter_outcomes().cloned());
+        if let Some(record) = outcomes.iter().rev().find_map(Outcome::get_applied) {
+            tracker.prove_outcomes().await?;
+            self.sender.state.log_nonce(record);
+        }
+        for outcome in &outcomes {
+            if let Outcome::Executed(record) = outcome
+                && let Some(EventInfo::Fee(fee)) = record.receipt.events.first()
+            {
+                self.totals.fees += i128::from(fee.amount);
+            }
+        }
+        let resolutions = tracker.get_states().iter().map(TransactionState::get_resolution);
+        Ok(outcomes.into_iter().zip(resolutions.map(Option::<&_>::cloned)).collect())
+    }
+
+    /// Journals how each payment of a round ended. Fails if one is unpaid for another cause than a consumed nonce,
+    /// because later rows would fail for the same cause, and each failure costs a fee.
+    async fn record_results(
+        &mut self,
+        wallet: &Wallet,
+        results: Vec<(Outcome, Option<Resolution>)>,
+        first_attempt: usize,
+    ) -> anyhow::Result<()> {
+        let (mut applied, mut others) = (Vec::new(), Vec::new());
+        for (outcome, resolution) in results {
+            match outcome.get_applied() {
+                Some(record) => applied.push((record.receipt.id, Some(resolution.expect("it has a proof")))),
+                None => others.push(outcome),
+            }
+        }
+        self.journal.record_resolutions(&applied)?;
+        let failure = others.iter().find(|outcome| **outcome != Outcome::Superseded);
+        if let Some(outcome) = failure.or(others.first()) {
+            let result =
+                self.journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
+            result.with_context(|| format!("cannot prove that a payment is {outcome}"))?;
+        }
+        if let Some(outcome) = failure {
+            bail!("a payment did not apply: {outcome}");
+        }
+        let applied_ids = HashSet::<_>::from_iter(applied.iter().map(|(id, _)| id));
+        for attempt in &self.journal.get_contents().attempts[first_attempt..] {
+            if let Some(Ending::Unapplied { cause }) = &attempt.ending {
+                ensure!(!applied_ids.contains(&attempt.transaction.id), "a payment did not apply: {cause}");
+            }
+        }
+        Ok(())
+    }
+}
