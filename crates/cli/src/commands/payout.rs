@@ -155,9 +155,9 @@ impl<'a> Payout<'a> {
         let rows = arguments.file_arguments.parse_rows(text, &sender.catalog, sender.wallet.get_id())?;
         let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();
-        let identify_row = |Row { line, payment, .. }| {
+        let identify_row = |Row { line, payment, payment_id, .. }| {
             let occurrence = *counts.entry(payment.clone()).and_modify(|count| *count += 1).or_default();
-            (line, RowKey { payment, occurrence })
+            (line, RowKey { payment, occurrence, payment_id })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
         let rules_version = sender.get_client().call(&GetStatus {}).await?.value.rules_version;
@@ -390,7 +390,7 @@ impl<'a> Payout<'a> {
         let (end_height, options) = (checkpoint.end_height, checkpoint.get_options());
         let build_plan =
             |payments: &[_]| choices.plan_transfers(&self.rows, transfers, payments, contents, end_height);
-        let cutoffs = choices.list_cutoffs(transfers, contents, end_height);
+        let cutoffs = choices.list_search_cutoffs(transfers, contents, end_height);
         let first_height = self.select_first_height(&cutoffs, options).await.context(SEARCH_ERROR)?;
         if cutoffs
             .iter()
@@ -446,7 +446,8 @@ impl<'a> Payout<'a> {
         }
         let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
-        let cutoffs = Choices::new(&self.rows, contents, None, false)?.list_cutoffs(&transfers, contents, 0);
+        let cutoffs =
+            Choices::new(&self.rows, contents, None, false)?.list_search_cutoffs(&transfers, contents, 0);
         let first_height = self.select_first_height(&cutoffs, options).await?;
         let search = self.build_search(&transfers, contents, first_height, options);
         let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;

@@ -20,6 +20,7 @@ pub enum Role {
     Amount,
     Asset,
     Reference,
+    PaymentId,
     /// A further statement of the asset.
     Currency,
     Payer,
@@ -37,10 +38,11 @@ pub enum Role {
 }
 
 /// The titles of each role, in lowercase and without separators.
-const TITLES: [(Role, &str); 9] = [
+const TITLES: [(Role, &str); 10] = [
     (Role::Wallet, "wallet walletid walletaddress recipient to"),
     (Role::Asset, "asset currency currencycode ccy"),
     (Role::Reference, "reference ref memo"),
+    (Role::PaymentId, "paymentid"),
     (
         Role::Payer,
         "from fromwallet fromaddress payer payerwallet payeraddress sender senderwallet senderaddress",
@@ -68,6 +70,7 @@ pub struct Columns {
     pub amount_unit: String,
     pub asset: Option<usize>,
     pub reference: Option<usize>,
+    pub payment_id: Option<usize>,
     pub count: usize,
     pub delimiter: u8,
 }
@@ -154,6 +157,7 @@ impl Columns {
             "this is the result file of a payout, whose rows may be paid; run the original file again"
         );
         let (asset, reference) = (find_role(Role::Asset)?, find_role(Role::Reference)?);
+        let payment_id = find_role(Role::PaymentId)?;
         let (amount_unit, count) =
             (parse_amount_title(&titles[amount]).expect("it has that role"), titles.len());
         Ok(Some(Self {
@@ -165,6 +169,7 @@ impl Columns {
             amount_unit,
             asset,
             reference,
+            payment_id,
             count,
             delimiter,
         }))

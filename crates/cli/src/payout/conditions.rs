@@ -50,6 +50,7 @@ fn check_cell(role: Role, cell: &str, asset: &AssetInfo, options: &SheetOptions<
         | Role::Amount
         | Role::Asset
         | Role::Reference
+        | Role::PaymentId
         | Role::Identifier
         | Role::Ignored
         | Role::Unknown => {}

@@ -2,6 +2,8 @@
 //!
 //! A row that matches an earlier payment of the payer, or another row of the file, is sent only if the user confirmed
 //! that row against that payment. A confirmation never covers a later row or a later payment.
+//!
+//! A row whose `payment_id` is in the ledger is never sent. It matches no payment with another id.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -12,11 +14,50 @@ use mesa_client::SignedTransaction;
 use mesa_types::{Instruction, Transaction};
 
 use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
+use super::payment_ids::split_payment_id;
 use super::references::PaymentIndex;
-use super::sheet::MAX_REPORTED_ERRORS;
+use super::sheet::{MAX_REPORTED_ERRORS, Payment};
 use crate::user::execution::Sender;
 use crate::user::format::{escape_for_terminal, format_time};
 use crate::user::journal::{Action, Attempt, Contents, Cutoff, Decisions, Ending, RowKey};
+
+/// Returns the index of the latest of `payments` whose reference each of `transfers` matches.
+///
+/// A copy of a list may gain or lose its ids. So unless both sides have one, an id and the rest of its reference each
+/// count as a reference. A spreadsheet rewrites an id as it does a reference.
+fn match_references(
+    transfers: &[Transfer<'_>],
+    payments: &[EarlierPayment],
+    has_ids: bool,
+) -> Vec<Option<usize>> {
+    if payments.is_empty() {
+        return vec![None; transfers.len()];
+    }
+    let replace_reference = |payment: &Payment, text: &str| Payment { reference: text.into(), ..*payment };
+    let (mut references, mut ids) = (PaymentIndex::default(), PaymentIndex::default());
+    for (index, earlier) in payments.iter().enumerate() {
+        for payment in [&earlier.payment].into_iter().chain(&earlier.capture) {
+            let (target, texts) = match split_payment_id(&payment.reference) {
+                // A file without ids may have had a reference of this form.
+                Some((_, id)) if has_ids => (&mut ids, vec![id, &payment.reference]),
+                Some((reference, id)) => (&mut references, vec![reference, id, &payment.reference]),
+                None => (&mut references, vec![&*payment.reference]),
+            };
+            texts
+                .into_iter()
+                .for_each(|text| target.insert_payment(&replace_reference(payment, text), index));
+        }
+    }
+    let find_match = |Transfer { row: RowKey { payment, .. }, .. }: &Transfer<'_>| {
+        let Some((reference, id)) = split_payment_id(&payment.reference).filter(|_| has_ids) else {
+            return references.find_match(payment);
+        };
+        let lookups = [(&references, reference), (&references, id), (&ids, id)];
+        let lookups = lookups.into_iter().chain(split_payment_id(reference).map(|_| (&ids, reference)));
+        lookups.filter_map(|(index, text)| index.find_match(&replace_reference(payment, text))).max()
+    };
+    transfers.iter().map(find_match).collect()
+}
 
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
 ///
@@ -26,18 +67,13 @@ fn match_payments<'a>(
     transfers: &[Transfer<'_>],
     payments: &'a [EarlierPayment],
 ) -> Vec<Option<&'a EarlierPayment>> {
-    let mut payment_index = PaymentIndex::default();
-    for (index, earlier) in payments.iter().enumerate() {
-        for payment in [&earlier.payment].into_iter().chain(&earlier.capture) {
-            payment_index.insert_payment(payment, index);
-        }
-    }
-    let matches =
-        Vec::from_iter(transfers.iter().map(|transfer| payment_index.find_match(&transfer.row.payment)));
+    let has_ids = transfers.iter().any(|transfer| transfer.row.payment_id.is_some());
+    let matches = match_references(transfers, payments, has_ids);
     let matched_indexes: HashSet<_> = matches.iter().flatten().collect();
     let mut recent_indexes = HashMap::<_, Vec<_>>::new();
     for (index, EarlierPayment { payment, is_recent, .. }) in payments.iter().enumerate() {
-        if *is_recent && !matched_indexes.contains(&index) {
+        let is_identified = has_ids && split_payment_id(&payment.reference).is_some();
+        if *is_recent && !is_identified && !matched_indexes.contains(&index) {
             recent_indexes.entry((payment.wallet, payment.asset, payment.amount)).or_default().push(index);
         }
     }
@@ -68,11 +104,25 @@ pub fn describe_conflicts(
     cutoffs: &[Option<Cutoff>],
     payments: &[EarlierPayment],
 ) -> Vec<Option<String>> {
-    let describe_conflict = |(found, cutoff): (Option<&EarlierPayment>, &Option<Cutoff>)| {
+    let id_payments = payments
+        .iter()
+        .filter_map(|earlier| Some((split_payment_id(&earlier.payment.reference)?.1, earlier)));
+    let id_payments = HashMap::<_, _>::from_iter(id_payments);
+    let describe_conflict = |(index, found): (usize, Option<&EarlierPayment>)| {
+        let (row, cutoff) = (transfers[index].row, cutoffs[index]);
+        if let Some(earlier) = row.payment_id.as_deref().and_then(|id| id_payments.get(id)) {
+            let is_changed = earlier.has_other_terms || earlier.payment != row.payment;
+            let note = if is_changed {
+                ", which has its payment_id and other terms; restore them, or give a new payment a new id"
+            } else {
+                ""
+            };
+            return Some(describe_payment(earlier, false) + note);
+        }
         let earlier = found.filter(|earlier| !cutoff.is_some_and(|cutoff| earlier.is_before(cutoff)))?;
         Some(describe_payment(earlier, cutoff.is_some()))
     };
-    match_payments(transfers, payments).into_iter().zip(cutoffs).map(describe_conflict).collect()
+    match_payments(transfers, payments).into_iter().enumerate().map(describe_conflict).collect()
 }
 
 /// What the options of one run add to the decisions of the earlier runs.
@@ -142,7 +192,7 @@ impl<'a> Choices<'a> {
     }
 
     /// Returns the confirmation of each of `transfers`. Those of this run cover the blocks below `end_height`.
-    pub fn list_cutoffs(
+    fn list_cutoffs(
         &self,
         transfers: &[Transfer<'_>],
         contents: &Contents,
@@ -159,7 +209,19 @@ impl<'a> Choices<'a> {
         transfers.iter().map(find_cutoff).collect()
     }
 
+    /// Returns the cutoffs below which a search may omit payments. No confirmation covers a `payment_id`.
+    pub fn list_search_cutoffs(
+        &self,
+        transfers: &[Transfer<'_>],
+        contents: &Contents,
+        end_height: u64,
+    ) -> Vec<Option<Cutoff>> {
+        let cutoffs = transfers.iter().zip(self.list_cutoffs(transfers, contents, end_height));
+        cutoffs.map(|(transfer, cutoff)| cutoff.filter(|_| transfer.row.payment_id.is_none())).collect()
+    }
+
     /// Selects the payment that `--skip-paid` assigns to each of `transfers`: an equal one that no confirmation covers.
+    /// A row with a `payment_id` always gets an equal one.
     fn select_skipped<'p>(
         &self,
         transfers: &[Transfer<'_>],
@@ -170,15 +232,16 @@ impl<'a> Choices<'a> {
         // Version 1 did not journal --pay-again, so the user may have confirmed every payment before its first.
         let import_cutoff = contents.attempts.first().filter(|_| contents.is_import());
         let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
+        let skips_paid =
+            self.skips_paid || transfers.iter().any(|transfer| transfer.row.payment_id.is_some());
         let mut equal_payments = HashMap::<_, Vec<_>>::new();
         for (index, earlier) in payments.iter().enumerate() {
-            if let Some(payment) = earlier.get_paid_row().filter(|_| self.skips_paid && !earlier.is_live_hold)
-            {
+            if let Some(payment) = earlier.get_paid_row().filter(|_| skips_paid && !earlier.is_live_hold) {
                 equal_payments.entry(payment).or_default().push(index);
             }
         }
         let take_payment = |(transfer, cutoff): (&Transfer<'_>, &Option<Cutoff>)| {
-            let cutoff = cutoff.or(import_cutoff);
+            let cutoff = cutoff.or(import_cutoff).filter(|_| transfer.row.payment_id.is_none());
             let indexes = equal_payments.get_mut(&transfer.row.payment)?;
             let index =
                 indexes.pop_if(|index| !cutoff.is_some_and(|cutoff| payments[*index].is_before(cutoff)))?;
@@ -374,13 +437,12 @@ mod tests {
     use mesa_types::{AccountId, AssetId, Leg, WalletId};
 
     use super::*;
-    use crate::payout::sheet::Payment;
 
     #[test]
     fn confirmed_payment_of_an_earlier_chain_hides_no_inherited_hold() {
         let payment =
             Payment { wallet: WalletId(2), asset: AssetId::FEE, amount: 7, reference: "RENT".into() };
-        let row = RowKey { payment: payment.clone(), occurrence: 0 };
+        let row = RowKey { payment: payment.clone(), occurrence: 0, payment_id: None };
         let transfers =
             [Transfer { line: 2, row: &row, leg: Leg { from: AccountId(3), to: AccountId(6), amount: 7 } }];
         let paid = EarlierPayment {
@@ -391,6 +453,7 @@ mod tests {
             is_recent: false,
             is_live_hold: false,
             is_capture_total: false,
+            has_other_terms: false,
             height: 0,
             earlier_position: Some((0, 5)),
             nonce: Some(0),

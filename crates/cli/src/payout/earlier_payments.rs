@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{FindHeight, GetBlock, GetHold, GetTransactionByNonce};
+use mesa_api::methods::{FindHeight, GetBlock, GetHold, GetTransactionByNonce, GetWallet};
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
 use mesa_client::Client;
 use mesa_storage::BlockTimeRule;
@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::node_searches::NodeSearches;
 use super::own_transactions::{NonceBounds, OwnTransactions};
+use super::payment_ids::split_payment_id;
 use super::sheet::Payment;
 use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
 use crate::user::catalog::read_account_holds;
@@ -66,6 +67,8 @@ pub struct EarlierPayment {
     pub is_live_hold: bool,
     /// Whether it is the sum of several captures of one hold, each of which may also match a row.
     pub is_capture_total: bool,
+    /// Whether it has only a row's `payment_id`. `payment` then has that row's recipient, asset and amount.
+    pub has_other_terms: bool,
     /// 0 on an earlier chain.
     pub height: u64,
     /// On an earlier chain, the generation of that chain and the height there.
@@ -91,6 +94,7 @@ impl EarlierPayment {
             is_recent: false,
             is_live_hold,
             is_capture_total: false,
+            has_other_terms: false,
             height: record.height,
             earlier_position: None,
             nonce: record.nonce.filter(|_| record.wallet == Some(payer)),
@@ -107,6 +111,7 @@ impl EarlierPayment {
             is_recent: false,
             is_live_hold: true,
             is_capture_total: false,
+            has_other_terms: false,
             height: 0,
             earlier_position: None,
             nonce: Some(hold.hold_id),
@@ -116,7 +121,8 @@ impl EarlierPayment {
     /// Returns the row that `--skip-paid` counts as paid by it. The recipient's reference never selects that row,
     /// because one capture would then pay a row of each of two files.
     pub fn get_paid_row(&self) -> Option<&Payment> {
-        (!self.has_unknown_reference && !self.is_capture_total).then_some(&self.payment)
+        (!self.has_unknown_reference && !self.is_capture_total && !self.has_other_terms)
+            .then_some(&self.payment)
     }
 
     pub fn is_before(&self, cutoff: Cutoff) -> bool {
@@ -396,7 +402,18 @@ impl Search<'_> {
                 .extend(attempt.row.iter().map(|row| &row.payment));
         }
         let mut payments = Vec::new();
-        for account in BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from)) {
+        let id_rows = self
+            .transfers
+            .iter()
+            .filter_map(|Transfer { row, .. }| Some((row.payment_id.as_deref()?, &row.payment)));
+        let id_rows = HashMap::<_, _>::from_iter(id_rows);
+        let mut accounts = BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from));
+        if !id_rows.is_empty() {
+            // An id may have been paid in another asset.
+            let wallet = client.read(&GetWallet { wallet: payer }, self.options).await?.value;
+            accounts.extend(wallet.accounts.iter().map(|account| account.id));
+        }
+        for account in accounts {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (holds, slot) = read_account_holds(client, account, self.options).await?;
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
@@ -444,7 +461,13 @@ impl Search<'_> {
                         Some(recipient) => rows.get(&(recipient, amount)),
                         None => record.receipt.events.iter().find_map(find_credited_row),
                     };
-                    let Some(row) = row else { continue };
+                    let find_id_row = || {
+                        id_rows
+                            .get(split_payment_id(&reference)?.1)
+                            .filter(|_| matches!(kind, "transfer" | "settle"))
+                    };
+                    let has_other_terms = row.is_none();
+                    let Some(row) = row.or_else(find_id_row) else { continue };
                     // The recipient chooses the reference of a capture.
                     let is_assigned = |paid: &&Payment| {
                         (paid.wallet, paid.asset, paid.amount) == (row.wallet, row.asset, amount)
@@ -460,6 +483,7 @@ impl Search<'_> {
                         Some(hold_id) => self.build_capture(record, row, hold_id, verifies_records).await?,
                         None => EarlierPayment {
                             payment: Payment { reference, ..**row },
+                            has_other_terms,
                             ..EarlierPayment::new(record, row, payer, false)
                         },
                     };

@@ -14,6 +14,7 @@ pub mod later_payments;
 mod misreads;
 pub mod node_searches;
 pub mod own_transactions;
+mod payment_ids;
 mod references;
 pub mod results;
 pub mod rounds;

@@ -60,6 +60,9 @@ struct ResultRow<'a> {
     slot: Option<Slot>,
     transaction_id: Option<TransactionId>,
     address: mesa_api::WalletAddress,
+    /// Every row of a file has one, or none has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payment_id: Option<String>,
 }
 
 pub fn format_summary(summary: &Summary) -> String {
@@ -161,6 +164,7 @@ pub fn write_results(
             slot,
             transaction_id,
             address: catalog.get_address(wallet),
+            payment_id: row.payment_id.as_deref().map(escape_for_spreadsheet),
         })?;
     }
     writer.flush()?;

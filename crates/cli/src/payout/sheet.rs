@@ -16,6 +16,7 @@ use super::misreads::{
     check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, check_text_line,
     resembles_payment,
 };
+use super::payment_ids::{append_payment_id, find_repeated_ids};
 use super::totals::{RowShape, find_total_rows};
 use crate::user::catalog::Catalog;
 use crate::user::execution::parse_reference;
@@ -38,6 +39,8 @@ pub struct Payment {
 pub struct Row {
     pub line: u64,
     pub payment: Payment,
+    /// It is also part of the payment's reference.
+    pub payment_id: Option<String>,
     /// Whether a cell has the payee's address.
     pub has_address: bool,
 }
@@ -114,13 +117,19 @@ fn parse_payment(
     check_alignment(record, columns, asset, options)?;
     check_extra_cells(record, columns, asset, options)?;
     check_conditions(record, columns, asset, options)?;
-    let reference = get_cell(columns.reference);
-    ensure!(
-        !reference.contains("E+") || reference.replace(',', ".").parse::<f64>().is_err(),
-        "reference {reference:?} is in scientific notation, which has lost digits; format the cell as text"
-    );
+    let (reference, payment_id) = (get_cell(columns.reference), get_cell(columns.payment_id));
+    for (name, cell) in [("reference", reference), ("payment_id", payment_id)] {
+        ensure!(
+            !cell.contains("E+") || cell.replace(',', ".").parse::<f64>().is_err(),
+            "{name} {cell:?} is in scientific notation, which has lost digits; format the cell as text"
+        );
+    }
     parse_reference(reference).map_err(anyhow::Error::msg)?;
-    Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
+    let reference = match columns.payment_id {
+        Some(_) => append_payment_id(reference, payment_id)?,
+        None => reference.to_owned(),
+    };
+    Ok(Payment { wallet, asset: asset.id, amount, reference })
 }
 
 /// Refuses a row in which another column holds the address of a wallet other than `payee`. Returns whether any
@@ -134,7 +143,7 @@ fn check_other_addresses(
     let mut has_address = false;
     for (role, title, cell) in columns.iter_cells(record) {
         if cell.get(..5).is_some_and(|prefix| prefix.eq_ignore_ascii_case("mesa1"))
-            && !matches!(role, Role::Reference | Role::Payer | Role::Ignored)
+            && !matches!(role, Role::Reference | Role::PaymentId | Role::Payer | Role::Ignored)
         {
             let wallet = catalog.resolve_wallet(parse_wallet_cell(cell)?)?;
             ensure!(
@@ -160,7 +169,8 @@ fn parse_row(
     let payment = parse_payment(record, columns, options)?;
     let has_address = check_other_addresses(record, columns, payment.wallet, options.catalog)?
         || matches!(parse_wallet_cell(&record[columns.wallet]), Ok(WalletName::Address(_)));
-    Ok(Row { line, payment, has_address })
+    let payment_id = columns.payment_id.map(|index| record[index].to_owned());
+    Ok(Row { line, payment, payment_id, has_address })
 }
 
 /// Whether `record` has a wallet or an amount, even an invalid one, or fills both cells, as a failed lookup does.
@@ -274,6 +284,7 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
     }
     let remedies = Vec::from_iter(sheet.refuse_unknown_parts(&columns, options)).join(" ");
     sheet.errors.extend(find_total_rows(&sheet.shapes, options.not_total_lines));
+    sheet.errors.extend(find_repeated_ids(&sheet.rows));
     sheet.errors.sort();
     match report_line_errors(&sheet.errors) {
         Err(error) if !remedies.is_empty() => bail!(

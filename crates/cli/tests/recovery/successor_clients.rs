@@ -341,6 +341,34 @@ fn confirmation_of_a_lost_row_covers_only_earlier_payments() {
 }
 
 #[test]
+fn payout_keeps_its_inherited_batch_and_repeats_its_lost_batch() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let write_rows = |name: &str, row_count| {
+        let rows = String::from_iter((0..row_count).map(|index| format!("2,5,EUR,P-{index}\n")));
+        std::fs::write(shell.directory.join(name), format!("wallet,amount,asset,payment_id\n{rows}"))
+            .unwrap();
+    };
+    write_rows("pay.csv", 4);
+    shell.run_json("payout pay.csv");
+    let directory = write_early_successor(&mut first, "second");
+    write_rows("pay.csv", 9);
+    write_rows("copy.csv", 9);
+    shell.run_json("payout pay.csv");
+    first.cluster.kill_all().unwrap();
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&archive.address]);
+    for (arguments, expected) in
+        [("pay.csv", [5, 4]), ("pay.csv", [0, 9]), ("copy.csv --state-dir empty", [0, 9])]
+    {
+        let summary = shell.run_json(&format!("payout {arguments} --trust-old-archive"));
+        assert_eq!([&summary["paid"], &summary["already_paid"]], expected);
+    }
+    assert_eq!(shell.run_json("statement --asset EUR")["debits"], "45.00");
+}
+
+#[test]
 fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
     let mut first = start_validator();
     let (address, directory) = (first.cluster.get_rpc_address(0), first.cluster.get_directory().clone());

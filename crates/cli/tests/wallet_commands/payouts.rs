@@ -5,6 +5,7 @@ mod duplicates;
 mod model;
 mod omissions;
 mod other_payers;
+mod payment_ids;
 mod reservations;
 
 use std::path::PathBuf;
@@ -269,13 +270,30 @@ fn interrupted_payout_is_ended_by_resolve_or_by_the_next_command() {
 }
 
 #[test]
+fn interrupted_batch_refuses_a_transfer_of_its_row_and_is_resumed() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b", "2,300,EUR,c"]);
+    interrupt_payout(&shell, "pay.csv", true);
+    shell.assert_failure(
+        "transfer --key alice --to 2 --amount 300 --asset EUR --reference c",
+        "could pay twice",
+    );
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["already_paid"], 3);
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 2);
+    write_list(&shell, "single.csv", &["2,4,EUR,d", "2,50,EUR,e", "2,600,EUR,f"]);
+    shell.run_text("payout single.csv --key alice --single-transfers");
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 5);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000975.00");
+}
+
+#[test]
 fn resumed_payout_keeps_its_identity_and_the_rows_that_it_pays_again() {
     let shell = Shell::start(1);
     write_list(&shell, "pay.csv", &["2,1,EUR,wage", "2,20,EUR,wage", "2,300,EUR,wage"]);
     shell.run_text("payout pay.csv --key alice");
     shell.assert_failure("payout pay.csv --key alice --pay-again", "give a new payout a new --id");
     interrupt_payout(&shell, "pay.csv --id february --pay-again", false);
-    assert_eq!(shell.run_json("resolve --key alice --cancel")[2]["status"], "discarded");
+    assert_eq!(shell.run_json("resolve --key alice --cancel")[1]["status"], "discarded");
     assert_eq!(shell.run_json("payout pay.csv --key alice --id february --skip-paid")["paid"], 3);
 
     let march = "payout pay.csv --key alice --id march";

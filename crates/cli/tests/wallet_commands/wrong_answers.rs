@@ -230,22 +230,27 @@ fn honest_refusal_blocks_nothing_and_consumes_no_nonce() {
 fn payout_proves_every_paid_row() {
     let shell = Shell::start(1);
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
-    shell.write_file("altered.csv", "wallet,amount,asset\n2,1,EUR\n2,2,EUR\n2,3,EUR\n");
-    // The first row is submitted alone, so index 1 is the last row.
+    // The first row is submitted alone, so the last event of a longer response belongs to the last row.
     proxy.alter_values("submitAndWait", |results| {
-        if let Some(result) = results.get_mut(1) {
-            result["receipt"]["events"][2]["balance"] = json!("500");
+        let event_lists = results.as_array_mut().unwrap().iter_mut();
+        let events = event_lists.filter_map(|result| result.pointer_mut("/receipt/events")?.as_array_mut());
+        if let Some(event) = events.flatten().skip(3).last() {
+            event["balance"] = json!("500");
         }
     });
-    let command = "payout altered.csv --key alice";
-    shell.assert_failure(&format!("{command} --rpc {}", proxy.address), "differs from the proven one");
-    let summary = shell.run_json(command);
-    assert_eq!([&summary["paid"], &summary["already_paid"]], [0, 3], "{summary}");
+    for (asset, option) in [("EUR", "--single-transfers"), ("ACME", "")] {
+        shell.write_file(&format!("{asset}.csv"), "wallet,amount\n2,1\n2,2\n3,4\n");
+        let command = format!("payout {asset}.csv --asset {asset} --key alice {option}");
+        shell.assert_failure(&format!("{command} --rpc {}", proxy.address), "differs from the proven one");
+        let summary = shell.run_json(&command);
+        assert_eq!([&summary["paid"], &summary["already_paid"]], [0, 3], "{summary}");
+    }
 
     // If the block's receipts cannot be decoded, each row has its own proof.
     shell.write_file("undecodable.csv", "wallet,amount,asset\n3,1,EUR\n3,2,EUR\n3,3,EUR\n");
     proxy.alter_values("getRawBlocks", |blocks| blocks[0]["receipts"] = json!("AAAA"));
-    let summary = shell.run_json(&format!("payout undecodable.csv --key alice --rpc {}", proxy.address));
+    let summary = shell
+        .run_json(&format!("payout undecodable.csv --key alice --single-transfers --rpc {}", proxy.address));
     assert_eq!(summary["paid"], 3, "{summary}");
 }
 

@@ -68,6 +68,9 @@ impl Entry {
 pub struct RowKey {
     pub payment: Payment,
     pub occurrence: u32,
+    /// It is also part of the payment's reference.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<String>,
 }
 
 /// How a transaction ended. `Unapplied` needs a proof, since it permits another payment. The aliases are version 1's.

@@ -193,6 +193,16 @@ fn partial_captures_and_applied_payments_of_a_batch_are_earlier_payments() {
 }
 
 #[test]
+fn skipped_payment_of_a_batch_hides_no_other_with_its_amount() {
+    let shell = Shell::start(1);
+    shell.run_text("transfer-batch --key alice --asset EUR --payment bob,5,a --payment bob,5,b");
+    write_list(&shell, "pay.csv", &["2,5,EUR,b"]);
+    assert_eq!(shell.run_json(&format!("{PAY} --skip-paid"))["already_paid"], 1);
+    write_list(&shell, "pay.csv", &["2,5,EUR,b", "2,5,EUR,a"]);
+    shell.assert_failure(PAY, "line 3: paid at");
+}
+
+#[test]
 fn resumed_batch_is_not_sent_again_after_one_of_its_rows_was_paid() {
     let shell = Shell::start(1);
     for (index, command) in ["payout 0.csv --skip-paid", "resolve"].iter().enumerate() {

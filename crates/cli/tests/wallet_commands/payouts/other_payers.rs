@@ -1,13 +1,13 @@
 //! A payout beside a program that pays from the same wallet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::process::{Child, Stdio};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use mesa_api::Commitment;
-use mesa_api::encoding::Base64;
-use mesa_client::{Client, ClientOptions, Wallet};
-use mesa_crypto::SigningKey;
-use mesa_types::{Instruction, Transaction, WalletId};
+use mesa_client::{Client, ClientOptions, SignedTransaction, Wallet};
+use mesa_types::{AccountId, Instruction, Leg, Reference, WalletId};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -15,18 +15,43 @@ use super::write_list;
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
-/// The key of each other payer that has not sent yet, by the address of its validator.
-static PAYER_KEYS: Mutex<BTreeMap<String, SigningKey>> = Mutex::new(BTreeMap::new());
+const BOB_EUR: AccountId = AccountId(7);
+const CAROL_EUR: AccountId = AccountId(10);
 
-/// Executes the other payer's transaction before `request` submits one with the same nonce.
-fn supersede_second_row(address: &str, request: &mut Value) -> Option<Value> {
-    let Base64(bytes) = serde_json::from_value(request["params"]["transactions"][0].clone()).ok()?;
-    Transaction::decode(&bytes).ok().filter(|transaction| transaction.body.envelope.nonce == 1)?;
-    let key = PAYER_KEYS.lock().unwrap().remove(address)?;
+/// The transactions that each other payer has yet to send, by the address of its validator.
+static UNSENT_TRANSACTIONS: Mutex<BTreeMap<String, VecDeque<SignedTransaction>>> =
+    Mutex::new(BTreeMap::new());
+
+fn build_transfer(to: AccountId, euros: u64, reference: &str) -> Instruction {
+    let reference = Reference::try_from_iter(reference.bytes()).unwrap();
+    Instruction::Transfer { leg: Leg { from: AccountId(4), to, amount: 100 * euros }, reference }
+}
+
+fn open_wallet(shell: &Shell) -> (Runtime, Wallet) {
+    let (runtime, key) =
+        (Runtime::new().unwrap(), shell.cluster.get_directory().read_wallet("alice").unwrap().key);
+    let wallet = runtime.block_on(async {
+        let client = Client::connect(&shell.cluster.list_rpc_addresses(), ClientOptions::default()).await?;
+        Wallet::open(client, WalletId(1), key).await
+    });
+    (runtime, wallet.unwrap())
+}
+
+/// Executes the other payer's next transaction before `request` submits one with the same nonce.
+fn supersede_submission(address: &str, request: &mut Value) -> Option<Value> {
+    let mesa_api::encoding::Base64(bytes) =
+        serde_json::from_value(request["params"]["transactions"][0].clone()).ok()?;
+    let nonce = mesa_types::Transaction::decode(&bytes).ok()?.body.envelope.nonce;
+    let transaction = {
+        let mut lists = UNSENT_TRANSACTIONS.lock().unwrap();
+        let unsent = lists
+            .get_mut(address)
+            .filter(|unsent| unsent.front().is_some_and(|next| next.envelope.nonce == nonce))?;
+        unsent.pop_front()?
+    };
     let consume_nonce = async {
         let client = Client::connect(&[address], ClientOptions::default()).await?;
-        let wallet = Wallet::open(client, WalletId(1), key).await?;
-        wallet.execute_instruction(Instruction::Noop, Commitment::Confirmed).await
+        client.submit_transactions(&[transaction], Commitment::Confirmed).await
     };
     // This thread runs the proxy's runtime, so it cannot run another one.
     std::thread::scope(|scope| {
@@ -35,35 +60,132 @@ fn supersede_second_row(address: &str, request: &mut Value) -> Option<Value> {
     None
 }
 
-/// Returns the summary of a payout of two rows, whose second nonce another payer consumes.
-fn run_superseded_payout(shell: &Shell) -> Value {
+/// Starts a payout of `rows`, whose submissions lose their first nonce to `transactions`.
+fn start_payout(shell: &Shell, rows: &[&str], transactions: &[SignedTransaction]) -> (Child, Proxy) {
     let address = shell.cluster.get_rpc_address(0);
     let proxy = Proxy::start(&address, None);
-    PAYER_KEYS
-        .lock()
-        .unwrap()
-        .insert(address, shell.cluster.get_directory().read_wallet("alice").unwrap().key);
-    proxy.set_faults(Faults { intercept_request: Some(supersede_second_row), ..Faults::default() });
-    write_list(shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
-    let command = format!("payout pay.csv --key alice --output json --rpc {}", proxy.address);
-    serde_json::from_slice(&shell.build_command(&command).output().unwrap().stdout).unwrap()
+    UNSENT_TRANSACTIONS.lock().unwrap().insert(address, transactions.to_vec().into());
+    proxy.set_faults(Faults { intercept_request: Some(supersede_submission), ..Faults::default() });
+    write_list(shell, "pay.csv", rows);
+    let mut command =
+        shell.build_command(&format!("payout pay.csv --key alice --output json --rpc {}", proxy.address));
+    (command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap(), proxy)
+}
+
+/// Returns the payout's `[paid, totals, fees]`, its error, and bob's balance.
+fn wait_for_payout(shell: &Shell, (child, _proxy): (Child, Proxy)) -> (Value, String, Value) {
+    let output = child.wait_with_output().unwrap();
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    // A stopped payout does not wait for finality.
+    let mut balances = shell.run_json("balance bob --asset EUR --commitment confirmed");
+    (
+        json!([summary["paid"], summary["totals"], summary["fees"]]),
+        String::from_utf8(output.stderr).unwrap(),
+        balances["accounts"][0]["balance"].take(),
+    )
+}
+
+/// Runs a payout of `rows` beside a payer that sends `instructions` from `first_nonce` on.
+fn run_payout(
+    shell: &Shell,
+    rows: &[&str],
+    first_nonce: u64,
+    instructions: &[Instruction],
+) -> (Value, String, Value) {
+    let (runtime, wallet) = open_wallet(shell);
+    wallet.observe_chain_nonce(first_nonce);
+    let transactions = runtime.block_on(wallet.sign_instructions(instructions.to_vec())).unwrap();
+    wait_for_payout(shell, start_payout(shell, rows, &transactions))
+}
+
+const ROWS: [&str; 3] = ["2,1,EUR,a", "2,20,EUR,b", "2,300,EUR,c"];
+
+#[test]
+fn payout_pays_its_superseded_rows() {
+    // The third attempt starts with 8 noops, of which 7 execute.
+    for (first_nonce, noop_count, expected_fees) in [(1, 1, "0.03 USD"), (0, 3, "0.09 USD")] {
+        let (summary, error, balance) =
+            run_payout(&Shell::start(1), &ROWS, first_nonce, &vec![Instruction::Noop; noop_count]);
+        assert_eq!((summary, &*error), (json!([3, ["321.00 EUR"], expected_fees]), ""));
+        assert_eq!(balance, "1000321.00");
+    }
 }
 
 #[test]
 fn stopped_payout_reports_the_total_that_it_paid() {
-    let shell = Shell::start(1);
-    let summary = run_superseded_payout(&shell);
-    // A stopped payout does not wait for finality.
-    let balances = shell.run_json("balance bob --asset EUR --commitment confirmed");
-    assert_eq!(balances["accounts"][0]["balance"], "1000001.00");
-    assert_eq!(
-        json!([summary["paid"], summary["totals"], summary["fees"]]),
-        json!([1, ["1.00 EUR"], "0.01 USD"])
-    );
+    let (summary, error, balance) =
+        run_payout(&Shell::start(1), &ROWS, 1, &[build_transfer(BOB_EUR, 20, "b")]);
+    assert!(error.contains("line 3: paid at"), "{error}");
+    assert_eq!((summary, balance), (json!([1, ["1.00 EUR"], "0.01 USD"]), json!("1000021.00")));
 }
 
 #[test]
-#[should_panic(expected = "another payer has stopped the payout")]
-fn known_issue_another_payer_on_the_wallet_stops_a_payout() {
-    assert_eq!(run_superseded_payout(&Shell::start(1))["paid"], 2, "another payer has stopped the payout");
+fn payment_directly_before_the_reservation_stops_a_payout() {
+    let instructions = [Instruction::Noop, Instruction::Noop, build_transfer(BOB_EUR, 300, "c")];
+    let (summary, error, balance) = run_payout(&Shell::start(1), &ROWS, 0, &instructions);
+    assert!(error.contains("line 4: paid at"), "{error}");
+    assert_eq!((summary, balance), (json!([0, [], "0.01 USD"]), json!("1000300.00")));
+}
+
+#[test]
+fn reservation_inside_that_of_another_payout_pays_nothing() {
+    let shell = Shell::start(1);
+    let (runtime, wallet) = open_wallet(&shell);
+    // The other payout's last row has a nonce above every one that this payout signs.
+    let mut other_rows = vec![build_transfer(CAROL_EUR, 1, ""); 20];
+    other_rows.push(build_transfer(BOB_EUR, 300, "c"));
+    let mut transactions = runtime.block_on(wallet.sign_instructions(vec![Instruction::Noop; 2])).unwrap();
+    transactions.extend(runtime.block_on(wallet.sign_batch(other_rows)).unwrap());
+    let payout = start_payout(&shell, &ROWS, &transactions[..3]);
+    while shell.run_json("wallet show alice")["nonce"].as_u64() < Some(4) {}
+    std::thread::sleep(Duration::from_secs(1));
+    runtime.block_on(wallet.submit_transactions(&transactions[4..], Commitment::Confirmed)).unwrap();
+    let (_, error, balance) = wait_for_payout(&shell, payout);
+    assert_eq!(balance, "1000300.00");
+    assert!(error.contains("line 4: paid at"), "{error}");
+}
+
+#[test]
+fn only_the_failed_payments_of_a_batch_are_sent_again() {
+    let (shell, rows) = (Shell::start(1), [&ROWS[..], &["3,5,EUR,d"]].concat());
+    let (summary, error, balance) = run_payout(&shell, &rows, 0, &[build_transfer(CAROL_EUR, 999_900, "")]);
+    assert!(error.contains("failed with insufficient_funds"), "{error}");
+    assert_eq!((summary, balance), (json!([3, ["26.00 EUR"], "0.02 USD"]), json!("1000021.00")));
+    assert!(shell.read_file("pay.result.csv").contains(",c,unpaid,failed with insufficient_funds,"));
+    shell.run_text("transfer --key carol --to alice --amount 1000 --asset EUR");
+    assert_eq!(shell.run_json("payout pay.csv --key alice")["totals"], json!(["300.00 EUR"]));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000321.00");
+}
+
+#[test]
+fn copies_on_three_machines_beside_a_busy_payer_pay_each_row_once() {
+    let shell = Shell::start(1);
+    let (runtime, wallet) = open_wallet(&shell);
+    let rows = Vec::from_iter((0..300).map(|index| format!("2,0.01,EUR,row-{index}\n")));
+    std::thread::scope(|scope| {
+        let threads = [(0, ""), (100, "--single-transfers"), (200, "")].map(|(start, option)| {
+            shell.write_file(
+                &format!("{start}.csv"),
+                format!("to,amount,asset,payment_id\n{}", rows[start..].concat()),
+            );
+            let (shell, command) =
+                (&shell, format!("payout {start}.csv --key alice --state-dir state-{start} {option}"));
+            // A run stops once for each other machine that pays some of its rows meanwhile.
+            scope.spawn(move || {
+                loop {
+                    let output = shell.build_command(&command).output().unwrap();
+                    if output.status.success() {
+                        break;
+                    }
+                    let error = String::from_utf8(output.stderr).unwrap();
+                    assert!(error.contains("payments during this run match"), "{error}");
+                }
+            })
+        });
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            let payment = wallet.execute_instruction(build_transfer(CAROL_EUR, 1, ""), Commitment::Confirmed);
+            runtime.block_on(payment).unwrap();
+        }
+    });
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000003.00");
 }
