@@ -7,7 +7,7 @@ use csv::StringRecord;
 use mesa_types::{AssetId, WalletId};
 
 use super::columns::is_listed;
-use super::sheet::Payment;
+use super::sheet::{Payment, parse_wallet_cell};
 
 const TOTAL_LABELS: &str = "total totals subtotal summe gesamt gesamtsumme gesamtbetrag zwischensumme totale totaal totalt \
                             итого всего 合計 合计 总计 小計";
@@ -45,7 +45,9 @@ impl Label {
         let is_unambiguous = !cell.contains(char::is_numeric)
             && words.iter().any(|word| is_listed(TOTAL_LABELS, word))
             && words.iter().all(|word| is_label_word(word) || word == "grand" || word == "sub");
-        words.iter().any(|word| is_label_word(word)).then_some(Self { words, is_unambiguous })
+        // The letters between two digits of an address may spell `sum`.
+        let is_label = words.iter().any(|word| is_label_word(word)) && parse_wallet_cell(cell).is_err();
+        is_label.then_some(Self { words, is_unambiguous })
     }
 }
 
@@ -236,6 +238,14 @@ mod tests {
         ] {
             assert_eq!(find_refused_lines(rows, &[]), [0; 0], "{rows}");
         }
+    }
+
+    #[test]
+    fn address_that_spells_a_label_is_a_payment() {
+        let mut addresses = (0..)
+            .map(|id| mesa_api::WalletAddress::new(&mesa_types::ChainId::ZERO, WalletId(id)).to_string());
+        let address = addresses.find(|address| split_words(address).contains(&"sum".into())).unwrap();
+        assert_eq!(find_refused_lines(&format!("A,7,10;{address},8,10"), &[]), [0; 0]);
     }
 
     #[test]
