@@ -8,7 +8,7 @@ use mesa_api::{
 };
 use mesa_types::merkle::compute_root;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, AssetId, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
 
 use crate::checks::{peek_transaction, require};
 use crate::result_proof::verify_result;
@@ -43,6 +43,15 @@ pub fn verify_account_proof<'a>(
     options: ReadOptions,
 ) -> Result<Response<AccountInfo>, ClientError> {
     let (result, context) = verify_result(root.into(), &proof.block, options)?;
+    Ok(Response { context, value: verify_account_inclusion(result, account_id, proof)? })
+}
+
+/// Checks that `proof` shows `account_id` in the state of the proven `result`.
+fn verify_account_inclusion(
+    result: BlockResult,
+    account_id: AccountId,
+    proof: &AccountProofInfo,
+) -> Result<AccountInfo, ClientError> {
     let (Ok(account), Some(commitment)) =
         (bytemuck::try_pod_read_unaligned(&proof.record.0), decode_state_commitment(&proof.state.0))
     else {
@@ -72,7 +81,7 @@ pub fn verify_account_proof<'a>(
         proof.record.0.starts_with(&fields.concat()),
         "the decoded account differs from record",
     )?;
-    Ok(Response { context, value })
+    Ok(value)
 }
 
 /// Checks that `proof` shows the receipt with which transaction `id` consumed its nonce.
@@ -176,14 +185,23 @@ impl Client {
         &self,
         accounts: &[(AccountId, WalletId, AssetId)],
     ) -> Result<(), ClientError> {
+        // Consecutive proofs mostly have one block, whose signatures take a third of a proof's time.
+        let proven_result = &parking_lot::Mutex::new(None::<BlockResult>);
         let verify_owner = |index: usize| async move {
             let ((account, wallet, asset), options) = (accounts[index], ReadOptions::CONFIRMED);
             let prove_account = |connection: Connection| async move {
                 let proof = connection.read(&GetAccountProof { account }, options).await?.value;
-                let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
-                self.get_known_sets().verify_proof(&connection, &proof.block, verify).await
+                let known_result =
+                    proven_result.lock().filter(|result| proof.block.results.first() == Some(result));
+                let verify = |root: ProofRoot<'_>| verify_result(root, &proof.block, options);
+                let result = match known_result {
+                    Some(result) => result,
+                    None => self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.0,
+                };
+                *proven_result.lock() = Some(result);
+                verify_account_inclusion(result, account, &proof)
             };
-            let proven = self.retry_call(prove_account).await?.value;
+            let proven = self.retry_call(prove_account).await?;
             require!(
                 (proven.wallet, proven.asset) == (wallet, asset),
                 "account {account} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
