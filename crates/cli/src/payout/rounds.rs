@@ -95,8 +95,8 @@ pub async fn estimate_fees(
 enum Contention {
     /// They consumed none of its nonces.
     None,
-    /// They superseded only `noop`s.
-    Absorbed,
+    /// It started with `noop`s, of which this many were consumed before it sent its payments, and it paid every row.
+    Absorbed(usize),
     /// Some of its rows are proven to be unpaid, or were not sent.
     Superseded,
 }
@@ -150,7 +150,7 @@ impl Rounds<'_> {
             noop_count = match (previous_contention, contention) {
                 // After one payment of another payer, a second attempt costs no fee.
                 (_, Contention::None) | (Contention::None, _) => 0,
-                (_, Contention::Absorbed) => noop_count,
+                (_, Contention::Absorbed(count)) => (2 * count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
                 (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
             };
             previous_contention = contention;
@@ -220,7 +220,7 @@ impl Rounds<'_> {
         let contention = if !attempts.iter().all(Attempt::may_have_applied) {
             Contention::Superseded
         } else if noop_count > 0 {
-            Contention::Absorbed
+            Contention::Absorbed(first_index)
         } else {
             Contention::None
         };

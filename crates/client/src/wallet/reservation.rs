@@ -4,11 +4,13 @@
 //! only once a proof shows that it applied. A batch starts only at a nonce that is not reserved, so its sender knows
 //! every transfer of another batch that can precede it.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
-use mesa_api::methods::{GetHistory, GetSlot, GetWallet};
-use mesa_api::{ErrorCode, ReadOptions, Response, WalletInfo};
+use mesa_api::methods::{GetHistory, GetSlot, GetTransactionByNonce, GetWallet};
+use mesa_api::{ErrorCode, ReadOptions, Response, TransactionRecord, WalletInfo};
 use mesa_types::{Code, WalletId, is_trade_nonce};
 use tokio::time::Instant;
 
@@ -22,6 +24,7 @@ pub(crate) const BATCH_LIFETIME: Duration = Duration::from_secs(30);
 const MIN_SEARCH_BLOCKS: u64 = 128;
 /// A search that takes this long to find pruned history may have waited for a faulty node.
 const SLOW_SEARCH_DURATION: Duration = Duration::from_secs(1);
+const CONCURRENT_LOOKUPS: usize = 16;
 
 /// Whether a search of the last `block_count` blocks that failed with `error` may succeed with fewer.
 fn can_narrow_search(error: &ClientError, block_count: u64) -> bool {
@@ -94,6 +97,8 @@ impl Client {
     ) -> Result<bool, ClientError> {
         let Response { context, value: wallet } = state;
         let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
+        let first_nonce = wallet.nonce.saturating_sub(MAX_BATCH_TRANSACTIONS as u64 - 1);
+        let mut listed_nonces = HashSet::new();
         for account in wallet.accounts.iter().filter(|_| wallet.nonce > 0) {
             let mut request = GetHistory {
                 account: account.id,
@@ -115,20 +120,13 @@ impl Client {
                 };
                 let records = page.items.into_iter().filter(|record| record.wallet == Some(wallet.id));
                 for record in records.filter(|record| !record.nonce.is_some_and(is_trade_nonce)) {
-                    let bytes = record.transaction.0;
-                    let (id, envelope) = peek_transaction(&self.get_genesis().chain_id, &bytes)
-                        .expect("check_record read the envelope");
-                    let transaction = SignedTransaction { id, envelope, bytes };
-                    let distance = wallet.nonce.saturating_sub(transaction.envelope.nonce);
-                    if distance >= MAX_BATCH_TRANSACTIONS as u64 {
+                    if record.nonce < Some(first_nonce) {
                         break 'pages;
                     }
-                    if record.receipt.code == Code::Applied
-                        && transaction.envelope.expiry_slot > context.slot
-                        && transaction.get_reserved_count() >= distance
-                    {
+                    if self.reserves_next_nonce(&record, state) {
                         return Ok(true);
                     }
+                    listed_nonces.extend(record.nonce);
                 }
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() {
@@ -136,6 +134,48 @@ impl Client {
                 }
             }
         }
+        // A `noop` is in none of these histories if its fee is sponsored or 0.
+        let nonces =
+            Vec::from_iter((first_nonce..wallet.nonce).rev().filter(|nonce| !listed_nonces.contains(nonce)));
+        let mut records = futures_util::stream::iter(nonces)
+            .map(|nonce| {
+                self.read_unpruned_record(GetTransactionByNonce { wallet: wallet.id, nonce }, options)
+            })
+            .buffered(CONCURRENT_LOOKUPS);
+        while let Some(record) =
+            records.try_next().await?.flatten().filter(|record| record.height >= first_height)
+        {
+            if self.reserves_next_nonce(&record, state) {
+                return Ok(true);
+            }
+        }
         Ok(false)
+    }
+
+    /// Returns `None` once one node has pruned the record, so that a frozen node does not delay each search.
+    async fn read_unpruned_record(
+        &self,
+        method: GetTransactionByNonce,
+        options: ReadOptions,
+    ) -> Result<Option<TransactionRecord>, ClientError> {
+        let method = &method;
+        self.retry_call(|connection| async move {
+            match self.read_checked(connection, method, options).await {
+                Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(None),
+                response => Ok(response?.value),
+            }
+        })
+        .await
+    }
+
+    /// Whether `record`, which the wallet of `state` sent, reserves that wallet's next nonce.
+    fn reserves_next_nonce(&self, record: &TransactionRecord, state: &Response<WalletInfo>) -> bool {
+        let bytes = record.transaction.0.clone();
+        peek_transaction(&self.get_genesis().chain_id, &bytes).is_some_and(|(id, envelope)| {
+            record.receipt.code == Code::Applied
+                && envelope.expiry_slot > state.context.slot
+                && SignedTransaction { id, envelope, bytes }.get_reserved_count()
+                    >= state.value.nonce.saturating_sub(envelope.nonce)
+        })
     }
 }

@@ -146,6 +146,24 @@ fn reservation_inside_that_of_another_payout_pays_nothing() {
 }
 
 #[test]
+fn payout_waits_for_the_reservation_of_a_sponsored_noop() {
+    let shell = Shell::start(1);
+    let (runtime, mut wallet) = open_wallet(&shell);
+    let sponsor_key = shell.cluster.get_directory().read_wallet("carol").unwrap().key;
+    runtime.block_on(wallet.set_sponsor(WalletId(3), Some(sponsor_key))).unwrap();
+    let transactions = runtime
+        .block_on(wallet.sign_batch(vec![Instruction::Noop, build_transfer(CAROL_EUR, 1, "")]))
+        .unwrap();
+    runtime.block_on(wallet.submit_transactions(&transactions[..1], Commitment::Confirmed)).unwrap();
+    let payout = start_payout(&shell, &ROWS, &[]);
+    std::thread::sleep(Duration::from_secs(1));
+    let outcomes =
+        runtime.block_on(wallet.submit_transactions(&transactions[1..], Commitment::Confirmed)).unwrap();
+    assert!(outcomes[0].get_applied().is_some(), "{outcomes:?}");
+    assert_eq!(wait_for_payout(&shell, payout).2, "1000321.00");
+}
+
+#[test]
 fn only_the_failed_payments_of_a_batch_are_sent_again() {
     let (shell, rows) = (Shell::start(1), [&ROWS[..], &["3,5,EUR,d"]].concat());
     let (summary, error, balance) = run_payout(&shell, &rows, 0, &[build_transfer(CAROL_EUR, 999_900, "")]);
