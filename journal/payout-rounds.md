@@ -1,0 +1,59 @@
+# Payouts beside other payers, in batches, and by id
+
+Beside a program that sent one payment after another from its wallet, a payout paid 0 of 1,000 rows in four runs. It signed its first row at the nonce of the state that it had searched, and the program always consumed that nonce during the search.
+It also signed one transfer per row, and could tell rows apart only by heuristics.
+
+## Why it does not use the payment queue
+
+The plan was to pay through `PaymentQueue`. Comparing the two safety arguments ruled that out, so it was not built:
+
+| A payout guarantees | The queue |
+| --- | --- |
+| A copy on another machine, or a run that has lost its state directory, pays no row twice | Knows only its own store, and signs a superseded payment again without a search. Two copies with two stores would both pay |
+| A killed payout pays nothing more until the user resumes it, and unpaid rows can be corrected | Sends every stored payment whenever it is open, and cannot withdraw one |
+| A failed row, or one that a recovery lost, is paid by the next run | Treats both as the id's final outcome |
+| Journals of ff3b092f resume | Would need them migrated, with their confirmations |
+
+The payout therefore keeps its journal, and shares `split_payments` and the tracker with the queue.
+
+## Other payers
+
+| Option | Verdict |
+| --- | --- |
+| Sign a superseded row again | Not built. The transaction that superseded it may be a copy's payment of that row |
+| Search the new blocks, and try the searched nonce again | Used for the second attempt. It costs no fee, but a busy payer wins again |
+| Reserve the nonces first, and search afterwards | Chosen from the third attempt on |
+| Reserve 2,047 nonces with one `noop`, and sign after the search | Not built. It saves `noop`s, but the unused reservation would delay the next payout by up to 30 s |
+| A channel wallet | Not built. It needs a key, and other machines' proof of completeness follows only the payer's nonces |
+
+A round is signed at once, with one expiry slot: 8 to 1,024 `noop`s, and then the payments. Each `noop` reserves the rest of the round.
+
+1. The first quarter of the `noop`s is sent. The first that applies, at nonce L, is proven.
+2. The search continues from its last checkpoint, and proves every nonce below L. If one of them has a reservation that covers L, the round is dropped. If a payment matches an unpaid row, the run stops.
+3. The payments are journaled, and sent behind the `noop`s whose nonces are still free.
+
+Of two overlapping reservations, only the one with the lower nonce passes step 2, and a payout without `noop`s waits for both. So no other payout's row executes between a search and the rows that it checked.
+A payer that ignores reservations can still pay a row during a round, as it could before during a round's later rows, or just after the payout.
+
+A first version missed one case, found by reading: a sponsored or free `noop` changes no balance of its sender, so the search for reservations, which read the accounts' histories, did not see it. That search now also looks up the recent nonces that no history lists.
+
+## Batches
+
+The first row of a round stays a single transfer, because ff3b092f cannot decode a reservation in a batch. A round has 2,048 rows, and up to 16,384 after a fast one, which keeps its receipts within one response.
+The journal stores a batch once, with an entry per row, and records failed payments before the batch's ending.
+
+Batches exposed three faults:
+
+- The search excluded the payout's own payments by transaction, recipient and amount. After `--skip-paid` had counted the second of two such payments of a batch, the first was hidden instead, and its row could be paid again. The reference is now compared too.
+- A slow link reduced requests to 16 items at least, which is 650 KB of batch receipts. The limit now falls to 1.
+- `list_payment_codes` reported a payment after an unknown event as applied. `Code::Unknown` was no remedy, because callers take it for a failure and pay again, so it is an error.
+
+## Payment ids
+
+| Option | Verdict |
+| --- | --- |
+| Keep ids in the state directory | Not built. Without it, a new id could not be told from a paid one, so every recurring row would still need `--pay-again` |
+| Replace the reference with the id | Not built. The payee needs the reference |
+| Append `id=ID` to the reference | Chosen. The id is public, and takes part of the 64 bytes |
+
+Payments without an id still match by the heuristics, in both directions, because a copy of a file may gain or lose the column.
