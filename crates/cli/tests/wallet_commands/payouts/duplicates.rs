@@ -283,8 +283,8 @@ fn imported_payout_skips_no_payment_that_it_may_have_confirmed() {
 #[test]
 fn since_limits_the_search_after_a_journaled_confirmation() {
     let shell = Shell::start(1);
-    let send_transfer = || {
-        let record = shell.run_json("transfer --key alice --to carol --amount 1")["record"].take();
+    let send_transfer = |options: &str| {
+        let record = shell.run_json(&format!("transfer --key alice --amount 1 {options}"))["record"].take();
         let time = jiff::Timestamp::from_millisecond(record["timestampMs"].as_i64().unwrap()).unwrap();
         (record["height"].as_u64().unwrap(), time)
     };
@@ -292,10 +292,10 @@ fn since_limits_the_search_after_a_journaled_confirmation() {
     interrupt_payout(&shell, "pay.csv --pay-again", false);
     shell.run_text("resolve --key alice --cancel");
     // This payment shows whether the search includes the blocks after the confirmation.
-    transfer_from_other_machine(&shell, 1, "rent");
-    let (height, early_time) = send_transfer();
+    let (height, payment_time) = send_transfer("--to bob --asset EUR --reference rent --state-dir other");
+    let early_time = payment_time + Duration::from_millis(1);
     while shell.run_json("status")["finalizedHeight"].as_u64() < Some(height + 300) {}
-    let (_, late_time) = send_transfer();
+    let (_, late_time) = send_transfer("--to carol");
     for option in [String::new(), format!("--since {early_time}"), "--since 2999-01-01".into()] {
         shell.assert_failure(&format!("{PAY} --pay-again {option}"), "line 2: paid at");
     }
