@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_PAGE_ITEMS};
 use mesa_api::methods::{GetHistory, GetSlot, GetTransactionByNonce, GetWallet};
 use mesa_api::{ErrorCode, ReadOptions, Response, TransactionRecord, WalletInfo};
-use mesa_types::{Code, WalletId, is_trade_nonce};
+use mesa_types::{Code, Instruction, Transaction, WalletId, is_trade_nonce};
 use tokio::time::Instant;
 
 use crate::checks::peek_transaction;
@@ -145,7 +145,9 @@ impl Client {
         while let Some(record) =
             records.try_next().await?.flatten().filter(|record| record.height >= first_height)
         {
-            if self.reserves_next_nonce(&record, state) {
+            let is_noop = Transaction::decode(&record.transaction.0)
+                .is_ok_and(|transaction| transaction.body.instruction == Instruction::Noop);
+            if is_noop && self.reserves_next_nonce(&record, state) {
                 return Ok(true);
             }
         }
