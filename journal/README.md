@@ -112,6 +112,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [How a client learns that a transaction has ended](transaction-outcomes.md)
 - [One outcome tracker per client library](outcome-tracker.md)
 - [The payment queue](payment-queue.md)
+- [Payouts beside other payers, in batches, and by id](payout-rounds.md)
 - [Clients select validators and hedge](validator-selection.md)
 - [External signers](signers.md)
 - [Sponsors outside the executors](sponsors-and-drafts.md)

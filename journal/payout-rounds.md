@@ -57,3 +57,23 @@ Batches exposed three faults:
 | Append `id=ID` to the reference | Chosen. The id is public, and takes part of the 64 bytes |
 
 Payments without an id still match by the heuristics, in both directions, because a copy of a file may gain or lose the column.
+
+## Measurements
+
+`experiments/payout_time.py`, with release builds and four local validators with `core_count=2`, on 10 cores of a loaded 32-core AMD EPYC, over loopback. Seconds until finalized, alternating:
+
+| Case | Before | After |
+| --- | --- | --- |
+| 100,000 rows, 100 payees | 9.20, 9.29, 8.79 | 3.31, 3.19, 3.07 |
+| 100,000 rows, 10,000 payees | 9.51, 9.80, 9.88 | 3.67, 3.35, 3.43 |
+| 100,000 rows, 100,000 payees | Refused | 8.46 in one run, and later 12.5, 16.5, 16.3. The command took 7.0 to 7.9 s of CPU |
+| 10 rows after 1M transactions, with `--since` | 0.49, 0.50, 0.51 | 0.49, 0.50, 0.50 |
+| A statement of that period | 0.39, 0.39, 0.38 | 0.39, 0.39, 0.37 |
+| 1 row after 1M transactions, without `--since` | Not run | 46.3 |
+
+The refusal was a bug: the letters between two digits of 3 of those addresses spelled a label such as `sum`, so their rows resembled totals.
+
+Distinct payees miss the target of 5 s, because each takes one `getWallet` and one account proof, on one thread. Verifying each block's signatures once removed about a third of the profile's samples; it was not timed by itself. The rest needs a method that proves many accounts.
+Without `--since`, the search still proves the whole history. A default period was rejected, because an older copy would then be paid again.
+
+Three processes with separate state directories paid overlapping lists of ids beside a busy payer, once with a sponsor. After 47 kills, the ledger had each of 18,660 ids once. The other payers had 128 of 11,598 payments superseded.
