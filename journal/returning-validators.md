@@ -32,7 +32,8 @@ Builds alternated on the same data directory. Times are from the start of the pr
 - **Logged results.** A validator logs a confirmation only after its own guard has computed that result, so it has made its checks of that block. The replay treats the signatures as valid, and both executors run as usual.
   If they agree on another result, the block had an invalid signature: it is undone with its descendants, and verified. A halted validator verifies as before, because a verifier may be the cause.
   A flag in the log for blocks with an invalid signature would avoid the undo, but changes the format.
-- **Division during the whole backlog.** A backlog was divided only while four blocks awaited their checks, which held for 1,620 to 1,710 of about 3,800 blocks. It now stays divided until the pipeline has fewer than four blocks. Its gain is not measured, because one validator's assignment is every signature.
+- **Division during the whole backlog.** A backlog was divided only while four blocks awaited their checks, which held for 1,620 to 1,710 of about 3,800 blocks. It now stays divided until the guard's command queue is empty. Its gain is not measured, because one validator's assignment is every signature.
+  The first version ended it below four blocks in the pipeline. Verification on arrival resumes below eight, and divided checks ignore its caches, so both would have run.
 
 With the first change, `experiments/returning_validator.py --restart-all --outage-s 0 --freeze-at-s 15 --rate 30000` left a gap of 4.6 s: one run, four validators on 10 vCPUs, 469,000 replayed transactions, and a warm page cache.
 

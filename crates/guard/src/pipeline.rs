@@ -19,9 +19,7 @@ use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
 };
 use crate::interface::AuditObserver;
-use crate::verification::{
-    SignatureChecks, VERIFIER_THREAD_COUNT, Verification, VerificationRequest, Verifier,
-};
+use crate::verification::{SignatureChecks, Verification, VerificationRequest, Verifier};
 
 /// The number of commands that are taken from the queue before they can start.
 const MAX_WAITING_COMMANDS: usize = 64;
@@ -88,7 +86,7 @@ pub(crate) struct Pipeline {
     strategy: Strategy,
     divisions: DivisionSelector,
     chain_rate: ChainRate,
-    /// Whether signature checks have been saturated since the pipeline last had few blocks. Divided checks end the
+    /// Whether signature checks have been saturated since the command queue was last empty. Divided checks end the
     /// saturation long before they end the backlog.
     has_backlog: bool,
     verification_requests: Sender<VerificationRequest>,
@@ -133,6 +131,8 @@ impl Pipeline {
                 match commands.try_recv() {
                     Ok(command) => self.accept_command(command),
                     Err(TryRecvError::Empty) => {
+                        // Divided checks ignore the caches, so they would repeat the verification on arrival.
+                        self.has_backlog = false;
                         self.verifier.arrival.set_paused(false);
                         self.wait_for_input(commands)
                     }
@@ -178,8 +178,7 @@ impl Pipeline {
         let division = self.divisions.select_division(&block, &pending_blocks);
         let is_idle = pending_blocks.is_empty();
         self.chain_rate.record_block(&block);
-        self.has_backlog = self.verifier.is_saturated()
-            || (self.has_backlog && pending_blocks.len() >= VERIFIER_THREAD_COUNT);
+        self.has_backlog |= self.verifier.is_saturated();
         let division = division.filter(|division| {
             division.is_vetoed(&block)
                 || division.applies_to(&block, self.verifier.arrival.get_rate(), Instant::now())

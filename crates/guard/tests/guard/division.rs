@@ -4,13 +4,13 @@ use mesa_crypto::SigningKey;
 use mesa_differential::{CHAIN_ID, Chain, Signing, get_key};
 use mesa_guard::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig, GuardEvent};
 use mesa_types::{
-    ChangeApproval, ExecutedBlock, Instruction, PublicKey, ShortList, SigningDomain, ValidatorChange,
-    ValidatorId,
+    Block, BlockHeader, ChangeApproval, ExecutedBlock, Instruction, PublicKey, ShortList, SigningDomain,
+    ValidatorChange, ValidatorId,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{TestGuard, append_block, assert_same_result, build_genesis};
+use crate::support::{TestGuard, append_block, assert_same_result, build_genesis, execute_child};
 
 const FORGED_WALLET: u32 = 7;
 
@@ -147,6 +147,28 @@ fn only_blocks_from_the_threshold_are_divided() {
         assert_eq!(status.divided_block_count, expected_count);
         assert_eq!(test.guard.get_divided_slot() == expected.block.get_header().slot, expected_count == 1);
     }
+}
+
+#[test]
+fn every_signature_of_a_backlog_is_verified_at_the_reference_load() {
+    const BLOCK_COUNT: u64 = 100;
+    // The reference load has 40% of the threshold.
+    let (entry_count, min_signature_count) = (100, 250);
+    let mut chain = build_genesis();
+    let test = start_guard(&chain, &find_config([true, false], min_signature_count));
+    let blocks = Vec::from_iter((1..=BLOCK_COUNT).map(|height| {
+        let entries =
+            chain.sign_all(Signing::Real, (0..entry_count).map(|index| (index % 12, Instruction::Noop)));
+        let block = chain.build_block(&entries);
+        let header = BlockHeader { timestamp_ms: 16 * height, ..*block.get_header() };
+        let block = Block::new(&CHAIN_ID, header, block.get_payload().clone()).unwrap();
+        execute_child(&mut chain, block).block
+    }));
+    blocks.into_iter().for_each(|block| test.guard.execute_block(block).unwrap());
+    test.assert_tip(&chain);
+    let status = test.guard.get_status();
+    assert_eq!(status.divided_block_count, 0);
+    assert_eq!(status.uncached_signature_count, BLOCK_COUNT * u64::from(entry_count));
 }
 
 #[test]

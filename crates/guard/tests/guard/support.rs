@@ -6,7 +6,7 @@ use crossbeam_channel::Receiver;
 use mesa_differential::{CHAIN_ID, Chain, ExecutorPair, Generator, Profile, Signing};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent, StartError, Strategy};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, ExecutedBlock};
+use mesa_types::{AccountId, Block, ExecutedBlock};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -26,8 +26,13 @@ pub fn build_genesis() -> Chain {
 
 /// Builds a child of `chain` with `entries`, advances `chain`, and returns the correct result.
 pub fn append_block(chain: &mut Chain, entries: &[Vec<u8>]) -> ExecutedBlock {
-    let executed = ExecutorPair::new(chain.clone(), Signing::Real)
-        .execute_block(chain.build_block(entries), Strategy::Serial);
+    let block = chain.build_block(entries);
+    execute_child(chain, block)
+}
+
+/// Advances `chain` by its child `block`, and returns the correct result.
+pub fn execute_child(chain: &mut Chain, block: Block) -> ExecutedBlock {
+    let executed = ExecutorPair::new(chain.clone(), Signing::Real).execute_block(block, Strategy::Serial);
     chain.advance_chain(&executed);
     executed
 }
