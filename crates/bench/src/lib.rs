@@ -23,7 +23,9 @@ mod subscribers;
 mod trace;
 mod workload;
 
-pub use checker::{CheckReport, Violation, ViolationKind, check_history_files};
+pub use checker::{
+    CheckReport, ReplayOptions, Violation, ViolationKind, check_history_files, compare_history_files,
+};
 pub use heavy::{HeavyClient, HeavyClientReport};
 pub use load::LoadSettings;
 pub use mesa_emulation::SiteMap;

@@ -64,6 +64,14 @@ impl Latencies {
 pub(crate) struct Second {
     /// The latencies of the transactions that were scheduled in this second.
     pub confirm: LatencyHistogram<2>,
+    /// Those of `confirm` that belong to market operations.
+    #[serde(default)]
+    pub market_confirm: LatencyHistogram<2>,
+    #[serde(default)]
+    pub finalize: LatencyHistogram<2>,
+    /// The longest interval without a confirmation that ended in this second.
+    #[serde(default)]
+    pub longest_gap_us: u64,
     pub missed: u64,
     /// The confirmations that arrived in this second, late ones included.
     pub arrived: u64,
@@ -139,6 +147,7 @@ impl Measurements {
     ) -> Self {
         let mut total = Self { duration_us, ..Self::default() };
         let mut times_us = list_confirmation_times(record);
+        total.record_gaps(&times_us);
         // Confirmations that stop before the schedule ends leave a last gap.
         times_us.push(times_us.last().map_or(0, |last_us| duration_us.max(*last_us)));
         total.longest_confirmation_gap_us = find_longest_gap(&times_us, 0);
@@ -246,10 +255,22 @@ impl Measurements {
         }
         let second = self.get_second(second_index);
         second.confirm.record_duration(confirm_us.unwrap_or(timeout_us));
+        second.finalize.record_duration(finalize_us.unwrap_or(timeout_us));
+        if entry.class == Class::Market {
+            second.market_confirm.record_duration(confirm_us.unwrap_or(timeout_us));
+        }
         second.missed += u64::from(!is_confirmed);
         if let Some(time_us) = confirmed_us {
             self.get_second((time_us / SECOND_US) as usize).arrived += 1;
             self.last_confirmation_us = self.last_confirmation_us.max(if is_confirmed { time_us } else { 0 });
+        }
+    }
+
+    /// `times_us` are the ascending times at which confirmations arrived.
+    pub fn record_gaps(&mut self, times_us: &[u64]) {
+        for pair in times_us.windows(2) {
+            let second = self.get_second((pair[1] / SECOND_US) as usize);
+            second.longest_gap_us = second.longest_gap_us.max(pair[1] - pair[0]);
         }
     }
 
@@ -290,6 +311,9 @@ impl Measurements {
         for (index, other_second) in other.seconds.iter().enumerate() {
             let second = self.get_second(index);
             second.confirm.merge_histogram(&other_second.confirm);
+            second.market_confirm.merge_histogram(&other_second.market_confirm);
+            second.finalize.merge_histogram(&other_second.finalize);
+            second.longest_gap_us = second.longest_gap_us.max(other_second.longest_gap_us);
             second.missed += other_second.missed;
             second.arrived += other_second.arrived;
             second.max_memory_bytes = second.max_memory_bytes.max(other_second.max_memory_bytes);

@@ -120,6 +120,12 @@ pub struct SecondReport {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
+    #[serde(default)]
+    pub market_p99_ms: f64,
+    #[serde(default)]
+    pub finalize_p99_ms: f64,
+    #[serde(default)]
+    pub longest_gap_ms: f64,
     pub max_memory_bytes: u64,
 }
 
@@ -148,6 +154,9 @@ impl Report {
                     p50_ms,
                     p99_ms,
                     max_ms,
+                    market_p99_ms: second.market_confirm.compute_percentiles().p99,
+                    finalize_p99_ms: second.finalize.compute_percentiles().p99,
+                    longest_gap_ms: second.longest_gap_us as f64 / 1e3,
                     max_memory_bytes: second.max_memory_bytes,
                 }
             })

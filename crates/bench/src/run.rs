@@ -147,7 +147,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     );
     let create_checker = || {
         run_step("Loading the genesis state into the checker", || {
-            Checker::new(&all_addresses, &genesis, layout, snapshot_path.as_deref())
+            Checker::new(&all_addresses, &genesis, Some(layout), snapshot_path.as_deref())
         })
     };
     let mut checker = (check_mode == CheckMode::Live).then(create_checker).transpose()?;

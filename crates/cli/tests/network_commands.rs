@@ -147,10 +147,18 @@ fn shards_and_repeated_runs_share_a_running_cluster_and_a_forged_history_is_repo
     assert_eq!(merged["confirmed"], repeated["submitted"]);
     let checked = run_successfully(directory, &format!("bench-check {rpc} --history 0.jsonl 1.jsonl"));
     assert_eq!(checked["check"]["outcomes"], merged["confirmed"]);
+    let snapshot_path = cluster.get_directory().get_snapshot_path();
+    let end_time = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    let arguments = format!("--genesis-snapshot {} --follow-until {end_time}", snapshot_path.display());
+    let followed = run_successfully(directory, &format!("bench-check {rpc} {arguments} --outcomes outcomes"));
+    assert!(followed["check"]["entries"].as_u64() >= checked["check"]["entries"].as_u64());
+    let compared = run_successfully(directory, "bench-check --outcomes outcomes --history 0.jsonl 1.jsonl");
+    assert_eq!(compared["check"]["outcomes"], merged["confirmed"]);
 
     let history = std::fs::read_to_string(directory.join("0.jsonl")).unwrap();
     std::fs::write(directory.join("0.jsonl"), history.replacen("\"slot\":", "\"slot\":99999", 1)).unwrap();
     assert_failure(directory, &format!("bench-check {rpc} --history 0.jsonl"), "has 1 violations");
+    assert_failure(directory, "bench-check --outcomes outcomes --history 0.jsonl", "has 1 violations");
     assert_failure(directory, &format!("bench {rpc} --wallets 400"), "does not have the benchmark state");
 }
 

@@ -1,31 +1,37 @@
 //! The history checker: fetches the chain from the validators and feeds it to a [`Replay`].
 
+mod download;
+mod outcomes;
 mod replay;
 mod violations;
 
+use std::fs::File;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use mesa_auditor::{Auditor, BlockChecker, GenesisValidators};
 use mesa_client::api::limits::MAX_PAGE_ITEMS;
-use mesa_client::api::methods::{GetBalances, GetBlock, GetGenesis, GetRawBlocks};
-use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_client::api::methods::{GetBalances, GetBlock, GetGenesis};
+use mesa_client::api::{Commitment, GenesisInfo, RawBlock, ReadOptions};
 use mesa_storage::{Snapshot, SnapshotHeader};
-use mesa_testnet::{ChainParameters, InitialState, StateLayout};
-use mesa_types::{AccountId, Slot};
+use mesa_testnet::{ChainParameters, InitialState, JsonLinesReader, StateLayout};
+use mesa_types::{AccountId, ChainId, Slot};
 use serde::{Deserialize, Serialize};
 
+use self::download::{fetch_blocks, split_heights, start_download};
+use self::outcomes::Outcomes;
 use self::replay::{PreparedBlock, Replay};
 pub(crate) use self::violations::Violations;
 pub use self::violations::{Violation, ViolationKind};
 use crate::endpoints::{BULK_CALL_COUNT, Endpoint, Endpoints};
-use crate::history::{HistoryRecord, open_history};
+use crate::history::{HistoryHeader, HistoryRecord, open_history};
 
-/// The blocks that one task fetches and prepares.
-const RANGE_LENGTH: u64 = 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How much the history check compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +74,8 @@ impl std::fmt::Display for CheckReport {
 pub(crate) struct Checker {
     addresses: Vec<String>,
     replay: Replay,
+    /// Receives the outcomes of each replayed block.
+    outcomes_file: Option<File>,
 }
 
 impl Checker {
@@ -75,13 +83,16 @@ impl Checker {
     pub fn new(
         addresses: &[String],
         genesis: &GenesisInfo,
-        layout: StateLayout,
+        layout: Option<StateLayout>,
         snapshot_path: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let mut auditor = match snapshot_path {
             Some(path) => Auditor::load_snapshot_file(path)
                 .with_context(|| format!("cannot load {}", path.display()))?,
-            None => rebuild_genesis_state(genesis, layout)?,
+            None => rebuild_genesis_state(
+                genesis,
+                layout.context("without a history, --genesis-snapshot is required")?,
+            )?,
         };
         let (actual, expected) = (
             mesa_types::Hash(auditor.get_head().compute_result_hash()),
@@ -92,7 +103,7 @@ impl Checker {
             "the genesis snapshot has result_hash {actual}, expected the chain's {expected}"
         );
         auditor.set_genesis(&GenesisValidators::parse_json(&serde_json::to_vec(&genesis.genesis)?)?);
-        Ok(Self { addresses: addresses.to_vec(), replay: Replay::new(auditor) })
+        Ok(Self { addresses: addresses.to_vec(), replay: Replay::new(auditor), outcomes_file: None })
     }
 
     /// Replays the blocks that any validator has finalized.
@@ -102,6 +113,30 @@ impl Checker {
         let options = ReadOptions::FINALIZED.with_min_slot(status.finalized_slot);
         self.replay_blocks(&endpoints, status.finalized_height, options).await?;
         Ok(endpoints)
+    }
+
+    /// Replays blocks as they are finalized, until `end_time` has passed and the replay has caught up.
+    async fn follow_chain(&mut self, end_time: SystemTime) -> anyhow::Result<()> {
+        let mut queue = start_download(self.addresses.clone(), self.replay.get_height() + 1, end_time);
+        let checker = self.replay.get_checker();
+        let spawn_preparation = |(blocks, _permit)| tokio::spawn(prepare_blocks(checker, blocks));
+        let queued_ranges = stream::poll_fn(|context| queue.poll_recv(context));
+        let mut ranges = queued_ranges.map(spawn_preparation).buffered(BULK_CALL_COUNT);
+        let mut progress_time = Instant::now();
+        while let Some(blocks) = ranges.try_next().await?.transpose()?
+            && !self.replay.is_broken
+        {
+            self.apply_blocks(blocks, Commitment::Finalized)?;
+            if progress_time.elapsed() >= PROGRESS_INTERVAL {
+                progress_time = Instant::now();
+                let CheckReport { blocks, entries, .. } = self.replay.report;
+                let violation_count = self.replay.violations.0.len();
+                eprintln!(
+                    "replayed {blocks} blocks and {entries} entries, with {violation_count} violations"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Replays the whole chain and compares the validators' results and balances with it.
@@ -133,18 +168,28 @@ impl Checker {
         options: ReadOptions,
     ) -> anyhow::Result<()> {
         let checker = self.replay.get_checker();
-        let first_heights = (self.replay.get_height() + 1..=last_height).step_by(RANGE_LENGTH as usize);
-        let spawn_fetch = |first_height: u64| {
-            let heights = first_height..(first_height + RANGE_LENGTH).min(last_height + 1);
-            tokio::spawn(fetch_blocks(endpoints.clone(), checker, heights, options))
+        let spawn_fetch = |heights| {
+            let fetch = fetch_blocks(endpoints.clone(), heights, options, Duration::MAX);
+            tokio::spawn(async move { prepare_blocks(checker, fetch.await?).await })
         };
-        let mut ranges = stream::iter(first_heights).map(spawn_fetch).buffered(BULK_CALL_COUNT);
-        while let Some(range) = ranges.try_next().await? {
-            for block in range? {
-                if self.replay.is_broken {
-                    return Ok(());
-                }
-                self.replay.apply_block(block, options.commitment);
+        let heights = stream::iter(split_heights(self.replay.get_height() + 1..last_height + 1));
+        let mut ranges = heights.map(spawn_fetch).buffered(BULK_CALL_COUNT);
+        while let Some(blocks) = ranges.try_next().await?.transpose()?
+            && !self.replay.is_broken
+        {
+            self.apply_blocks(blocks, options.commitment)?;
+        }
+        Ok(())
+    }
+
+    fn apply_blocks(&mut self, blocks: Vec<PreparedBlock>, commitment: Commitment) -> anyhow::Result<()> {
+        for block in blocks {
+            self.replay.apply_block(block, commitment);
+            if self.replay.is_broken {
+                break;
+            }
+            if let Some(file) = &mut self.outcomes_file {
+                self.replay.outcomes.write_last_block(file).context("cannot write the outcomes file")?;
             }
         }
         Ok(())
@@ -197,28 +242,9 @@ impl Checker {
     }
 }
 
-async fn fetch_blocks(
-    endpoints: Arc<Endpoints>,
-    checker: BlockChecker,
-    heights: std::ops::Range<u64>,
-    options: ReadOptions,
-) -> anyhow::Result<Vec<PreparedBlock>> {
-    let mut blocks = Vec::new();
-    while let first_height = heights.start + blocks.len() as u64
-        && first_height < heights.end
-    {
-        let limit = (heights.end - first_height) as usize;
-        let method = GetRawBlocks { first_height, limit: Some(limit as u32), omit_receipts: false };
-        let page = endpoints.read((heights.start / RANGE_LENGTH) as usize, &method, options).await?.value;
-        ensure!(
-            (1..=limit).contains(&page.len()),
-            "getRawBlocks returned {} blocks from height {first_height}, expected 1 to {limit}",
-            page.len()
-        );
-        blocks.extend(page);
-    }
-    let prepare_blocks = move || blocks.into_iter().map(|raw| PreparedBlock::new(checker, raw)).collect();
-    Ok(tokio::task::spawn_blocking(prepare_blocks).await?)
+async fn prepare_blocks(checker: BlockChecker, blocks: Vec<RawBlock>) -> anyhow::Result<Vec<PreparedBlock>> {
+    let prepare_all = move || blocks.into_iter().map(|raw| PreparedBlock::new(checker, raw)).collect();
+    Ok(tokio::task::spawn_blocking(prepare_all).await?)
 }
 
 fn rebuild_genesis_state(genesis: &GenesisInfo, layout: StateLayout) -> anyhow::Result<Auditor> {
@@ -232,33 +258,85 @@ fn rebuild_genesis_state(genesis: &GenesisInfo, layout: StateLayout) -> anyhow::
     )
 }
 
-/// Checks the history files of earlier runs against the chain that `addresses` serve.
+/// The open history files of one check.
+struct Histories<'a>(Vec<(&'a Path, HistoryHeader, JsonLinesReader)>);
+
+impl<'a> Histories<'a> {
+    fn open_files(paths: &'a [PathBuf]) -> anyhow::Result<Self> {
+        let open_file =
+            |path: &'a PathBuf| open_history(path).map(|(header, reader)| (path.as_path(), header, reader));
+        paths.iter().map(open_file).collect::<anyhow::Result<_>>().map(Self)
+    }
+
+    fn check_chain_ids(&self, expected: ChainId) -> anyhow::Result<()> {
+        for (path, HistoryHeader { chain_id: actual, .. }, _) in &self.0 {
+            ensure!(*actual == expected, "{} has chain_id {actual}, expected {expected}", path.display());
+        }
+        Ok(())
+    }
+
+    fn visit_records(self, mut visit: impl FnMut(&HistoryRecord)) -> anyhow::Result<()> {
+        self.0.into_iter().try_for_each(|(_, _, reader)| {
+            reader.visit_records(|record| {
+                visit(&record);
+                Ok(())
+            })
+        })
+    }
+}
+
+/// How [`check_history_files`] obtains and replays the chain.
+pub struct ReplayOptions<'a> {
+    /// The validators' RPC addresses.
+    pub addresses: &'a [String],
+    /// The chain's `genesis.snapshot`. Without it, the state is rebuilt from the first history's header.
+    pub snapshot_path: Option<&'a Path>,
+    /// If present, new blocks are replayed until this time.
+    pub end_time: Option<SystemTime>,
+    /// Receives the replayed outcomes, for [`compare_history_files`].
+    pub outcomes_path: Option<&'a Path>,
+}
+
+/// Checks the chain that the validators serve, and the history files of earlier runs against it.
 pub fn check_history_files(
-    addresses: &[String],
+    options: ReplayOptions<'_>,
     history_paths: &[PathBuf],
-    snapshot_path: Option<&Path>,
 ) -> anyhow::Result<(CheckReport, Vec<Violation>)> {
-    let histories =
-        history_paths.iter().map(|path| open_history(path)).collect::<anyhow::Result<Vec<_>>>()?;
-    let layout = histories.first().context("there are 0 history files, expected at least 1")?.0.layout;
+    let ReplayOptions { addresses, snapshot_path, end_time, outcomes_path } = options;
+    let histories = Histories::open_files(history_paths)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let genesis = runtime.block_on(async {
         anyhow::Ok(
             Endpoints::open_connections(addresses).await?.0[0].connection.call(&GetGenesis {}).await?.value,
         )
     })?;
-    for (path, (header, _)) in history_paths.iter().zip(&histories) {
-        let (actual, expected) = (header.chain_id, genesis.chain_id);
-        ensure!(actual == expected, "{} has chain_id {actual}, expected {expected}", path.display());
-    }
+    histories.check_chain_ids(genesis.chain_id)?;
+    let layout = histories.0.first().map(|(_, header, _)| header.layout);
     let mut checker = Checker::new(addresses, &genesis, layout, snapshot_path)?;
-    runtime.block_on(checker.check_chain())?;
-    for (_, reader) in histories {
-        reader.visit_records(|record| {
-            checker.check_record(&record);
-            Ok(())
-        })?;
+    if let Some(path) = outcomes_path {
+        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        Outcomes::write_header(checker.outcomes_file.insert(file), genesis.chain_id)?;
     }
+    if let Some(end_time) = end_time {
+        runtime.block_on(checker.follow_chain(end_time))?;
+    }
+    runtime.block_on(checker.check_chain())?;
+    histories.visit_records(|record| checker.check_record(record))?;
     let (report, violations) = checker.finish_check();
+    Ok((report, violations.0))
+}
+
+/// Compares history files with the outcomes that an earlier [`check_history_files`] has written.
+pub fn compare_history_files(
+    outcomes_path: &Path,
+    history_paths: &[PathBuf],
+) -> anyhow::Result<(CheckReport, Vec<Violation>)> {
+    let histories = Histories::open_files(history_paths)?;
+    let read_outcomes = || Outcomes::read_file(BufReader::new(File::open(outcomes_path)?));
+    let (chain_id, outcomes) =
+        read_outcomes().with_context(|| format!("cannot read {}", outcomes_path.display()))?;
+    histories.check_chain_ids(chain_id)?;
+    let (mut report, mut violations) = (outcomes.count_contents(), Violations::default());
+    histories.visit_records(|record| outcomes.check_record(record, &mut report, &mut violations))?;
     Ok((report, violations.0))
 }

@@ -6,17 +6,9 @@ use mesa_client::api::{Commitment, RawBlock};
 use mesa_types::block::Entries;
 use mesa_types::{AccountId, Envelope, Event, Hash, ReceiptList, Slot};
 
+use super::outcomes::Outcomes;
 use super::{CheckReport, ViolationKind, Violations};
 use crate::history::HistoryRecord;
-
-/// The start of a transaction id. 112 bits identify it among honestly generated transactions.
-type IdPrefix = [u8; 14];
-
-struct ReplayedBlock {
-    slot: Slot,
-    result_hash: Hash,
-    entries: Box<[(IdPrefix, u16)]>,
-}
 
 /// A served block after the stateless checks, which may run on any thread.
 pub(super) struct PreparedBlock {
@@ -36,7 +28,8 @@ impl PreparedBlock {
 pub(super) struct Replay {
     auditor: Auditor,
     /// Indexed by height.
-    blocks: Vec<ReplayedBlock>,
+    result_hashes: Vec<Hash>,
+    pub outcomes: Outcomes,
     /// Each wallet's next nonce according to the served receipts, which is independent of the auditor's rules.
     served_nonces: Vec<u64>,
     served_trade_nonces: std::collections::HashMap<u32, u64>,
@@ -46,10 +39,6 @@ pub(super) struct Replay {
     pub is_broken: bool,
     pub report: CheckReport,
     pub violations: Violations,
-}
-
-fn get_id_prefix(id: &[u8; 32]) -> IdPrefix {
-    *id.first_chunk().expect("the prefix is shorter than the id")
 }
 
 fn get_or_append(table: &mut Vec<u64>, index: usize) -> &mut u64 {
@@ -62,7 +51,8 @@ impl Replay {
     pub fn new(auditor: Auditor) -> Self {
         let result_hash = Hash(auditor.get_head().compute_result_hash());
         Self {
-            blocks: vec![ReplayedBlock { slot: Slot::GENESIS, result_hash, entries: Box::default() }],
+            result_hashes: vec![result_hash],
+            outcomes: Outcomes::default(),
             served_nonces: (0..).map_while(|wallet| auditor.get_nonce(wallet)).collect(),
             served_trade_nonces: (0..auditor.get_table_length(Table::Wallets))
                 .filter_map(|wallet| Some((wallet, auditor.find_trade_sequence(wallet)?.nonce)))
@@ -80,7 +70,7 @@ impl Replay {
     }
 
     pub fn get_height(&self) -> u64 {
-        self.blocks.len() as u64 - 1
+        self.result_hashes.len() as u64 - 1
     }
 
     pub fn get_slot(&self) -> Slot {
@@ -130,13 +120,10 @@ impl Replay {
                 *get_or_append(&mut self.change_heights, change.account.to_index()) = height;
             }
         }
-        let entry_receipts = receipts.iter().take(receipts.len() - 1);
-        let entries: Box<[_]> = entry_receipts
-            .map(|receipt| (get_id_prefix(&receipt.get_id().0), receipt.get_code() as u16))
-            .collect();
         self.report.blocks += 1;
-        self.report.entries += entries.len() as u64;
-        self.blocks.push(ReplayedBlock { slot, result_hash: expected, entries });
+        self.report.entries += receipts.len() as u64 - 1;
+        self.result_hashes.push(expected);
+        self.outcomes.append_block(slot, &receipts);
     }
 
     fn check_nonces(&mut self, slot: Slot, payload: &[u8], served_receipts: &ReceiptList) {
@@ -167,22 +154,9 @@ impl Replay {
         }
     }
 
-    /// Checks that the chain holds the transaction where and as the client was told.
     pub fn check_record(&mut self, record: &HistoryRecord) {
-        let Some(outcome) = record.outcome.filter(|_| !self.is_broken) else { return };
-        let (id, slot, index) = (record.id, outcome.slot, outcome.entry_index);
-        self.report.outcomes += 1;
-        let height = self.blocks.binary_search_by_key(&slot, |block| block.slot).ok();
-        match height.and_then(|height| self.blocks[height].entries.get(index as usize)) {
-            Some(&(prefix, expected)) if prefix == get_id_prefix(&id.0) => {
-                if outcome.code != expected {
-                    let describe = || format!("transaction {id} was reported with code {}, expected {expected}", outcome.code);
-                    self.violations.add_violation(ViolationKind::WrongReceipt, describe);
-                }
-            }
-            _ => self.violations.add_violation(ViolationKind::MissingTransaction, || {
-                format!("transaction {id} was confirmed as entry {index} of slot {slot}, where the chain does not have it")
-            }),
+        if !self.is_broken {
+            self.outcomes.check_record(record, &mut self.report, &mut self.violations);
         }
     }
 
@@ -213,7 +187,7 @@ impl Replay {
 
     /// Compares one validator's `result_hash` at a replayed height. It covers every earlier block too.
     pub fn check_agreement(&mut self, address: &str, height: u64, actual: Hash) {
-        let expected = self.blocks[height as usize].result_hash;
+        let expected = self.result_hashes[height as usize];
         self.report.validators += 1;
         if actual != expected {
             let describe = || {

@@ -23,6 +23,7 @@ const MAX_AMOUNT: u64 = 2_000;
 const BURSTS: Pulse = Pulse { period_us: 1_000_000, range_us: 500_000..600_000, factor: 3.0 };
 const SPIKES: Pulse = Pulse { period_us: 500_000, range_us: 250_000..260_000, factor: 10.0 };
 const SURGES: Pulse = Pulse { period_us: 10_000_000, range_us: 5_000_000..8_000_000, factor: 3.0 };
+const PEAKS: Pulse = Pulse { period_us: 300_000_000, range_us: 60_000_000..70_000_000, factor: 1.5 };
 /// Its factor follows from the rate of the large settlements.
 const SETTLEMENT_BURSTS: Pulse = Pulse { period_us: 5_000_000, range_us: 2_000_000..2_500_000, factor: 1.0 };
 /// Everything above the base rate is a requote.
@@ -70,6 +71,8 @@ pub enum WorkloadName {
     Spikes,
     /// The reference mix, at three times the rate for 3 s of every 10.
     Surges,
+    /// The reference mix, at 1.5 times the rate for 10 s of every 5 minutes, first after a minute.
+    Peaks,
     /// The reference mix, and for 0.5 s of every 5, three wallets that each add 10 MB/s of large settlements.
     SettlementBursts,
     /// The reference mix, and for 100 ms of every second, as many requotes by the market makers on top.
@@ -257,6 +260,7 @@ impl Iterator for Generator {
             WorkloadName::Spikes => Some(SPIKES),
             WorkloadName::RequoteBursts => Some(REQUOTE_BURSTS),
             WorkloadName::Surges => Some(SURGES),
+            WorkloadName::Peaks => Some(PEAKS),
             WorkloadName::SettlementBursts => Some(SETTLEMENT_BURSTS),
             _ => None,
         };

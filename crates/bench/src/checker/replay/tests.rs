@@ -191,6 +191,29 @@ fn confirmed_transaction_that_the_chain_lost_or_moved_is_reported() {
 }
 
 #[test]
+fn outcomes_file_detects_the_same_wrong_records_as_the_replay() {
+    let mut evidence = Evidence::new();
+    evidence.records[50].outcome.as_mut().unwrap().code = Code::Overflow as u16;
+    evidence.records[250].id.0[13] ^= 1;
+    let mut replay = Replay::new(Auditor::load_snapshot_file(evidence.genesis_file.path()).unwrap());
+    let mut file = Vec::new();
+    Outcomes::write_header(&mut file, CHAIN_ID).unwrap();
+    for block in &evidence.blocks {
+        replay.apply_block(PreparedBlock::new(replay.get_checker(), block.clone()), Commitment::Finalized);
+        replay.outcomes.write_last_block(&mut file).unwrap();
+    }
+    let (chain_id, outcomes) = Outcomes::read_file(&file[..]).unwrap();
+    let (mut report, mut violations) = (outcomes.count_contents(), Violations::default());
+    evidence.records.iter().for_each(|record| outcomes.check_record(record, &mut report, &mut violations));
+    let expected = evidence.run_replay();
+    assert_violations(&expected, &[ViolationKind::WrongReceipt, ViolationKind::MissingTransaction]);
+    assert_eq!((chain_id, report, violations.0), (CHAIN_ID, expected.report, expected.violations.0));
+    let error = Outcomes::read_file(&file[..file.len() - 1]).err().unwrap();
+    assert_eq!(error.to_string(), "slot 3 has 1599 bytes of entries, expected 1600");
+    assert!(Outcomes::read_file(&file[1..]).is_err());
+}
+
+#[test]
 fn second_execution_is_reported() {
     let mut evidence = Evidence::new();
     evidence.append_block(&[0]);

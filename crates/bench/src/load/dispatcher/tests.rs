@@ -112,6 +112,18 @@ fn timeouts_of_the_forwarder_strand_no_nonce() {
 }
 
 #[test]
+fn timeline_has_each_gap_in_the_second_in_which_it_ends() {
+    let (record, _) = simulate_outage(Behavior::Healthy, 0);
+    let mut measurements = Measurements::default();
+    measurements.record_gaps(&[100_000, 700_000, 800_000, 1_200_000, 1_250_000]);
+    measurements.merge_measurements(&Measurements::from_sender(&record, TIMEOUT_US, 0, 1).0);
+    let timeline = Report::new(String::new(), measurements, None).timeline;
+    assert_eq!([timeline[0].longest_gap_ms, timeline[1].longest_gap_ms], [600.0, 400.0]);
+    assert!((9.0..12.0).contains(&timeline[0].market_p99_ms), "{timeline:?}");
+    assert!((209.0..215.0).contains(&timeline[0].finalize_p99_ms), "{timeline:?}");
+}
+
+#[test]
 fn warmup_is_counted_and_is_in_no_percentile() {
     let (record, whole) = simulate_outage(Behavior::Refusing, 800);
     let report = Report::new(String::new(), Measurements::from_sender(&record, TIMEOUT_US, 1, 1).0, None);
