@@ -20,6 +20,8 @@ const QUEUE_CAPACITY_KIB: usize = 16 << 20;
 const MAX_FINAL_QUEUE_KIB: usize = 128 << 10;
 /// After this time the download reconnects, which omits the validators that have become silent.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest wait for a block that is dated after the end time, which a halted network never finalizes.
+const LAST_BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Consecutive blocks, and their share of the queue's capacity.
@@ -60,11 +62,12 @@ pub(super) async fn fetch_blocks(
 struct Download {
     addresses: Vec<String>,
     next_height: u64,
+    last_block_time: SystemTime,
     free_kib: Arc<Semaphore>,
     sender: mpsc::Sender<QueuedBlocks>,
 }
 
-/// Queues the finalized blocks from `next_height` on. The queue closes once `end_time` has passed and it is nearly empty.
+/// Queues the finalized blocks from `next_height` on. The queue closes once they have reached `end_time` and it is nearly empty.
 pub(super) fn start_download(
     addresses: Vec<String>,
     next_height: u64,
@@ -72,9 +75,10 @@ pub(super) fn start_download(
 ) -> mpsc::Receiver<QueuedBlocks> {
     let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY_KIB);
     let free_kib = Arc::new(Semaphore::new(QUEUE_CAPACITY_KIB));
-    let mut download = Download { addresses, next_height, free_kib, sender };
+    let mut download =
+        Download { addresses, next_height, last_block_time: SystemTime::UNIX_EPOCH, free_kib, sender };
     tokio::spawn(async move {
-        while SystemTime::now() < end_time
+        while download.last_block_time.max(SystemTime::now() - LAST_BLOCK_TIMEOUT) < end_time
             || QUEUE_CAPACITY_KIB - download.free_kib.available_permits() > MAX_FINAL_QUEUE_KIB
         {
             if let Err(error) = download.enqueue_finalized_blocks().await {
@@ -100,6 +104,8 @@ impl Download {
             let size_kib = blocks.iter().map(count_kib).sum::<usize>().min(QUEUE_CAPACITY_KIB);
             let permit = self.free_kib.clone().acquire_many_owned(size_kib as u32).await?;
             self.next_height += blocks.len() as u64;
+            let timestamp_ms = blocks.last().map_or(0, |block| block.header.timestamp_ms);
+            self.last_block_time = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms);
             self.sender.send((blocks, permit)).await?;
         }
         Ok(())

@@ -320,8 +320,13 @@ pub fn check_history_files(
     if let Some(end_time) = end_time {
         runtime.block_on(checker.follow_chain(end_time))?;
     }
-    runtime.block_on(checker.check_chain())?;
-    histories.visit_records(|record| checker.check_record(record))?;
+    match runtime.block_on(checker.check_chain()) {
+        Ok(()) => histories.visit_records(|record| checker.check_record(record))?,
+        // The findings of the replayed blocks are kept, because the validators may have pruned those.
+        Err(error) => {
+            checker.replay.violations.add_violation(ViolationKind::IncompleteCheck, || format!("{error:#}"))
+        }
+    }
     let (report, violations) = checker.finish_check();
     Ok((report, violations.0))
 }
