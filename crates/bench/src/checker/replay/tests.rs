@@ -209,7 +209,8 @@ fn outcomes_file_detects_the_same_wrong_records_as_the_replay() {
     assert_violations(&expected, &[ViolationKind::WrongReceipt, ViolationKind::MissingTransaction]);
     assert_eq!((chain_id, report, violations.0), (CHAIN_ID, expected.report, expected.violations.0));
     let error = Outcomes::read_file(&file[..file.len() - 1]).err().unwrap();
-    assert_eq!(error.to_string(), "slot 3 has 1599 bytes of entries, expected 1600");
+    let slot = evidence.blocks[2].header.slot;
+    assert_eq!(error.to_string(), format!("slot {slot} has 1599 bytes of entries, expected 1600"));
     assert!(Outcomes::read_file(&file[1..]).is_err());
 }
 

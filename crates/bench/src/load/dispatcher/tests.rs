@@ -119,8 +119,8 @@ fn timeline_has_each_gap_in_the_second_in_which_it_ends() {
     measurements.merge_measurements(&Measurements::from_sender(&record, TIMEOUT_US, 0, 1).0);
     let timeline = Report::new(String::new(), measurements, None).timeline;
     assert_eq!([timeline[0].longest_gap_ms, timeline[1].longest_gap_ms], [600.0, 400.0]);
-    assert!((9.0..12.0).contains(&timeline[0].market_p99_ms), "{timeline:?}");
-    assert!((209.0..215.0).contains(&timeline[0].finalize_p99_ms), "{timeline:?}");
+    assert!((19.0..21.0).contains(&timeline[0].market_p99_ms), "{timeline:?}");
+    assert!((219.0..222.0).contains(&timeline[0].finalize_p99_ms), "{timeline:?}");
 }
 
 #[test]
