@@ -80,3 +80,17 @@ Each set had 99 machines of one core with AVX-512 IFMA, and one of 8 that also r
 The median machine was only 42% busy, yet whole windows packed too little (`late_inclusion`). We first blamed hedging, and it was worse without.
 The cause was the default `forward_interval_ms` of 3: each origin sent 214 signed frames a second, so a leader with a third of a core received over 4,000. The earlier real runs had set 20 or 40 by hand, and the simulator's load bypasses the lanes, so neither showed it.
 An overlay's origin now sends at most eight batches per slot, which costs 20 ms in the mean. The promise checker passed beside the 90 s run.
+
+### 500 machines
+
+Only 500 machines were available, so **3,000 validators were not run**. The same method ran 1,500 validators with their default slot of 256 ms, on e6e63911.
+
+| 5,000 tx/s | p50 / p99 | Finalized p99 | Longest gap |
+| --- | --- | --- | --- |
+| 60 s | 303 / 468 | 8,479 | 407 |
+| 90 s beside the promise checker. 50 machines, in five consecutive groups, lose power for 35 s | 338 / 1,239 | 9,732 | 1,070 |
+
+All 751,172 transactions were confirmed and equal a serial replay, and `mesa check-promises` passed all 30 checks. None of the clients' 20 validators lost power. The first validator of each restarted machine was ready at the end.
+A sampled machine was 38 to 63% busy, about as much as among 300 validators.
+
+After the loss, each second's p99 stayed at 2 to 5 s for 15 s, although no gap exceeded 1.1 s. The busiest wallet was not affected, and half of the slowest transactions' time was in their lane. We presume that one or two origins had lost their relays to the leaders, and did not verify it.
