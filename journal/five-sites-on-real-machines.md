@@ -86,3 +86,7 @@ Is the build of sets 4 and 5 slower than that of sets 1 to 3 (4d88b03e), and how
 
 The later build is about 10 ms faster, so the slow sets were slow machines. A quarter of the load gains only 4 ms: with AVX-512, distance and not CPU time holds the p99.
 The mean stages are 5 in the lane, 25 until the block arrives, 21 until its certificate and 18 until its confirmation. In the slowest 1%, the second stage doubles and the others hardly change.
+
+## Set 7: the loss of a site, busy senders and gateways
+
+Does the loss of a site hold 150 ms when it alternates with the last release, do the [changes for busy senders](busy-senders.md) hold outside the simulator, and what do gateways add?
