@@ -172,9 +172,10 @@ impl<P: Clone> Links<P> {
         self.move_sender(sender, target, now);
     }
 
-    /// Moves `sender` if `target` is responsive and the budget suffices, and returns whether it did.
+    /// Moves `sender` if `target` is responsive and the budget suffices, and returns whether it did. A full budget
+    /// suffices for any sender.
     fn try_hedge(&mut self, sender: &mut Sender<P>, target: Option<usize>, now: Duration) -> bool {
-        let cost = sender.transactions.len() * SUBMISSIONS_PER_HEDGE;
+        let cost = MAX_BUDGET.min(sender.transactions.len() * SUBMISSIONS_PER_HEDGE);
         let is_allowed = cost <= self.budget && target.is_some_and(|index| self.is_available(index, now));
         if is_allowed {
             self.budget -= cost;
@@ -185,15 +186,20 @@ impl<P: Clone> Links<P> {
     }
 
     /// Hedges `sender` from the slow validator `index` to its preferred one, unless its copies would delay it for longer
-    /// than `index` does.
-    fn hedge_if_faster(&mut self, sender: &mut Sender<P>, wallet: WalletId, index: usize, now: Duration) {
-        let Some(target) = self.selector.select_endpoint(wallet) else { return };
+    /// than `index` does. Returns whether it did.
+    fn hedge_if_faster(
+        &mut self,
+        sender: &mut Sender<P>,
+        wallet: WalletId,
+        index: usize,
+        now: Duration,
+    ) -> bool {
+        let Some(target) = self.selector.select_endpoint(wallet) else { return false };
         let move_cost = ADMISSION_TIME * sender.transactions.len() as u32;
-        if !self.is_available(index, now)
-            || self.selector.estimate_cost(target, now) + move_cost <= self.selector.estimate_cost(index, now)
-        {
-            self.try_hedge(sender, Some(target), now);
-        }
+        let is_faster = !self.is_available(index, now)
+            || self.selector.estimate_cost(target, now) + move_cost
+                <= self.selector.estimate_cost(index, now);
+        is_faster && self.try_hedge(sender, Some(target), now)
     }
 
     fn is_available(&self, index: usize, now: Duration) -> bool {
@@ -490,9 +496,10 @@ impl<P: Clone> Router<P> {
                 return true;
             };
             let backoff = 4_u32.pow(sender.stall_count.min(4));
-            if conditions[index].1 {
-                links.hedge_if_faster(sender, *wallet, index, now);
-            } else if (delivered_time > Some(sender.progress_time + reordering_window * backoff)
+            if conditions[index].1 && links.hedge_if_faster(sender, *wallet, index, now) {
+                return true;
+            }
+            if (delivered_time > Some(sender.progress_time + reordering_window * backoff)
                 || now > sender.progress_time + progress_timeout * backoff.isqrt())
                 && links.budget >= SUBMISSIONS_PER_HEDGE
                 && links.try_hedge(

@@ -403,11 +403,12 @@ fn busy_sender_moves_only_if_the_delay_exceeds_the_admission_of_its_copies() {
     }
 }
 
-/// A move that exceeds the whole budget is never allowed, so such a sender stays until its timeout.
 #[test]
-#[should_panic(expected = "pending_count is 9000")]
-fn known_issue_sender_above_the_hedge_budget_leaves_a_responsive_censor() {
-    for pending_count in [6_000, 9_000] {
-        assert!(is_sender_hedged(pending_count, 0, 1_500), "pending_count is {pending_count}");
-    }
+fn sender_above_the_hedge_budget_leaves_a_responsive_censor() {
+    assert!(is_sender_hedged(9_000, 0, 1_500));
+}
+
+#[test]
+fn busy_sender_leaves_a_censor_whose_delay_does_not_justify_a_move() {
+    assert!(is_sender_hedged(6_000, 20, 1_500));
 }
