@@ -13,7 +13,7 @@ It reproduces all three symptoms. It omits the time of admission and the client'
 | --- | --- |
 | A lane had a burst if it sent over half of a mean block in a slot. A lane with 95% of the load always did, so each batch waited for a quorum's answers | A burst must also exceed four times the lane's own mean, which counts up to a twelfth of a full block |
 | A new origin first broadcast again the thousands of transactions that unconfirmed blocks contained, at an idle lane's pace | It skips them if they are over 256, and sends them once the chain tip loses them |
-| An idle lane let one wallet have 300 kB in transit, and this rate needs about twice as much | It also gets the length of the recent blocks, up to half of a block's spare capacity |
+| An idle lane let one wallet have 300 kB in transit, and this rate needs about twice as much | It also gets the busiest lane's length in the recent blocks, up to half of a block's spare capacity |
 | The router moved a sender whenever its validator was no longer preferred. One thread admits a connection's transactions, at an estimated 8 us each without AVX-512, so 8,000 copies take 64 ms | A sender moves only if it gains more than that. Only a unit test has checked this |
 | On a new network a wallet may have 16 unconfirmed entries, then 272, and then 4,624. This rate needs about 7,000, which takes three confirmations | None. The limit bounds unpaid block space |
 
@@ -47,7 +47,21 @@ The p99 in ms, of seeds 1 to 3:
 The cost is that blocks now name batches that some peers still lack. With 160,000 tx/s on contended hosts, which one origin cannot carry, other clients' p99 went from 129 and 126 to 131 and 138, and with 250,000 at contention 1 from 237 to 246.
 Those runs lacked the higher send limit. The wait for a quorum came from [floods on real machines](lanes.md#floods), which need measuring again.
 
-A sender with over 8,192 pending transactions exceeds the whole hedge budget. It leaves a validator that fails, but not one that answers probes and censors it.
+## Corrections
+
+The figures above gave every lane the length of the whole recent blocks. Under an even overload, all 40 lanes then queued that much.
+Of about 20,000 simulated transactions that represent 2 s of 300,000 tx/s at contention 1.8, these were confirmed 1.5 s later, in seeds 1 to 4:
+
+| A lane also gets | Confirmed | p99 after a move, seeds 1 to 3 |
+| --- | --- | --- |
+| Nothing | 4,918; 11,094; 10,252; 7,892 | 142; 129; 232 |
+| The recent blocks' length | 4,089; 7,361; 6,294; 7,414 | 104; 107; 134 |
+| The busiest lane's length in them (chosen) | 7,176; 11,984; 8,538; 8,539 | 108; 116; 101 |
+
+At 150,000 and 220,000 tx/s the first two gave identical runs.
+
+A busy sender could stay with a censor that answers probes, for two reasons. With over 8,192 pending transactions its move exceeded the whole hedge budget, so a full budget now suffices.
+And if the censor was late, but by less than a move costs, the router never checked the sender's progress.
 
 ## Gateways
 

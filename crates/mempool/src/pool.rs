@@ -172,6 +172,11 @@ impl Pool {
         self.lanes.get(&origin).map_or(0, |lane| lane.recent_bytes)
     }
 
+    /// Returns the greatest [`Self::get_recent_bytes`] of any lane.
+    pub fn compute_max_recent_bytes(&self) -> usize {
+        self.lanes.values().map(|lane| lane.recent_bytes).max().unwrap_or(0)
+    }
+
     /// Returns the length of about the last [`RECENT_BLOCK_COUNT`] blocks.
     pub fn get_recent_block_bytes(&self) -> usize {
         self.recent_bytes

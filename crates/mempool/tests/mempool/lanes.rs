@@ -360,6 +360,33 @@ fn idle_lane_raises_its_rate_before_a_block_contains_its_backlog() {
 }
 
 #[test]
+fn idle_lane_may_take_over_the_load_of_one_lane_but_not_of_all() {
+    let [concentrated_kib, spread_kib] = [1, 10].map(|origin_count| {
+        let mut network = Network::with_cost_target(40, LANE_VERSION, 4_000_000);
+        network.submit_nonces(0, 1, 0..1_000);
+        network.run_slots(20);
+        for index in 0..24 {
+            for wallet in 2..12 {
+                network.submit_nonces(
+                    1 + wallet as usize % origin_count,
+                    wallet,
+                    index * 70..(index + 1) * 70,
+                );
+            }
+            network.run_slot();
+        }
+        network.submit_nonces(0, 1, 1_000..9_000);
+        network.verified_ahead_bytes = 0;
+        (0..16).for_each(|_| network.exchange_frames());
+        network.verified_ahead_bytes >> 10
+    });
+    assert!(
+        2 * concentrated_kib > 3 * spread_kib,
+        "concentrated_kib is {concentrated_kib}, spread_kib is {spread_kib}"
+    );
+}
+
+#[test]
 fn steady_lane_that_fills_most_of_each_block_waits_for_no_quorum() {
     let mut network = Network::with_cost_target(40, LANE_VERSION, 4_000_000);
     let entry_counts = Vec::from_iter((0..40).map(|index| {
