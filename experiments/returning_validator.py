@@ -20,25 +20,39 @@ parser.add_argument("--freeze-at-s", type=int, default=25)
 parser.add_argument("--outage-s", type=int, default=15)
 parser.add_argument("--cores", default="0-7", help="the cores of the returning validator")
 parser.add_argument("--other-cores", default="8-31")
-parser.add_argument("--restart-all", action="store_true", help="stop and restart every validator, as a power loss does")
+parser.add_argument(
+    "--restart-all", action="store_true", help="stop and restart every validator, as a power loss does"
+)
 arguments = parser.parse_args()
 children: list[subprocess.Popen[bytes]] = []
 
 
-def start_process(cores: str, *command: str, stdout: int = subprocess.DEVNULL, stderr: int | None = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
-    children.append(subprocess.Popen(["taskset", "-c", cores, arguments.program, *command], stdout=stdout, stderr=stderr))
+def start_process(
+    cores: str, *command: str, stdout: int = subprocess.DEVNULL, stderr: int | None = subprocess.DEVNULL
+) -> subprocess.Popen[bytes]:
+    children.append(
+        subprocess.Popen(["taskset", "-c", cores, arguments.program, *command], stdout=stdout, stderr=stderr)
+    )
     return children[-1]
 
 
 def start_validator(index: int, stderr: int | None = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
     cores = arguments.other_cores if index else arguments.cores
-    return start_process(cores, "validator", "--config", f"mesa-data/validator-{index}/config.toml", stderr=stderr)
+    return start_process(
+        cores, "validator", "--config", f"mesa-data/validator-{index}/config.toml", stderr=stderr
+    )
 
 
 def read_page(index: int, path: str) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        return str(opener.open(f"http://127.0.0.1:{arguments.base_port + 2 * arguments.validators + index}{path}", timeout=3).read().decode())
+        return str(
+            opener.open(
+                f"http://127.0.0.1:{arguments.base_port + 2 * arguments.validators + index}{path}", timeout=3
+            )
+            .read()
+            .decode()
+        )
     except OSError:
         return ""
 
@@ -48,16 +62,48 @@ def read_metric(index: int, name: str) -> int:
     return next((int(float(line.split()[-1])) for line in lines if line.startswith(name)), 0)
 
 
+def format_progress(start_time: float) -> str:
+    transaction_count = read_metric(0, "mesa_executed_transactions_total")
+    return f"{time.monotonic() - start_time:.1f} s and {transaction_count} transactions"
+
+
 def run_scenario() -> None:
     state = ["--accounts", arguments.accounts]
-    genesis = ["--validators-per-host", str(arguments.validators), "--base-port", str(arguments.base_port), "--tuning", "core_count=8"]
+    genesis = [
+        "--validators-per-host",
+        str(arguments.validators),
+        "--base-port",
+        str(arguments.base_port),
+        "--tuning",
+        "core_count=8",
+    ]
     assert start_process(arguments.other_cores, "genesis", *genesis, *state).wait() == 0
     validators = [start_validator(index) for index in range(arguments.validators)]
     while not all(read_page(index, "/health/ready") for index in range(arguments.validators)):
         time.sleep(0.2)
-    addresses = ",".join(f"127.0.0.1:{arguments.base_port + index}" for index in range(0 if arguments.restart_all else 1, arguments.validators))
-    load = ["--rate", arguments.rate, "--seconds", str(arguments.freeze_at_s + arguments.outage_s + 25), "--check", "skip"]
-    bench = start_process(arguments.other_cores, "bench", "--output", "json", "--rpc", addresses, *load, *state, stdout=subprocess.PIPE)
+    addresses = ",".join(
+        f"127.0.0.1:{arguments.base_port + index}"
+        for index in range(0 if arguments.restart_all else 1, arguments.validators)
+    )
+    load = [
+        "--rate",
+        arguments.rate,
+        "--seconds",
+        str(arguments.freeze_at_s + arguments.outage_s + 25),
+        "--check",
+        "skip",
+    ]
+    bench = start_process(
+        arguments.other_cores,
+        "bench",
+        "--output",
+        "json",
+        "--rpc",
+        addresses,
+        *load,
+        *state,
+        stdout=subprocess.PIPE,
+    )
     while read_metric(arguments.validators - 1, "mesa_executed_transactions_total") < int(arguments.rate):
         time.sleep(0.2)
     time.sleep(arguments.freeze_at_s - 1)
@@ -76,8 +122,8 @@ def run_scenario() -> None:
         time.sleep(0.5)
         if slot := read_metric(0, 'mesa_slot{level="confirmed"}'):
             lag = read_metric(arguments.validators - 1, 'mesa_slot{level="confirmed"}') - slot
-            print(f"{time.monotonic() - start_time:.1f} s: lag {lag} slots, {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
-    print(f"ready after {time.monotonic() - start_time:.1f} s and {read_metric(0, 'mesa_executed_transactions_total')} transactions", flush=True)
+            print(f"lag of {lag} slots after {format_progress(start_time)}", flush=True)
+    print(f"ready after {format_progress(start_time)}", flush=True)
     report = json.loads(bench.communicate()[0])
     print("clients:", {key: value for key, value in report.items() if key == "confirm_ms" or "gap" in key})
 
