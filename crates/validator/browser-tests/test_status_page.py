@@ -14,6 +14,7 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +59,20 @@ class Cluster:
         options += ["--rpc", self.validators[0]["rpc"], "--commitment", "confirmed", "--output", "json"]
         process = subprocess.run([PROGRAM, *arguments.split(), *options], stdout=subprocess.PIPE, check=False)
         return json.loads(process.stdout)
+
+    def run_program(self, *arguments: object, check: bool = True) -> str:
+        options = ["--rpc", self.validators[0]["rpc"], "--state-dir", self.directory / "state"]
+        command = [*map(str, [PROGRAM, *arguments, *options])]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
+
+    def submit_settlement(self, legs: list[str]) -> dict[str, Any]:
+        """Returns the result of a settlement in which wallets 1, 2 and 3 pay. It may fail."""
+        draft_path = self.directory / "draft.json"
+        options = ["--reference", REFERENCE_UUID, "--allow-wallet-ids", *(f"--leg={leg}" for leg in legs)]
+        self.run_program("settle", "create", draft_path, *options)
+        for name in ["alice", "bob", "carol"]:
+            self.run_program("settle", "sign", draft_path, f"--key={self.directory}/wallets/{name}.json", "--yes")
+        return json.loads(self.run_program("settle", "submit", draft_path, "--output=json", check=False))
 
     @contextmanager
     def run_validator(self, index: int) -> Iterator[None]:
@@ -137,10 +152,16 @@ def test_page_follows_the_chain_and_its_validators(cluster: Cluster, page: Page)
     expect(page.locator("#latency b").last).to_have_text(re.compile(r"\d+\.\d ms"))
     expect(page.locator("#peers .connected")).to_have_text(["1", "2", "3"])
 
-    for index in [2, 3]:
-        os.kill(cluster.validators[index]["pid"], signal.SIGKILL)
+    page.set_viewport_size({"width": 360, "height": 740})
+    expect(page.locator("#peer-faults")).to_be_hidden()
+    os.kill(cluster.validators[3]["pid"], signal.SIGKILL)
+    expect(page.locator("#peer-faults")).to_have_text("Validator 3 is unreachable.")
+    expect(page.locator("#peer-faults")).to_be_in_viewport(ratio=1)
+    os.kill(cluster.validators[2]["pid"], signal.SIGKILL)
     expect(page.locator("#peers .unreachable")).to_have_text(["2unreachable", "3unreachable"])
     expect(page.get_by_role("alert")).to_contain_text("stalled: no block was confirmed")
+    expect(page.get_by_role("alert")).to_contain_text("Validators 2 and 3 are unreachable. Start each validator")
+    assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0]
     os.kill(cluster.validators[0]["pid"], signal.SIGKILL)
     expect(page.locator("#state")).to_have_text("unreachable")
     expect(page).to_have_title("Mesa validator 0: unreachable")
@@ -217,6 +238,49 @@ def test_lists_are_paged_and_results_become_final(cluster: Cluster, page: Page) 
     assert submit_lookup(page, "transaction", "ab" * 32).inner_text() == "Looking up…"
 
 
+def test_show_more_keeps_the_keyboard_focus(cluster: Cluster, page: Page) -> None:
+    cluster.run_command("alice", "transfer --to 2 --amount 1 --reference rent")
+
+    def repeat_record(route: Route) -> None:
+        body = route.fetch().json()
+        body["result"]["value"]["items"] *= 21
+        route.fulfill(json=body)
+
+    page.route("**/lookup/findTransactions*", repeat_record)
+    rows = submit_lookup(page, "reference", "rent").locator("tbody tr")
+    button = page.get_by_role("button", name="Show more")
+    button.press("Enter")
+    expect(rows).to_have_count(20)
+    expect(button).to_be_focused()
+    page.keyboard.press("Enter")
+    expect(rows).to_have_count(21)
+    expect(rows.last).to_be_focused()
+
+
+def test_wallet_links_to_its_history_and_dates_its_holds(cluster: Cluster, page: Page) -> None:
+    hold = cluster.run_command("alice", f"hold place --to 2 --amount 80 --expires-in 48h --reference {REFERENCE_UUID}")
+    expected_expiry = datetime.fromtimestamp(hold["record"]["timestampMs"] / 1000, UTC) + timedelta(hours=48)
+    for wallet in [1, 2]:
+        result = submit_lookup(page, "wallet", str(wallet))
+        expect(result.locator("td[data-heading=Reference]")).to_have_text(REFERENCE_UUID)
+        expiry_text = result.locator("td[data-heading=Expiry]").inner_text()
+        expiry = re.fullmatch(r"slot [\d,]+ \(about (.*) UTC\)", expiry_text)
+        assert expiry, expiry_text
+        assert abs(datetime.fromisoformat(f"{expiry[1]}Z") - expected_expiry) < timedelta(hours=1)
+        for width in [360, 1161]:
+            page.set_viewport_size({"width": width, "height": 740})
+            assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0], width
+        result.get_by_role("link", name=hold["id"]).click()
+        expect(result).to_contain_text(re.compile(r"Holdopen until slot [\d,]+ \(about 20"))
+        page.go_back()
+        result.get_by_role("link", name="USD history").click()
+        expect(page).to_have_url(re.compile(f"#account={3 * wallet}$"))
+
+    error = {"message": "the block is pruned", "data": {"name": "history_unavailable"}}
+    page.route("**/lookup/getTransactionByNonce*", lambda route: route.fulfill(json={"error": error}))
+    expect(submit_lookup(page, "wallet", "1").locator("tr", has_text="unavailable")).to_contain_text("80.00 USD")
+
+
 def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, page: Page) -> None:
     for amount, lifetime in [(80, "1h"), (70, "1h"), (60, "1h"), (50, "4s")]:
         cluster.run_command("alice", f"hold place --to 2 --amount {amount} --expires-in {lifetime}")
@@ -269,20 +333,10 @@ def read_aligned_cells(result: Locator, *headings: str) -> list[tuple[str, ...]]
 
 
 def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> None:
-    draft_path, rpc = cluster.directory / "draft.json", cluster.validators[0]["rpc"]
-
-    def run_program(*arguments: object) -> str:
-        options = ["--rpc", rpc, "--state-dir", cluster.directory / "state"]
-        return subprocess.check_output([*map(str, [PROGRAM, *arguments, *options])], text=True)
-
     legs = ["1,2,100,USD", "1,3,200,USD", "2,1,50,USD", "3,1,30,EUR"]
-    key_options = [f"--key={cluster.directory}/wallets/{name}.json" for name in ["alice", "bob", "carol"]]
-    leg_options = [f"--leg={leg}" for leg in legs]
-    run_program("settle", "create", draft_path, "--reference", REFERENCE_UUID, "--allow-wallet-ids", *leg_options)
-    for option in key_options:
-        run_program("settle", "sign", draft_path, option, "--yes")
-    run_program("settle", "submit", draft_path)
-    run_program("transfer", key_options[0], "--to=1", "--amount=7", "--reference=SELF", "--commitment=finalized")
+    assert cluster.submit_settlement(legs)["status"] == "applied"
+    key_option = f"--key={cluster.directory}/wallets/alice.json"
+    cluster.run_program("transfer", key_option, "--to=1", "--amount=7", "--reference=SELF", "--commitment=finalized")
 
     names = [f"{wallet} ({address})" for wallet, address in enumerate(cluster.addresses)]
     result = submit_lookup(page, "reference", REFERENCE_UUID)
@@ -295,7 +349,7 @@ def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> No
         page.set_viewport_size({"width": width, "height": 740})
         assert read_aligned_cells(result, "Payer", "Payee", "Amount") == expected
     for account, asset in [("3", "USD"), ("4", "EUR")]:
-        history = json.loads(run_program("history", 1, "--asset", asset, "--output=json"))
+        history = json.loads(cluster.run_program("history", 1, "--asset", asset, "--output=json"))
         result = submit_lookup(page, "account", account)
         expect(result.locator("td[data-heading=Balance]").first).to_contain_text(asset)
         actual = [
@@ -305,6 +359,30 @@ def test_settlement_legs_match_the_statement(cluster: Cluster, page: Page) -> No
         postings = [posting for posting in history["rows"] if posting["type"] != "fee"]
         assert len(postings) == {"USD": 5, "EUR": 1}[asset]
         assert sorted(actual) == sorted((names[row["counterparty"]], f"{row['amount']} {asset}") for row in postings)
+
+
+def test_failed_settlement_names_its_failing_leg(cluster: Cluster, page: Page) -> None:
+    settlement = cluster.submit_settlement(["1,2,100,USD", "2,3,2000000,USD", "3,1,30,EUR"])
+    for kind, text, mark_count in [("transaction", settlement["id"], 2), ("reference", REFERENCE_UUID, 1)]:
+        result = submit_lookup(page, kind, text)
+        expect(result).to_contain_text("failed: insufficient_funds in leg 2 of 3")
+        expected = ["2,000,000.00 USD (not moved, this leg failed)"] * mark_count
+        expect(result.get_by_text("this leg failed")).to_have_text(expected)
+
+    # The index is also 0 if the transaction failed before its first leg.
+    receipt_fields: dict[str, object] = {"index": 0}
+
+    def replace_receipt_fields(route: Route) -> None:
+        body = route.fetch().json()
+        body["result"]["value"]["receipt"] |= receipt_fields
+        route.fulfill(json=body)
+
+    page.route("**/lookup/getTransaction*", replace_receipt_fields)
+    for code, position, mark_count in [("frozen", " in leg 1 of 3", 2), ("insufficient_fee_funds", "", 0)]:
+        receipt_fields["code"] = code
+        result = submit_lookup(page, "transaction", settlement["id"])
+        expect(result.get_by_text("failed:")).to_have_text(f"failed: {code}{position}")
+        expect(result.get_by_text("this leg failed")).to_have_count(mark_count)
 
 
 def test_page_reports_wrong_answers(cluster: Cluster, page: Page) -> None:
@@ -367,6 +445,17 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
         page.goto(cluster.validators[0]["monitoring"])
         # It is no longer halted, but the proof of its wrong veto remains.
         expect(page.locator("#peers li").last).to_have_text("3dissenting")
+
+
+def test_stalled_validator_names_its_halted_peers(cluster: Cluster, page: Page) -> None:
+    for index in [2, 3]:
+        cluster.inject_fault(index, "auditor-bug")
+    with subprocess.Popen(cluster.build_transfer_command("never confirmed")) as transfer:
+        try:
+            expected = re.compile(r"is stalled: .*Validators 2 and 3 are vetoing\..*has halted.*docs/operations\.md")
+            expect(page.get_by_role("alert")).to_contain_text(expected)
+        finally:
+            transfer.kill()
 
 
 def test_page_names_a_dissenting_validator(cluster: Cluster, page: Page) -> None:

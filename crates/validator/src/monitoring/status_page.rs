@@ -10,7 +10,7 @@ use axum::{Extension, Json, Router};
 use mesa_api::Method;
 use mesa_api::methods::{
     FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetBlock, GetFills, GetHistory,
-    GetHold, GetHolds, GetMarkets, GetOrders, GetTransaction, GetWallet,
+    GetHold, GetHolds, GetMarkets, GetOrders, GetTransaction, GetTransactionByNonce, GetWallet,
 };
 use mesa_rpc::{Node, RequestOrigin};
 use mesa_storage::ReadLevel;
@@ -23,7 +23,7 @@ use super::findings::list_vetoing_validators;
 use crate::incident_log::count_incidents;
 
 /// The RPC methods that the page calls. None of them writes.
-const LOOKUP_METHODS: [&str; 14] = [
+const LOOKUP_METHODS: [&str; 15] = [
     GetAssets::NAME,
     GetBalance::NAME,
     GetBalances::NAME,
@@ -35,6 +35,7 @@ const LOOKUP_METHODS: [&str; 14] = [
     GetMarkets::NAME,
     GetOrders::NAME,
     GetTransaction::NAME,
+    GetTransactionByNonce::NAME,
     GetWallet::NAME,
     FindTransactions::NAME,
     FindWallets::NAME,
@@ -84,6 +85,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
     Json(json!({
         "chainName": monitor.chain_name,
         "chainId": node.chain_id,
+        "slotDurationMs": node.membership.identity.genesis.slot_duration_ms,
         "incidentFile": status.halt_reason.is_some().then(|| find_latest_incident(&monitor)),
         "condition": status.condition,
         "vetoingPeers": list_vetoing_validators(node),

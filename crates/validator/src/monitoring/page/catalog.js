@@ -37,7 +37,7 @@ export class Catalog {
     this.isProvisional ||= Boolean(result?.stale) || STALE_ERRORS.includes(error?.data.name);
     if (error) throw new Error(error.message);
     const { context, stale, value } = result;
-    this.slot = formatInteger(context.slot);
+    [this.slot, this.height] = [formatInteger(context.slot), context.height];
     // The first stale answer is the oldest.
     if (stale) this.warning = await (this.firstWarning ??= this.describeStaleness(stale.cause, context));
     return value;
@@ -69,6 +69,20 @@ export class Catalog {
     await Promise.all([...owners].filter((wallet) => !this.addresses.has(wallet)).map((wallet) => this.resolveWallet(wallet)));
     this.markets = await this.callMethod("getMarkets", {});
     this.assets = await this.callMethod("getAssets", {});
+  }
+
+  // Loads what `formatExpiry` needs. Without the latest block, an expiry has no time.
+  async loadClock() {
+    this.slotDurationMs ??= (await this.fetchResult("status.json")).slotDurationMs;
+    this.latestBlock ??= (await this.fetchResponse("getBlock", { height: this.height })).result?.value;
+  }
+
+  // The time is an estimate, because slots take longer while leaders time out.
+  formatExpiry({ expirySlot }) {
+    const text = `slot ${formatInteger(expirySlot)}`;
+    if (!this.latestBlock) return text;
+    const { slot, timestampMs } = this.latestBlock;
+    return `${text} (about ${formatTime({ timestampMs: timestampMs + (expirySlot - slot) * this.slotDurationMs })})`;
   }
 
   // Amounts exceed the range in which a JavaScript number is exact.

@@ -4,6 +4,8 @@ const LATEST_VERSION = 4;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
 const LEG_BYTES = 16;
+// A transaction with one of these codes has applied, or has failed before its instruction ran.
+const CODES_WITHOUT_FAILED_ITEM = ["applied", "approval_required", "invalid_fee_account", "insufficient_fee_funds", "undeclared_resource"];
 // By tag.
 const KINDS = [
   "no operation",
@@ -45,6 +47,11 @@ const KINDS = [
   "market status change",
 ];
 
+// Returns the index of the settlement's leg or the atomic batch's instruction that failed, or null.
+export function getFailedIndex({ code, index }) {
+  return CODES_WITHOUT_FAILED_ITEM.includes(code) ? null : index;
+}
+
 // Returns the `kind` of the instruction and its `legs`. A leg lacks `from` or `to` if that side is not an account.
 // A batch's failed payments have no leg.
 export function decodeInstruction({ transaction, receipt }) {
@@ -61,8 +68,12 @@ export function decodeInstruction({ transaction, receipt }) {
     case "payment":
     case "hold":
       return { kind, legs: [readLeg(0)] };
-    case "settlement":
-      return { kind, legs: Array.from({ length: view.getUint8(start) }, (_, index) => readLeg(1 + index * LEG_BYTES)) };
+    case "settlement": {
+      const readSettlementLeg = (_, index) => ({ ...readLeg(1 + index * LEG_BYTES), hasFailed: index === getFailedIndex(receipt) });
+      return { kind, legs: Array.from({ length: view.getUint8(start) }, readSettlementLeg), itemName: "leg", itemCount: view.getUint8(start) };
+    }
+    case "atomic batch":
+      return { kind, legs: [], itemName: "instruction", itemCount: view.getUint8(start) };
     case "payment batch": {
       const failedIndexes = receipt.events.flatMap(({ type, index }) => (type === "payment_failed" ? index : []));
       const legs = [];

@@ -1,8 +1,8 @@
 // Answers each kind of lookup from this validator's confirmed state.
 
 import { createLink } from "./catalog.js";
-import { createElement, createLines, createTable, formatInteger } from "./dom.js";
-import { createRecordDetails, createRecordTable, createTradeTable, loadRecords } from "./records.js";
+import { createElement, createLines, createTable } from "./dom.js";
+import { createHoldTable, createRecordDetails, createRecordTable, createTradeTable, loadRecords } from "./records.js";
 
 const PAGE_SIZE = 10;
 const MAX_ID = 2 ** 32 - 1;
@@ -18,8 +18,8 @@ function createAbsenceText(catalog) {
 // Returns a titled table with a button that appends rows, or nothing if the list is empty. `readPage` takes a cursor.
 // The browser's history entry remembers the number of pages, so that Back shows them again.
 async function createPagedList(title, readPage, createPageTable) {
-  const list = createElement("div", {}, createElement("h3", {}, title));
   const button = createElement("button", { type: "button" }, "Show more");
+  const list = createElement("div", {}, createElement("h3", {}, title), button);
   let [unshownItems, cursor, previousChainId, pageCount] = [[], undefined, undefined, 0];
   const hasMore = () => unshownItems.length > 0 || cursor !== null;
   const appendPage = async () => {
@@ -27,21 +27,27 @@ async function createPagedList(title, readPage, createPageTable) {
     if (!unshownItems.length) return;
     const [table, body] = [await createPageTable(unshownItems.splice(0, PAGE_SIZE)), list.querySelector("tbody")];
     if (body) body.append(...table.tBodies[0].rows);
-    else list.append(table);
+    else button.before(table);
     pageCount += 1;
   };
+  // Disabling or moving the button would drop the keyboard focus.
   const showPages = async (count) => {
-    button.disabled = true;
+    const shownRowCount = list.querySelectorAll("tbody tr").length;
+    button.ariaDisabled = "true";
     try {
       while (pageCount < count && hasMore()) await appendPage();
-      if (hasMore()) return list.append(Object.assign(button, { disabled: false }));
+      button.ariaDisabled = null;
+      if (hasMore()) return;
       if (previousChainId) list.append(createElement("p", {}, `Only an archive of chain ${previousChainId} has the records before the restore.`));
     } catch (error) {
       list.append(createErrorText(error));
     }
+    const firstNewElement = list.querySelectorAll("tbody tr")[shownRowCount] ?? button.nextElementSibling ?? button.previousElementSibling;
+    if (document.activeElement === button) Object.assign(firstNewElement, { tabIndex: -1 }).focus();
     button.remove();
   };
   button.addEventListener("click", async () => {
+    if (button.ariaDisabled) return;
     history.replaceState({ ...history.state, [title]: pageCount + 1 }, "");
     await showPages(pageCount + 1);
   });
@@ -54,7 +60,7 @@ function createRecordList(catalog, title, method, params, createPageTable) {
   return createPagedList(title, readPage, async (records) => createPageTable(await loadRecords(catalog, records)));
 }
 
-async function createAccountTable(catalog, accounts) {
+async function createAccountTable(catalog, accounts, hasHistoryLinks) {
   await catalog.loadNames([], accounts.map(({ wallet }) => wallet));
   const rows = accounts.map(({ id, wallet, asset, balance, held, isFrozen }) => [
     createLink("account", id, `${id}`),
@@ -62,30 +68,20 @@ async function createAccountTable(catalog, accounts) {
     catalog.formatAmount(balance, asset),
     catalog.formatAmount(held, asset),
     isFrozen ? createElement("span", { className: "bad" }, "frozen by the issuer") : catalog.formatAmount(BigInt(balance) - BigInt(held), asset),
+    ...(hasHistoryLinks ? [createLink("account", id, `${catalog.assets[asset].symbol} history`)] : []),
   ]);
-  return createTable(["Account", "Wallet", "Balance", "Held", "Available"], rows);
+  return createTable(["Account", "Wallet", "Balance", "Held", "Available", ...(hasHistoryLinks ? ["History"] : [])], rows);
 }
 
 // Call it directly after the read of `accounts`, whose slot it shows.
-async function createBalances(catalog, accounts) {
-  const elements = [createElement("h3", {}, `Balance at slot ${catalog.slot}`), await createAccountTable(catalog, accounts)];
+async function createBalances(catalog, accounts, { hasHistoryLinks = false } = {}) {
+  const elements = [createElement("h3", {}, `Balance at slot ${catalog.slot}`), await createAccountTable(catalog, accounts, hasHistoryLinks)];
   return [...elements, ...(await Promise.all(accounts.map((account) => createHoldList(catalog, account)))).flat()];
 }
 
 function createHoldList(catalog, { id: account, asset }) {
-  const createHoldTable = async (holds) => {
-    await catalog.loadNames(holds.flatMap(({ from, to }) => [from, to]));
-    const rows = holds.map(({ from, to, holdId, amount, expirySlot }) => [
-      `${holdId}`,
-      catalog.createOwnerLink(from, ""),
-      catalog.createOwnerLink(to, ""),
-      catalog.formatAmount(amount, asset),
-      formatInteger(expirySlot),
-    ]);
-    return createTable(["Hold", "Payer", "Payee", "Amount", "Expiry slot"], rows);
-  };
   const readPage = (cursor) => catalog.callMethod("getHolds", { account, cursor });
-  return createPagedList(`Open holds in ${catalog.assets[asset].symbol}`, readPage, createHoldTable);
+  return createPagedList(`Open holds in ${catalog.assets[asset].symbol}`, readPage, (holds) => createHoldTable(holds, catalog));
 }
 
 async function createSeatDetails(catalog, { id: market, baseAsset, quoteAsset }, wallet) {
@@ -140,7 +136,7 @@ export const QUERIES = {
   async wallet(catalog, text) {
     const wallet = await catalog.resolveWallet(text);
     const { accounts, nonce, key, policy } = await catalog.callMethod("getWallet", { wallet });
-    const [balances, guardians] = [await createBalances(catalog, accounts), policy?.guardians ?? []];
+    const [balances, guardians] = [await createBalances(catalog, accounts, { hasHistoryLinks: true }), policy?.guardians ?? []];
     await catalog.loadNames([], guardians);
     const rule = policy ? `any ${policy.threshold} can replace the key${policy.requiresApproval ? " and must cosign" : ""}` : "none";
     const codes = [catalog.addresses.get(wallet), key].map((value) => createElement("code", {}, value));

@@ -2,7 +2,7 @@
 
 import { createLink } from "./catalog.js";
 import { createElement, createLines, createTable, formatInteger, formatTime } from "./dom.js";
-import { decodeInstruction } from "./instructions.js";
+import { decodeInstruction, getFailedIndex } from "./instructions.js";
 
 const MAX_LISTED_EVENTS = 100;
 
@@ -24,6 +24,7 @@ export async function loadRecords(catalog, records) {
     ...(record.wallet === null ? [] : listEvents(record, "hold_closed").flatMap(({ from, to }) => [from, to])),
   ]);
   await catalog.loadNames(accounts, loaded.flatMap(({ wallet }) => wallet ?? []));
+  if (loaded.some(({ holdState }) => holdState?.hold)) await catalog.loadClock();
   return loaded;
 }
 
@@ -45,7 +46,7 @@ function listLegs(record) {
 
 function createHoldState(record, catalog) {
   const { hold, ending, error } = record.holdState;
-  if (!ending) return hold ? `open until slot ${formatInteger(hold.expirySlot)}` : (error?.message ?? "no longer open");
+  if (!ending) return hold ? `open until ${catalog.formatExpiry(hold)}` : (error?.message ?? "no longer open");
   const [{ from, holdId }] = listEvents(record, "hold_placed");
   const { reason } = listEvents(ending, "hold_closed").find((closed) => closed.from === from && closed.holdId === holdId);
   const amount = reason === "captured" ? ` ${catalog.formatFunds(listEvents(ending, "debit")[0].amount, from)}` : "";
@@ -56,7 +57,13 @@ function createHoldState(record, catalog) {
 function createResult(record) {
   const [{ code }, failureCount] = [record.receipt, listEvents(record, "payment_failed").length];
   if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${failureCount + record.legs.length} payments failed`);
-  return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}`);
+  const index = getFailedIndex(record.receipt);
+  const position = record.itemCount && index !== null ? ` in ${record.itemName} ${index + 1} of ${record.itemCount}` : "";
+  return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}${position}`);
+}
+
+function createUnappliedAmount(text, { hasFailed }) {
+  return createElement("span", { className: hasFailed ? "bad" : "muted" }, `${text} (not moved${hasFailed ? ", this leg failed" : ""})`);
 }
 
 function createFinality({ slot, commitment }) {
@@ -86,10 +93,10 @@ function describeFills(record, catalog, wallet) {
 }
 
 export function createRecordDetails(record, catalog) {
-  const suffix = record.receipt.code === "applied" ? "" : " (not moved)";
-  const createParty = (name, account, amount) => {
-    const funds = `: ${catalog.formatFunds(amount, account)}${suffix}`;
-    return account === undefined ? [] : [[name, [catalog.createOwnerLink(account), ", ", createLink("account", account), funds]]];
+  const createParty = (name, account, leg) => {
+    const text = catalog.formatFunds(leg.amount, account);
+    const funds = record.receipt.code === "applied" ? text : createUnappliedAmount(text, leg);
+    return account === undefined ? [] : [[name, [catalog.createOwnerLink(account), ", ", createLink("account", account), ": ", funds]]];
   };
   const createFee = ({ account, amount }) => [catalog.formatFunds(amount, account), ", paid by ", catalog.createOwnerLink(account)];
   const fields = [
@@ -97,7 +104,7 @@ export function createRecordDetails(record, catalog) {
     ["Type", [describeKind(record)]],
     ["Result", [createResult(record)]],
     ...(record.holdState ? [["Hold", [createHoldState(record, catalog)]]] : []),
-    ...listLegs(record).flatMap(({ from, to, amount }) => [...createParty("Payer", from, amount), ...createParty("Payee", to, amount)]),
+    ...listLegs(record).flatMap((leg) => [...createParty("Payer", leg.from, leg), ...createParty("Payee", leg.to, leg)]),
     ...(record.market === undefined ? [] : [["Market", [catalog.formatMarket(record.market)]]]),
     ...describeFills(record, catalog, record.wallet).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
     ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
@@ -117,10 +124,12 @@ export function createRecordDetails(record, catalog) {
 
 // Returns the amounts of `legs`, with the cause if they did not change the balance of `account`.
 function createLegAmounts(record, catalog, legs, account) {
+  const formatLeg = ({ from, to, amount }) => catalog.formatFunds(amount, from ?? to);
+  if (record.receipt.code !== "applied") return legs.map((leg) => createUnappliedAmount(formatLeg(leg), leg));
   const holdNote = record.holdState?.hold ? " (held)" : record.holdState?.error ? " (hold)" : " (hold ended)";
   const otherNote = account === undefined ? "" : " (other account)";
-  const note = record.receipt.code === "applied" ? ({ hold: holdNote, "hold void": " (released)" }[record.kind] ?? otherNote) : " (not moved)";
-  return legs.map(({ from, to, amount }) => createElement("span", { className: note && "muted" }, catalog.formatFunds(amount, from ?? to) + note));
+  const note = { hold: holdNote, "hold void": " (released)" }[record.kind] ?? otherNote;
+  return legs.map((leg) => createElement("span", { className: note && "muted" }, formatLeg(leg) + note));
 }
 
 // A mint has no payer, and a burn no payee.
@@ -172,6 +181,29 @@ export function createRecordTable(records, catalog, account) {
   ]);
   const headings = account === undefined ? ["Payer", "Payee", "Amount"] : ["Counterparty", "Amount", "Fee", "Balance"];
   return createTable(["Transaction", "Type", ...headings, "Result", "Reference"], rows);
+}
+
+// Returns the record that placed `hold`, or null if this validator's history lacks it. A hold's id is that nonce.
+async function findPlacement(catalog, hold) {
+  const params = { wallet: catalog.accounts.get(hold.from).wallet, nonce: hold.holdId };
+  const record = await catalog.callMethod("getTransactionByNonce", params).catch(() => null);
+  return record && listEvents(record, "hold_placed").some(({ from }) => from === hold.from) ? record : null;
+}
+
+export async function createHoldTable(holds, catalog) {
+  await Promise.all([catalog.loadNames(holds.flatMap(({ from, to }) => [from, to])), catalog.loadClock()]);
+  const listCells = async (hold) => {
+    const record = await findPlacement(catalog, hold);
+    return [
+      `${hold.holdId}`,
+      record ? createLines([formatTime(record), createIdLink(record)]) : "unavailable",
+      ...createOwners(catalog, [hold.from, hold.to]),
+      catalog.formatFunds(hold.amount, hold.from),
+      catalog.formatExpiry(hold),
+      record?.reference ? createElement("bdi", {}, record.reference) : "",
+    ];
+  };
+  return createTable(["Hold", "Transaction", "Payer", "Payee", "Amount", "Expiry", "Reference"], await Promise.all(holds.map(listCells)));
 }
 
 export function createTradeTable(records, catalog, wallet) {

@@ -13,9 +13,11 @@ const SLOTS_PER_WINDOW = 4;
 const MAX_LISTED_LEADERS = 6;
 const MAX_MESH_VALIDATORS = 64;
 const MAX_LISTED_VETOES = 5;
+const MAX_LISTED_PEERS = 8;
 const STATE_CLASSES = { ready: "good", halted: "bad", inconsistent: "bad", unreachable: "bad" };
 const AUDITOR_CLASSES = { agreeing: "good", serial: "warning", mismatch: "bad", wrong_answer: "bad" };
 const PROVEN_CONDITIONS = ["equivocating", "dissenting"];
+const FAULTY_PEER_STATES = ["vetoing", "unreachable", ...PROVEN_CONDITIONS];
 const STAGE_LABELS = {
   until_ack: "Acked",
   until_executed: "Executed twice",
@@ -26,16 +28,50 @@ const STAGE_LABELS = {
 // Each sample is a status with its arrival time, oldest first.
 let samples = [];
 
+// Returns the `index` and the `state` of each validator that has stake, and whether it `isUnreachable`.
+function listValidators({ connections, vetoingPeers, node }) {
+  return connections.flatMap((isConnected, index) => {
+    if (isConnected === null) return [];
+    if (index === node.validator) return { index, state: "own" };
+    // In a larger network, most validators are not neighbors.
+    const conditions = node.findings.filter(({ validator }) => validator === index).map(({ condition }) => condition);
+    const isUnreachable = !isConnected && (connections.length <= MAX_MESH_VALIDATORS || conditions.includes("down"));
+    const connection = isConnected ? "connected" : isUnreachable ? "unreachable" : "remote";
+    const proven = conditions.find((condition) => PROVEN_CONDITIONS.includes(condition));
+    return { index, isUnreachable, state: vetoingPeers.includes(index) ? "vetoing" : (proven ?? connection) };
+  });
+}
+
+// Returns a sentence that names the `validators` in `state`, or "" if there are none.
+function describePeers(validators, state) {
+  const hasState = (validator) => (state === "unreachable" ? validator.isUnreachable : validator.state === state);
+  const indexes = validators.filter(hasState).map(({ index }) => `${index}`);
+  if (indexes.length > MAX_LISTED_PEERS) return `${formatInteger(indexes.length)} validators are ${state}.`;
+  if (indexes.length > 1) return `Validators ${new Intl.ListFormat("en-GB").format(indexes)} are ${state}.`;
+  return indexes.length ? `Validator ${indexes[0]} is ${state}.` : "";
+}
+
+function listStallSteps(validators) {
+  const [vetoing, unreachable] = ["vetoing", "unreachable"].map((state) => describePeers(validators, state));
+  const steps = [
+    vetoing && `${vetoing} A validator that keeps vetoing has halted. Its own status page has the reason; follow “A halt” in docs/operations.md there. `,
+    unreachable && `${unreachable} Start each validator that has stopped, and check the network path to it. `,
+  ].filter(Boolean);
+  if (!steps.length) return ["No peer is known to be unreachable or vetoing. Check this validator's disk and clock, and the other validators' status pages."];
+  return [...steps, "A confirmation needs over 2/3 of the stake."];
+}
+
 // Returns what an operator does next, as text and commands.
-function listNextSteps({ condition, confirmedSlot, incidentFile }) {
+function listNextSteps({ condition, confirmedSlot, incidentFile }, validators) {
+  if (condition.state === "stalled") return listStallSteps(validators);
+  if (condition.state !== "halted") return [];
   const createCode = (text) => createElement("code", {}, text);
   const lastSlot = `Its data ends at slot ${formatInteger(confirmedSlot ?? 0)}, and the network may have confirmed later ones. `;
-  if (condition.state !== "halted") return [];
   const command = incidentFile ? ["Run ", createCode(`mesa incident ${incidentFile}`), ". "] : [];
   return [lastSlot, ...command, "Do not delete the data directory. Follow “A halt” in docs/operations.md."];
 }
 
-function showCondition(status) {
+function showCondition(status, validators) {
   const { state, reason } = status.condition;
   const hasRestarted = ["agreeing", "serial"].includes(status.node?.auditor);
   const incidentText =
@@ -48,8 +84,10 @@ function showCondition(status) {
   const [label, className] = [state.replace("_", " "), STATE_CLASSES[state] ?? "warning"];
   document.title = `Mesa ${getElement("validator").textContent || "validator"}: ${label}`;
   Object.assign(getElement("state"), { textContent: label, className: `badge ${className}` });
+  const peerFaults = FAULTY_PEER_STATES.map((peerState) => describePeers(validators, peerState)).filter(Boolean);
+  Object.assign(getElement("peer-faults"), { textContent: peerFaults.join(" "), hidden: !peerFaults.length });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
-  const steps = listNextSteps(status);
+  const steps = listNextSteps(status, validators);
   const content = createElement("div", {}, `This validator is ${label}: ${reason}`);
   if (steps.length) content.append(createElement("p", {}, ...steps));
   // Screen readers announce an alert each time that its content is set.
@@ -112,21 +150,14 @@ function showTower(tower) {
   setText("tower-top", tower.length > 1 ? describeVote(tower.at(-1)) : "");
 }
 
-function showValidators({ leaders, connections, vetoingPeers, node }) {
+function showValidators({ leaders, node }, validators) {
   const windows = leaders.slice(0, MAX_LISTED_LEADERS).map(([windowIndex, leader]) => {
     const firstSlot = createElement("small", {}, `slot ${formatInteger(windowIndex * SLOTS_PER_WINDOW)}`);
     return createElement("li", { className: leader === node.validator ? "own" : "" }, `validator ${leader}`, firstSlot);
   });
   getElement("leaders").replaceChildren(...windows);
-  const peers = connections.flatMap((isConnected, index) => {
-    if (isConnected === null) return [];
-    if (index === node.validator) return createElement("li", { className: "own", title: "own" }, `${index}`);
-    // In a larger network, most validators are not neighbors.
-    const isExpected = connections.length <= MAX_MESH_VALIDATORS;
-    const proven = node.findings.find(({ validator, condition }) => validator === index && PROVEN_CONDITIONS.includes(condition));
-    const connection = isConnected ? "connected" : isExpected ? "unreachable" : "remote";
-    const state = vetoingPeers.includes(index) ? "vetoing" : (proven?.condition ?? connection);
-    const label = ["connected", "remote"].includes(state) ? [] : [createElement("small", {}, state)];
+  const peers = validators.map(({ index, state }) => {
+    const label = FAULTY_PEER_STATES.includes(state) ? [createElement("small", {}, state)] : [];
     return createElement("li", { className: state, title: state }, `${index}`, ...label);
   });
   getElement("peers").replaceChildren(...peers);
@@ -142,16 +173,17 @@ async function pollStatus() {
     const hasRestarted = latest.guard.block_count < samples.at(-1)?.guard.block_count;
     samples = [...(hasRestarted ? [] : samples.slice(-CHART_SAMPLE_COUNT)), latest];
     const earlier = samples.at(-1 - AVERAGED_SAMPLE_COUNT) ?? samples[0];
+    const validators = listValidators(latest);
     showProgress(earlier, latest);
-    showCondition(latest);
+    showCondition(latest, validators);
     updateLookup(latest);
     showLatency(earlier, latest);
     showTower(latest.node.tower);
-    showValidators(latest);
+    showValidators(latest, validators);
     Object.assign(getElement("disk-warning"), { hidden: !latest.diskWarning, textContent: `Disk space is low: ${latest.diskWarning}` });
   } catch (error) {
     samples = [];
-    showCondition({ condition: { state: "unreachable", reason: error.message } });
+    showCondition({ condition: { state: "unreachable", reason: error.message } }, []);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
