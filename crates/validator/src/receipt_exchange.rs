@@ -22,7 +22,7 @@ const PEER_PERMIT_COUNT: usize = 32;
 const PERMIT_BYTES: usize = 128 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-type QueuedEvent = (ReceiptEvent, Option<OwnedSemaphorePermit>);
+pub(crate) type QueuedEvent = (ReceiptEvent, Option<OwnedSemaphorePermit>);
 
 /// The input side of the exchange. An event that exceeds the queue, or its peer's share of it, is dropped.
 #[derive(Clone)]
