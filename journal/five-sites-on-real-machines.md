@@ -90,3 +90,28 @@ The mean stages are 5 in the lane, 25 until the block arrives, 21 until its cert
 ## Set 7: the loss of a site, busy senders and gateways
 
 Does the loss of a site hold 150 ms when it alternates with the last release, do the [changes for busy senders](busy-senders.md) hold outside the simulator, and what do gateways add?
+
+The build was a6968113, on machines with AVX-512. In each run of 60 s, a site and one more validator got SIGSTOP at 10 s, and were killed and restarted at 40 s. These runs skipped the history check.
+
+| Lost site | Build | p99 | Each surviving site's p99 | The lost site's clients | Longest gap | Restart until ready, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Frankfurt | `ff3b092f` | | 436 to 545 | | | 9 to 19 |
+| Frankfurt | New | 135 | 117 to 144 | 134 | 180 | 11 to 20 |
+| Frankfurt | `ff3b092f` | | 445 to 487 | | | 11 to 19 |
+| Frankfurt | New | 131 | 115 to 132 | 136 | 167 | 11 to 20, and one over 23 |
+| Dublin | `ff3b092f` | | 508 to 571 | | | 8 to 17 |
+| Dublin | New | 135 | 120 to 136 | 146 | 80 | 14 to 21 |
+
+The new build confirmed every transaction, with a finalized p99 of 570 to 593. Its p99 was under 150 again within 2 s of each loss. The old benchmark does not select validators by distance, so its clients listed only their own site, and the lost site's could not fail over.
+The old validators therefore had a fifth fewer transactions to catch up on, which may not explain all of their lead in the last pair. 13 of the 27 new ones were ready within 15 s.
+
+| New build, one run each | p50 | p99 | p99 of the best and the worst site |
+| --- | --- | --- | --- |
+| Reference, 60 s | 76 | 111 | 95, 121 |
+| Without early outcomes, 20 s | 80 | 115 | 105, 121 |
+| `one-sender`, 60 s | 75 | 180 | 95, 183 (the sender's) |
+| `settlement-bursts`, on which nothing was tuned, 20 s | 79 | 139 | 110, 220 |
+| `batches`, 997,000 payments/s in 5,000 transactions, 15 s | 81 | 118 | 99, 140 |
+
+`one-sender` fell from 351 (15 s on other machines), but still misses 150. Its first two seconds had 336 and 204, and six later ones 155 to 219; the slowest 1% waited 107 ms in the lane.
+Both runs through gateways sent nothing: the load generator's first connection was refused, and the script had not waited for the gateways to listen.
