@@ -103,7 +103,7 @@ The build was a6968113, on machines with AVX-512. In each run of 60 s, a site an
 | Dublin | New | 135 | 120 to 136 | 146 | 80 | 14 to 21 |
 
 The new build confirmed every transaction, with a finalized p99 of 570 to 593. Its p99 was under 150 again within 2 s of each loss. The old benchmark does not select validators by distance, so its clients listed only their own site, and the lost site's could not fail over.
-The old validators therefore had a fifth fewer transactions to catch up on, which may not explain all of their lead in the last pair. 13 of the 27 new ones were ready within 15 s.
+The old validators therefore had a fifth fewer transactions to catch up on, which may not explain all of their lead in the last pair. 12 of the 27 new ones were ready within 15 s.
 
 | New build, one run each | p50 | p99 | p99 of the best and the worst site |
 | --- | --- | --- | --- |
