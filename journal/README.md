@@ -11,6 +11,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Toward 500,000 tx/s and a p99 of 40 ms](top-rate.md)
 - [Measuring latency across sites](wide-area-measurement.md)
 - [Five sites on real machines](five-sites-on-real-machines.md)
+- [The final check in five sites](final-check-five-sites.md)
 - [One gateway's capacity](gateway-capacity.md)
 - [The load generator](load-generator.md)
 - [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
@@ -41,6 +42,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [One accounting rule for peers](peer-accounting.md)
 - [Getting a transaction to the right leader, in nonce order](mempool.md)
 - [Lanes](lanes.md)
+- [One wallet with most of the load](busy-senders.md)
 - [Faulty origins](faulty-origins.md)
 - [Cancels and quotes before takers](maker-priority.md)
 - [The overlay for thousands of validators](overlay.md)
@@ -51,6 +53,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Scheduling a block's transactions](scheduler.md)
 - [The primary's CPU time per transaction](execution-cost.md)
 - [Packed wallets and accounts](compact-state.md)
+- [400M accounts on one validator](full-state.md)
 - [Growing the primary's tables](table-growth.md)
 - [The prefaulted heap](heap-prefault.md)
 - [Signature verification](signature-verification.md)
@@ -129,6 +132,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [How a validator process joins and leaves](joining-validators.md)
 - [Disaster recovery through a successor chain](disaster-recovery.md)
 - [What a restart derives, and what it refuses](restart-derivation.md)
+- [Returning validators](returning-validators.md)
 - [What the code assumes about its libraries and the operating system](library-assumptions.md)
 
 ## Testing

@@ -102,7 +102,22 @@ The same machines in five sites, at 100,000 tx/s, had 88 / 237 and 88 / 249 at t
 
 ## The simulator
 
-[The manual](../docs/simulator.md#predicting-latency) has the final comparison. The structure and the costs come from the 20 machines. Only the contention was fitted to the runs of 40, on each set's row for one site.
+This is the final comparison, as p50 / p99 in ms, against 40 validators of `ff3b092f` with an `mtu` of 60,000. Ranges are over runs or seeds for AVX2, and over the sites for AVX-512.
+
+| Machines | Case | Real | Predicted |
+| --- | --- | --- | --- |
+| AVX2, contention 1.8 | One site, 50,000 tx/s | 45-48 / 143-217 | 44-45 / 112-128 |
+| | `docs/sites.json`, 100,000 tx/s | 100-104 / 206-238 | 99 / 207-262 |
+| | The same without collectors | 105-106 / 254-289 | 112-114 / 308-356 |
+| | With collectors, and a site is lost | p99 159-300, by site | 111 / 337 |
+| AVX-512, contention 2.4 | One site, 50,000 tx/s | 60-71 / 163-428 | 64 / 168 |
+| | Round trips of 10 to 39 ms | 113-127 / 236-425 | 112 / 326 |
+| | The same at 200,000 tx/s | 177-190 / 554-934 | 165 / 695 |
+| | 50,000 tx/s and 0.5% packet loss | 137-162 / 385-449 | 118 / 235 |
+| | 50,000 tx/s, and a site is lost | 130-143 / 560-599 | 112 / 261 |
+| | Round trips of 10 to 66 ms, 50,000 tx/s | 167-183 / 331-468 | 133 / 255 |
+
+The structure and the costs come from the 20 machines. Only the contention was fitted to the runs of 40, on each set's row for one site.
 Those sets' matrices of 10 to 39 and 10 to 66 ms were not kept, so `docs/sites.json` was stretched to them, and their MTU is assumed. The predictions of a lost site ran for 20 s, and the real ones for 40 and 50.
 
 The other rows are **not strictly held out**: we saw them twice before the final model.

@@ -1,4 +1,4 @@
-"""The API's JSON objects as typed values. `docs/api.md` describes the fields, which are snake_case here.
+"""The API's JSON objects as typed values. `docs/openrpc.json` has the fields, which are snake_case here.
 
 Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
 """
