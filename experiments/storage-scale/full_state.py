@@ -1,0 +1,153 @@
+"""Measures a validator with a large state. The steps share DIRECTORY, and each ends its processes with SIGKILL."""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from harness import MESA, Network, Node, wait_until
+from measure_store import evict_page_cache, list_files
+
+START_TIMEOUT_S = 400
+
+
+def count_disk_bytes(directory: Path) -> int:
+    byte_count = 0
+    for path in list_files(directory):
+        with contextlib.suppress(FileNotFoundError):
+            byte_count += 512 * path.stat().st_blocks
+    return byte_count
+
+
+def read_memory_gib(pid: int, field: str) -> float:
+    words = Path(f"/proc/{pid}/status").read_text().split()
+    return round(int(words[words.index(f"{field}:") + 1]) / 2**20, 3)
+
+
+class Experiment:
+    """Validator I runs on the I-th group of `--cores` cores, and the load generator on the remaining ones."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments, self.network = arguments, Network(arguments.directory.resolve())
+        self.state = [f"--wallets={arguments.accounts // 2}", f"--accounts={arguments.accounts}"]
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.nodes = [
+            Node(self.network, "validator", f"validator-{index}", port, port + 2 * arguments.validators)
+            for index, port in enumerate(range(arguments.base_port, arguments.base_port + arguments.validators))
+        ]
+
+    def spawn_pinned(self, name: str, cores: list[int], *arguments: str) -> subprocess.Popen[bytes]:
+        core_list = ",".join(map(str, cores or self.cores))
+        return self.network.spawn_child(name, ["taskset", "-c", core_list, MESA, *arguments])
+
+    def write_genesis(self) -> None:
+        """The first validator is a quorum by itself."""
+        arguments = self.arguments
+        self.network.directory.mkdir(parents=True)
+        options = f"--validators-per-host={arguments.validators} --base-port={arguments.base_port} --stakes=1000000"
+        self.network.run_command("genesis", *self.state, f"--tuning=core_count={arguments.cores}", *options.split())
+
+    def start_validator(self, index: int = 0, *options: str) -> None:
+        node, core_count = self.nodes[index], self.arguments.cores
+        start_time, cores = time.monotonic(), self.cores[index * core_count :][:core_count]
+        node.process = self.spawn_pinned(node.name, cores, "validator", f"--config={node.config_path}", *options)
+
+        def is_ready() -> bool:
+            assert node.process.poll() is None, f"{node.name} exited with {node.process.returncode}"
+            return node.read_metric('state{state="ready"}') == 1
+
+        wait_until(f"{node.name} is ready", is_ready, START_TIMEOUT_S)
+        duration_s, peak_gib = time.monotonic() - start_time, read_memory_gib(node.process.pid, "VmHWM")
+        print(f"{node.name}: ready after {duration_s:.1f} s, peak {peak_gib} GiB", flush=True)
+
+    def start_load(self) -> subprocess.Popen[bytes]:
+        arguments, start_time = self.arguments, time.monotonic()
+        options = f"--rpc={self.nodes[0].address} --rate={arguments.rate} --seconds={arguments.seconds}"
+        options += " --workload=uniform --check=skip --output=json"
+        cores = self.cores[arguments.validators * arguments.cores :]
+        load, log_path = self.spawn_pinned("bench", cores, "bench", *self.state, *options.split()), self.get_log("bench")
+        wait_until("the load starts", lambda: "Sending" in log_path.read_text() or load.poll(), START_TIMEOUT_S)
+        print(f"the load is signed after {time.monotonic() - start_time:.0f} s", flush=True)
+        return load
+
+    def get_log(self, name: str) -> Path:
+        return self.network.directory / f"{name}.log"
+
+    def observe_load(self, load: subprocess.Popen[bytes]) -> None:
+        node, peak_disk_bytes, snapshot_sizes = self.nodes[0], 0, {}
+        print("GiB every 30 s:", end="")
+        for second in range(self.arguments.seconds + START_TIMEOUT_S):
+            if load.poll() is not None:
+                break
+            if second % 30 == 0:
+                print(f" {read_memory_gib(node.process.pid, 'VmRSS'):.1f}", end="", flush=True)
+            peak_disk_bytes = max(peak_disk_bytes, count_disk_bytes(node.config_path.parent))
+            for path in sorted(node.config_path.parent.glob("data/snapshots/*.snapshot")):
+                with contextlib.suppress(FileNotFoundError):
+                    snapshot_sizes[path] = path.stat().st_size // 10**6
+            time.sleep(1)
+        print(f"\npeak {read_memory_gib(node.process.pid, 'VmHWM')} GiB, data directory {peak_disk_bytes / 1e9:.1f} GB")
+        durations = re.findall(r"snapshot published.*duration=(\d+)[.\d]*(\w+)", self.get_log(node.name).read_text())
+        print("snapshots: MB", *snapshot_sizes.values(), "in", *map("".join, durations), flush=True)
+        lines = self.get_log("bench").read_text().splitlines()
+        report = json.loads(next(line for line in lines if line.startswith("{")))
+        keys = ("submitted", "confirmed", "refused", "timed_out", "vetoes", "worst_second_p99_ms", "confirm_ms")
+        print(json.dumps({key: report[key] for key in keys}), flush=True)
+
+    def measure_load(self) -> None:
+        self.start_validator()
+        self.observe_load(self.start_load())
+
+    def measure_cold_start(self) -> None:
+        evict_page_cache([path for path in list_files(self.network.directory) if path.is_file()])
+        self.start_validator()
+
+    def measure_join(self) -> None:
+        self.start_validator()
+        listing = self.network.run_command("admin", "validators", f"--rpc={self.nodes[0].address}")
+        set_hash = re.findall(r"\b[0-9a-f]{64}\b", listing)[0]
+        data_directory = self.nodes[1].config_path.parent / "data"
+        data_directory.rename(data_directory.with_name("unused-data"))
+        load = self.start_load()
+        time.sleep(self.arguments.join_delay_s)
+        self.start_validator(1, f"--trusted-set={set_hash}")
+        print(f"the load is {'running' if load.poll() is None else 'over'}")
+        self.observe_load(load)
+
+
+def run_step(arguments: argparse.Namespace) -> None:
+    experiment = Experiment(arguments)
+    try:
+        STEPS[arguments.step](experiment)
+    except Exception as error:
+        logs = [path.read_text()[-350:] for path in sorted(arguments.directory.glob("*.log"))]
+        raise SystemExit("\n".join([*logs, repr(error)])) from error
+    finally:
+        for child in experiment.network.children:
+            child.kill()
+            child.wait()
+
+
+STEPS = {
+    "genesis": Experiment.write_genesis,
+    "load": Experiment.measure_load,
+    "start": Experiment.measure_cold_start,
+    "join": Experiment.measure_join,
+}
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=STEPS)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--accounts", type=int, default=400_000_000, help="two per wallet")
+    parser.add_argument("--base-port", type=int, default=21300)
+    parser.add_argument("--cores", type=int, default=8, help="per validator")
+    parser.add_argument("--join-delay-s", type=int, default=60)
+    parser.add_argument("--rate", type=int, default=100_000)
+    parser.add_argument("--seconds", type=int, default=600)
+    parser.add_argument("--validators", type=int, default=1, help="`join` needs 2")
+    run_step(parser.parse_args())
