@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub const TRACE_VERSION: u32 = 1;
 const MAX_ASSET_COUNT: u32 = 1024;
 const MAX_ACCOUNT_COUNT: u64 = 1 << 31;
+/// More wallets start with a tenth of the balance, because the supply of an asset must fit in a `u64`.
+const MAX_FULLY_FUNDED_WALLET_COUNT: u32 = 179_000_000;
 
 /// The header of a trace, which fixes the genesis state. `docs/benchmarking.md` defines the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +37,10 @@ impl StateLayout {
             asset_count: 13,
             market_count: 12,
             market_maker_count: (wallet_count / 2).min(40),
-            initial_balance: 100_000_000_000,
+            initial_balance: match wallet_count {
+                ..=MAX_FULLY_FUNDED_WALLET_COUNT => 100_000_000_000,
+                _ => 10_000_000_000,
+            },
             market_maker_balance: 1_000_000_000_000_000,
         };
         layout.check_values()?;
@@ -123,6 +128,14 @@ impl StateLayout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_supply_fits_with_any_wallet_count() {
+        for wallet_count in [MAX_FULLY_FUNDED_WALLET_COUNT, 200_000_000, 1_000_000_000] {
+            let layout = StateLayout::new(wallet_count, 2 * u64::from(wallet_count));
+            assert!(layout.is_ok(), "{layout:?}");
+        }
+    }
 
     #[test]
     fn account_ids_match_an_enumeration_of_the_documented_rule() {
