@@ -29,7 +29,7 @@ def read_memory_gib(pid: int, field: str) -> float:
 
 
 class Experiment:
-    """Validator I runs on the I-th group of `--cores` cores, and the load generator on the remaining ones."""
+    """Validator I runs on the I-th group of `--cores` cores, and the load is sent from the remaining ones."""
 
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments, self.network = arguments, Network(arguments.directory.resolve())
@@ -68,9 +68,13 @@ class Experiment:
         arguments, start_time = self.arguments, time.monotonic()
         options = f"--rpc={self.nodes[0].address} --rate={arguments.rate} --seconds={arguments.seconds}"
         options += " --workload=uniform --check=skip --output=json"
-        cores = self.cores[arguments.validators * arguments.cores :]
-        load, log_path = self.spawn_pinned("bench", cores, "bench", *self.state, *options.split()), self.get_log("bench")
+        load = self.spawn_pinned("bench", self.cores, "bench", *self.state, *options.split())
+        log_path = self.get_log("bench")
         wait_until("the load starts", lambda: "Sending" in log_path.read_text() or load.poll(), START_TIMEOUT_S)
+        cores = self.cores[arguments.validators * arguments.cores :] or self.cores
+        for thread_id in os.listdir(f"/proc/{load.pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), cores)
         print(f"the load is signed after {time.monotonic() - start_time:.0f} s", flush=True)
         return load
 
@@ -96,7 +100,7 @@ class Experiment:
         lines = self.get_log("bench").read_text().splitlines()
         report = json.loads(next(line for line in lines if line.startswith("{")))
         keys = ("submitted", "confirmed", "refused", "timed_out", "vetoes", "worst_second_p99_ms", "confirm_ms")
-        print(json.dumps({key: report[key] for key in keys}), flush=True)
+        print(json.dumps({key: report[key] for key in (*keys, "cpu_us_per_transaction")}), flush=True)
 
     def measure_load(self) -> None:
         self.start_validator()
