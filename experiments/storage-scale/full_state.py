@@ -66,8 +66,9 @@ class Experiment:
 
     def start_load(self) -> subprocess.Popen[bytes]:
         arguments, start_time = self.arguments, time.monotonic()
-        options = f"--rpc={self.nodes[0].address} --rate={arguments.rate} --seconds={arguments.seconds}"
-        options += " --workload=uniform --check=skip --output=json"
+        options = f"--rpc={self.nodes[0].address} " * arguments.connections
+        options += f"--rate={arguments.rate} --seconds={arguments.seconds} --workload=uniform --check=skip --output=json"
+        options += " --hedge-ms=60000"
         load = self.spawn_pinned("bench", self.cores, "bench", *self.state, *options.split())
         log_path = self.get_log("bench")
         wait_until("the load starts", lambda: "Sending" in log_path.read_text() or load.poll(), START_TIMEOUT_S)
@@ -149,6 +150,7 @@ if __name__ == "__main__":
     parser.add_argument("directory", type=Path)
     parser.add_argument("--accounts", type=int, default=400_000_000, help="two per wallet")
     parser.add_argument("--base-port", type=int, default=21300)
+    parser.add_argument("--connections", type=int, default=4, help="on which the load is submitted")
     parser.add_argument("--cores", type=int, default=8, help="per validator")
     parser.add_argument("--join-delay-s", type=int, default=60)
     parser.add_argument("--rate", type=int, default=100_000)
