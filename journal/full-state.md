@@ -5,3 +5,43 @@
 That entry attributed 54 bytes per wallet to the executor's trees, which was a wrong guess. The trees took 32, and the mempool's wallet table takes 24.
 
 A table that is loaded with over 2^25 records now recomputes the leaves' parents too, so the trees take 8 bytes, which saves 4.5 GiB. A change then hashes 16 records instead of 4. Smaller tables keep that level and their speed.
+We did not time a large table with and without that level. Narrower nonces and counts in the served answers' reference would save 1.3 GiB more, and were not built.
+
+## Measurements
+
+```sh
+export MESA_BINARY=$PWD/target/release/mesa PYTHONPATH=crates/objects/cluster-tests
+measure="python3 experiments/storage-scale/full_state.py --cores 26"
+$measure genesis large
+$measure load large --rate 50000 --connections 1
+$measure start large
+```
+
+That takes 17 minutes and 69 GB of disk. The machine was an idle AMD EPYC VM with 32 cores, 128 GiB and no AVX-512 IFMA, whose disk reads 2.6 GB/s. The load is uniform, over loopback, without the history check. This is one run.
+
+| 200M wallets, 400M accounts, 50,000 tx/s for 600 s | |
+| --- | --- |
+| Confirmed | All 29,990,636 |
+| p50, p99 and maximum, ms | 17.6, 29.3, 69.8. The worst second's p99 is 46 |
+| CPU per transaction | 70 µs |
+| Memory | 60.0 GiB, and 63.0 during a snapshot's scan |
+| Snapshots | A full one of 28.8 GB in 258 s, and then diffs of 366, 127 and 168 MB in 84 to 90 s each |
+| Disk | 39.4 GB without pruning, and 28.8 for `genesis.snapshot` |
+| From SIGKILL to `ready`, with the page cache evicted and no load | 57.7 s: 20 to load, 17 more until the API listens, and 21 more to replay. The peak is 63.1 GiB |
+
+The process stays below 64 GiB, but leaves a machine of that size only 0.9 GiB. A longer run keeps two full snapshots and writes a third, so it needs 115 GB with the genesis, before diffs and history.
+The kill came about 20 s after a snapshot was published. One just before the next, or during a full one, has more to replay.
+
+| 20M accounts, 8 cores, alternated and overloaded | Peak, GiB | Start, s | Confirmed in time, millions |
+| --- | --- | --- | --- |
+| Before the change | 5.49, 5.48, 5.48 | 1.7, 1.6, 1.7 | 2.2, 3.1, 2.0 |
+| After | 5.48, 5.49, 5.48 | 1.6, 1.5, 1.7 | 2.4, 3.0, 3.2 |
+
+An empty validator with 100M accounts and 8 cores was `ready` after 45 s, in a chain that had been loaded for 90 s (`join`, one run, overloaded too). It caught up by replay, and discarded its download of 7.2 GB after 68 s.
+So that run does not show a join by snapshot, which an older chain needs.
+
+## Failures
+
+- **100,000 tx/s with the full state is not measured.** With one address, `mesa bench` submits on one connection, and one thread admits each connection's transactions. At that rate 20 to 86% of them missed, also with 20M accounts.
+  We first blamed the 8 cores, but 26 did not suffice either. On a Xeon with AVX-512 IFMA and 4M accounts, the p99 is 57 ms with one connection and 28 with four, which the script now uses. We did not repeat that on the EPYC.
+- `mesa genesis` refused 200M wallets, because their balances overflowed the supply. The rehearsal with a small state could not show that.

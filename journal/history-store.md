@@ -58,3 +58,28 @@ Each index entry is written twelve times, which is about 250 bytes per transacti
 - Five bugs were planted, and run with 100 seeds. Pruning without the store failed 18, an index error read as an absence 23, a read-back that reads nothing 10, and a rebuild that skips a block 18.
   Removing a volume whose commit had lost its reply failed none, because each simulated step began with a fresh state. With the thread's state kept, it fails one.
 - `mesa cluster` gave its gateways a relative location that was already resolved, so they used a second store.
+
+## 104M transactions
+
+`experiments/storage-scale/long_run.py`, with the environment of [the full state's runs](full-state.md#measurements), sent 40 loads of 52 s at 50,000 tx/s in 54 minutes. All were confirmed. The validator had 2M accounts, a retention of 300 blocks and a directory as its store.
+It shared 3 cores of a busy Xeon VM with the generator, and was idle while each load was signed, so the mean rate was 32,000 tx/s. With that retention every snapshot is full.
+
+| Maximum in minutes | 0-11 | 11-22 | 22-33 | 33-44 | 44-54 |
+| --- | --- | --- | --- | --- | --- |
+| Memory, GiB | 2.13 | 2.49 | 2.50 | 2.56 | 2.56 |
+| Descriptors | 76 | 66 | 68 | 68 | 67 |
+| Data directory, MB | 958 | 876 | 846 | 843 | 898 |
+
+The store had 193 bytes per transaction at the end, probably with replaced indexes that were not removed yet.
+
+| p50 / p99 in ms, release build | 642 volumes, 10.4M transactions | 5,746 volumes, 104M transactions | 36 volumes, 0.9M transactions, SeaweedFS on 10 cores, three runs |
+| --- | --- | --- | --- |
+| A present id, partly cached | 1.8 / 3.5 | 2.7 / 12 | 1.1-1.6 / 4.9-6.7 |
+| An absent id | 1.6 / 2.6 | 1.9 / 12 | 2.4-3.1 / 3.2-9.4 |
+| An absent reference | 0.9 / 2.0 | 0.9 / 6.5 | 0.9-1.0 / 1.1-2.7 |
+| Up to 100 records of a busy account | 11 / 31 | 20 / 99 | 22-36 / 51-88 |
+| Up to 100 records of a random payee | 19 / 34 | 53 / 144 | 13-17 / 35-46 |
+
+**The last row misses 100 ms in the large store, and every p99 more than doubles.** A payee has more records there, so its page is fuller, and the SeaweedFS runs were writing to the same disk. We did not separate those causes.
+
+The earlier 233 ms from SeaweedFS suggested serial reads, but a page's records are already read on 32 threads. No code changed: that run had a dev build and a loaded host.

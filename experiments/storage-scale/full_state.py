@@ -67,7 +67,9 @@ class Experiment:
     def start_load(self) -> subprocess.Popen[bytes]:
         arguments, start_time = self.arguments, time.monotonic()
         options = f"--rpc={self.nodes[0].address} " * arguments.connections
-        options += f"--rate={arguments.rate} --seconds={arguments.seconds} --workload=uniform --check=skip --output=json"
+        options += (
+            f"--rate={arguments.rate} --seconds={arguments.seconds} --workload=uniform --check=skip --output=json"
+        )
         options += " --hedge-ms=60000"
         load = self.spawn_pinned("bench", self.cores, "bench", *self.state, *options.split())
         log_path = self.get_log("bench")
