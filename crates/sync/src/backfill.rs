@@ -20,7 +20,10 @@ use crate::fetcher::{Fetcher, OVERDUE_TIMEOUT_DIVISOR};
 use crate::peer_results::PeerResults;
 use crate::peer_selector::PeerSelector;
 use crate::protocol::{BlockBatch, MAX_BATCH_BLOCKS, Object, TARGET_BATCH_BYTES};
-use crate::{ChainVerifier, LocalChain, ReceiptCheck, TrustedResult, check_adjacent_blocks, verify_batch};
+use crate::{
+    ChainConflict, ChainVerifier, LocalChain, ReceiptCheck, TrustedResult, check_adjacent_blocks,
+    verify_batch,
+};
 
 /// The limit on the download rate, which leaves the disk and the network room for the log and the votes.
 const BYTES_PER_SECOND: f64 = 256e6;
@@ -130,7 +133,6 @@ impl Backfill {
         let (port, timeout) = (fetcher.port.clone(), fetcher.get_timeout());
         let (start_time, start_byte_count) = (port.get_time(), self.progress.byte_count);
         self.progress.start_time.get_or_insert(start_time);
-        let min_overdue_delay = timeout / OVERDUE_TIMEOUT_DIVISOR;
         let (mut transfers, mut has_timed_out) = (Transfers::with_link_probe(fetcher), false);
         let (mut catch_up_time, detect_catch_up) =
             (None, || target.is_catching_up().then(|| port.get_time()));
@@ -145,10 +147,7 @@ impl Backfill {
             catch_up_time = catch_up_time.or_else(detect_catch_up);
             match catch_up_time {
                 None => {
-                    let overdue_delay = match self.throttle.is_active() {
-                        true => THROTTLED_OVERDUE_TIMEOUTS * timeout,
-                        false => min_overdue_delay.max(self.estimate_max_duration()),
-                    };
+                    let overdue_delay = self.compute_overdue_delay(timeout);
                     self.start_transfers(&tasks, &mut transfers, peers, overdue_delay);
                 }
                 // A request cannot be cancelled, so the active transfers occupy the link even if they are abandoned.
@@ -157,22 +156,16 @@ impl Backfill {
                         && port.get_time() < time + MAX_STEP_TIMEOUTS * timeout => {}
                 Some(_) => break,
             }
-            let deadline = port.get_time() + min_overdue_delay / 2;
+            let deadline = port.get_time() + timeout / OVERDUE_TIMEOUT_DIVISOR / 2;
             if let Some(completion) = transfers.wait_for_completion(Some(deadline)).await {
                 if self.throttle.is_active() && completion.bytes.is_ok() {
                     transfers.resume_link_probe();
                 }
                 self.record_completion(&mut tasks, sets, completion, timeout);
             }
-            while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
-                let blocks = first.remove().blocks;
-                if let Err(conflict) = check_adjacent_blocks(target.get_chain(), &blocks) {
-                    port.report_conflict(conflict);
-                    return Ok(MAX_RETRY_DELAY);
-                }
-                target.store_blocks(&blocks)?;
-                self.progress.block_count += blocks.len();
-                self.progress.byte_count += count_bytes(&blocks);
+            if let Err(conflict) = self.store_batches(&mut tasks, target)? {
+                port.report_conflict(conflict);
+                return Ok(MAX_RETRY_DELAY);
             }
             port.update_time().await;
         }
@@ -188,6 +181,32 @@ impl Backfill {
         self.adjust_timeouts(fetcher, byte_count, has_timed_out);
         Ok(Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
             .saturating_sub(end_time - start_time))
+    }
+
+    /// Returns the duration after which a second peer is asked for a transfer's batch.
+    fn compute_overdue_delay(&self, timeout: Duration) -> Duration {
+        match self.throttle.is_active() {
+            true => THROTTLED_OVERDUE_TIMEOUTS * timeout,
+            false => (timeout / OVERDUE_TIMEOUT_DIVISOR).max(self.estimate_max_duration()),
+        }
+    }
+
+    /// Stores and removes the first `tasks` that have their blocks. It stops at a conflict with the stored chain.
+    fn store_batches(
+        &mut self,
+        tasks: &mut Tasks,
+        target: &impl BackfillTarget,
+    ) -> anyhow::Result<Result<(), ChainConflict>> {
+        while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
+            let blocks = first.remove().blocks;
+            if let Err(conflict) = check_adjacent_blocks(target.get_chain(), &blocks) {
+                return Ok(Err(conflict));
+            }
+            target.store_blocks(&blocks)?;
+            self.progress.block_count += blocks.len();
+            self.progress.byte_count += count_bytes(&blocks);
+        }
+        Ok(Ok(()))
     }
 
     /// Adapts the timeouts to a step that has stored `byte_count` bytes.
