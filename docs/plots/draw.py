@@ -30,6 +30,13 @@ PLOTS = [
         {"p50_ms": "p50", "p99_ms": "p99", "worst_site_p99_ms": "p99, worst site"},
         target_ms=100,
     ),
+    Plot(
+        "site-loss",
+        "Seconds",
+        {"p99_ms": "This version", "previous_release_p99_ms": "Previous release"},
+        target_ms=150,
+        labels_by_x={10: "9 validators stop", 40: "They restart"},
+    ),
 ]
 
 
