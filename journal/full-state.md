@@ -45,3 +45,8 @@ So that run does not show a join by snapshot, which an older chain needs.
 - **100,000 tx/s with the full state is not measured.** With one address, `mesa bench` submits on one connection, and one thread admits each connection's transactions. At that rate 20 to 86% of them missed, also with 20M accounts.
   We first blamed the 8 cores, but 26 did not suffice either. On a Xeon with AVX-512 IFMA and 4M accounts, the p99 is 57 ms with one connection and 28 with four, which the script now uses. We did not repeat that on the EPYC.
 - `mesa genesis` refused 200M wallets, because their balances overflowed the supply. The rehearsal with a small state could not show that.
+
+## Snapshot bytes with 20M accounts
+
+Under `mesa bench --local 1 --accounts 20000000 --rate 50000 --seconds 340 --check skip`, a cycle of 270 s had one full snapshot of 880 MB and eight diffs of 11 MB. That is 72 bytes per transaction, against 587 without diffs.
+The validator and the generator shared 3 cores with other jobs, and 2.8% of the transactions timed out. The logs were not kept, so the cause is unproven.
