@@ -5,7 +5,7 @@ mod commands;
 mod network_arguments;
 mod output;
 mod payout;
-mod user;
+mod wallet;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -166,13 +166,13 @@ fn main() -> ExitCode {
     let CommandLine { output, access_key, command } = CommandLine::parse();
     match access_key
         .as_deref()
-        .map(user::keys::read_access_key)
+        .map(wallet::keys::read_access_key)
         .transpose()
         .and_then(|_| run_command(command, output))
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}{}", user::network::get_option_hint(&error));
+            eprintln!("error: {error:#}{}", wallet::network::get_option_hint(&error));
             ExitCode::FAILURE
         }
     }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use crate::user::format::is_terminal_control;
+use crate::wallet::format::is_terminal_control;
 
 /// The format of a command's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -26,7 +26,7 @@ impl VerifiedCatalog {
 }
 
 impl Client {
-    /// Reads the assets and markets, and checks their proof. `getAssets` and `getMarkets` are one validator's word, so
+    /// Reads the assets and markets, and checks their proof. `getAssets` and `getMarkets` are unverified, so
     /// take decimals and lot sizes from here. A validator that sends an invalid proof is skipped.
     pub async fn get_verified_catalog(
         &self,

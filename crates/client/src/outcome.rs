@@ -49,7 +49,7 @@ pub enum Outcome {
     Executed(Box<TransactionRecord>),
     /// A proof shows that another transaction consumed its nonce. It had no effect.
     Superseded,
-    /// A proof shows that its expiry slot passed. That it did not execute before is one validator's word.
+    /// A proof shows that its expiry slot passed. That it did not execute before is unverified.
     Expired,
     /// Every validator that received it refused it: two, if a second one answers. It has no effect unless one of them
     /// forwards it dishonestly.

@@ -25,7 +25,7 @@ pub(crate) struct OldArchives {
 
 impl Client {
     /// Sets the addresses of the archives of the earlier chains, in any order. They are contacted only when needed.
-    /// An ended chain has no validators, so their word counts for what has no proof. It replaces a withheld proof only
+    /// An ended chain has no validators, so their report counts for what has no proof. It replaces a withheld proof only
     /// with [`ClientOptions::trusts_node`].
     pub fn set_old_archives(&self, addresses: &[impl AsRef<str>]) {
         *self.get_old_archives().addresses.lock() =

@@ -150,7 +150,7 @@ impl Client {
     }
 
     /// Returns the account of `wallet` in `asset`, with a proof that it is theirs. An account id from `getWallet` is
-    /// one validator's word, so take a payee's from here.
+    /// unverified, so take a payee's from here.
     pub async fn get_verified_account(
         &self,
         wallet: WalletId,

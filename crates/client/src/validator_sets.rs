@@ -161,7 +161,7 @@ impl Client {
     }
 
     /// Returns the highest minimum fee from now until `expiry_slot`. Call [`Self::estimate_slot_after`] first, which
-    /// proves the fees; before that, this is the first validator's word.
+    /// proves the fees; before that, this is the first validator's unverified response.
     pub fn get_min_fee(&self, expiry_slot: Slot) -> u64 {
         let [first_fee, last_fee] = self.list_min_fees(expiry_slot);
         first_fee.max(last_fee)

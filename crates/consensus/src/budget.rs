@@ -19,7 +19,7 @@ pub(crate) enum Bucket {
     Shares,
     /// The certificates in messages.
     Messages,
-    /// Requests for blocks and restart replies. Each costs as much as one signature, and is never refunded.
+    /// Requests for blocks and startup replies. Each costs as much as one signature, and is never refunded.
     Requests,
 }
 

@@ -40,7 +40,7 @@ pub struct Config {
     /// With an overlay, the neighbors: only they see our signatures, so only they can reveal a stale disk. A start
     /// with an intact disk then needs replies from over 2/3 of their stake, or soon over 1/3, and asks everyone only
     /// if those do not come. `None` asks everyone. R3 always needs a real quorum.
-    pub restart_peers: Option<Vec<ValidatorId>>,
+    pub startup_peers: Option<Vec<ValidatorId>>,
     /// Whether to abandon the windows of late leaders early (W4 to W7). It needs a full mesh, where lateness is observable.
     pub uses_early_timeouts: bool,
     /// Whether to abandon the window of a leader that sends no block (W8). An overlay uses it in place of W4 to W7.
@@ -73,7 +73,7 @@ impl Config {
             repair_peers: (0..row_count as u16).map(ValidatorId).filter(|peer| *peer != validator).collect(),
             uses_early_timeouts: row_count <= MAX_FULL_MESH_VALIDATORS,
             uses_idle_timeout: false,
-            restart_peers: None,
+            startup_peers: None,
             uses_collectors: None,
             snapshot_lag_blocks: 500,
             read_round_interval: protocol.slot_duration / 4,

@@ -53,8 +53,8 @@ pub use interface::{
 };
 pub use mesa_crypto::SignatureShare;
 pub use message::{
-    DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, RestartReply,
-    SignedHistory,
+    DecodeError, FORMAT_VERSION, Message, Proofs, Proposal, RangeReply, RangeRequest, SignedHistory,
+    StartupReply,
 };
 pub use peer_status::{Delays, Heartbeat, PeerStatus};
 pub use protocol::{Protocol, TOWER_DEPTH};

@@ -60,12 +60,12 @@ pub enum Message {
     /// Says how much of a [`RangeRequest`] is being served.
     RangeReply(RangeReply),
     /// The R2 request of a starting validator.
-    RestartRequest {
+    StartupRequest {
         /// Ties replies to this start.
         nonce: u64,
     },
     /// The R2 reply.
-    RestartReply(Arc<RestartReply>),
+    StartupReply(Arc<StartupReply>),
     /// Asks for the highest root that the receiver has voted for.
     RootRequest {
         /// Identifies the read-barrier round.
@@ -168,7 +168,7 @@ pub struct SignedHistory {
 
 /// What a peer tells a starting validator (R2).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct RestartReply {
+pub struct StartupReply {
     /// The request's nonce.
     pub nonce: u64,
     /// The peer's highest block certificate.

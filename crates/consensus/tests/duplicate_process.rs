@@ -10,7 +10,7 @@ use mesa_types::{SignatureScheme, ValidatorId};
 /// It cannot reach the other neighbors, so they do not refuse it.
 fn acks_after_replies(neighbors: &[u16]) -> bool {
     let mut harness = Harness::new(SignatureScheme::Ed25519, 13, |config| {
-        config.restart_peers = Some(Vec::from_iter((1..5).map(ValidatorId)));
+        config.startup_peers = Some(Vec::from_iter((1..5).map(ValidatorId)));
     });
     harness.handle_input(Input::ReplayFinished);
     neighbors.iter().copied().chain(5..13).for_each(|peer| harness.reply_to_restart(peer));

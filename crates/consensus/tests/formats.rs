@@ -67,8 +67,8 @@ fn encodings_match_their_fixtures() {
             first_stored_height: 3,
             tip_height: 4,
         }),
-        Message::RestartRequest { nonce: 5 },
-        Message::RestartReply(Arc::new(RestartReply {
+        Message::StartupRequest { nonce: 5 },
+        Message::StartupReply(Arc::new(StartupReply {
             nonce: 5,
             certificate: certificate.clone(),
             timeout_certificate: None,

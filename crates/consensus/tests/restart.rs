@@ -44,7 +44,7 @@ fn a_late_reply_that_proves_a_stale_disk_stops_signing() {
 
 /// Starts validator 0 of 10, whose neighbors are 1 and 2.
 fn start_overlay_process(has_disk: bool) -> Harness {
-    let configure = |config: &mut Config| config.restart_peers = Some([1, 2].map(ValidatorId).to_vec());
+    let configure = |config: &mut Config| config.startup_peers = Some([1, 2].map(ValidatorId).to_vec());
     let mut harness = Harness::new(SignatureScheme::Ed25519, 10, configure);
     if !has_disk {
         let mut config = Config::new(harness.protocol.clone(), ValidatorId(0), NONCE);
@@ -63,14 +63,14 @@ fn reports_of_unreachable_neighbors_need_a_quorum_and_replace_no_reply() {
         for (reply_count, report_count, is_started) in [(7, 5, false), (5, 7, false), (7, 6, true)] {
             let mut harness = start_overlay_process(has_disk);
             let initial_phase = harness.core.get_status().recovery;
-            let report = Arc::new(RestartReply {
+            let report = Arc::new(StartupReply {
                 nonce: !NONCE,
                 certificate: Arc::new(BlockCertificate::Genesis(harness.get_genesis_id())),
                 timeout_certificate: None,
                 history: SignedHistory::default(),
             });
             for peer in 3..3 + report_count {
-                harness.receive_message(peer, Message::RestartReply(report.clone()));
+                harness.receive_message(peer, Message::StartupReply(report.clone()));
             }
             (3..3 + reply_count).for_each(|peer| harness.reply_to_restart(peer));
             harness.advance_time(1_000);

@@ -241,10 +241,10 @@ fn only_the_leaders_own_timeout_ends_the_wait_for_its_window() {
 fn an_intact_disk_needs_only_its_overlay_neighbors() {
     let neighbors = [1, 2].map(ValidatorId).to_vec();
     let mut harness =
-        Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors.clone()));
+        Harness::new(SignatureScheme::Bls, 10, |config| config.startup_peers = Some(neighbors.clone()));
     let outputs = harness.handle_input(Input::ReplayFinished);
     let recipients = outputs.iter().filter_map(|output| {
-        if let Output::Send { to, message: Message::RestartRequest { .. } } = output {
+        if let Output::Send { to, message: Message::StartupRequest { .. } } = output {
             Some(*to)
         } else {
             None
@@ -260,7 +260,7 @@ fn an_intact_disk_needs_only_its_overlay_neighbors() {
 #[test]
 fn a_start_is_delayed_only_briefly_when_half_of_the_neighbors_are_down() {
     let neighbors = [1, 2].map(ValidatorId).to_vec();
-    let mut harness = Harness::new(SignatureScheme::Bls, 10, |config| config.restart_peers = Some(neighbors));
+    let mut harness = Harness::new(SignatureScheme::Bls, 10, |config| config.startup_peers = Some(neighbors));
     harness.handle_input(Input::ReplayFinished);
     harness.reply_to_restart(1);
     for expected in

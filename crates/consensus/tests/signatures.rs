@@ -214,14 +214,14 @@ fn restart_replies_of_an_unknown_set_give_no_fence() {
     let mut harness = Harness::start(mesa_types::SignatureScheme::Ed25519, 4);
     harness.core = harness.restore_state(Restore::from_genesis(&harness.protocol, None)).unwrap();
     let certificate = certify_under_set(&harness, &build_set_proof(&harness, 1..4, Slot(100)).set);
-    let reply = RestartReply {
+    let reply = StartupReply {
         nonce: NONCE,
         certificate,
         timeout_certificate: None,
         history: SignedHistory::default(),
     };
     for peer in 1..4 {
-        harness.receive_message(peer, Message::RestartReply(Arc::new(reply.clone())));
+        harness.receive_message(peer, Message::StartupReply(Arc::new(reply.clone())));
     }
     assert_eq!(harness.core.get_status().recovery, RecoveryPhase::CollectingReplies);
     (1..4).for_each(|peer| {

@@ -84,7 +84,7 @@ pub fn build_core_config(
         // Only neighbors are connected and see our signatures, and a read round is a broadcast through the grid.
         Topology::Overlay(grid) => Config {
             repair_peers: grid.list_neighbors(validator),
-            restart_peers: Some(grid.list_neighbors(validator)),
+            startup_peers: Some(grid.list_neighbors(validator)),
             uses_early_timeouts: false,
             uses_idle_timeout: tuning.uses_early_timeouts,
             uses_collectors: Some(false),

@@ -144,23 +144,23 @@ mod tests {
         assert_eq!(count_batch(queue), 3);
         assert!(!push_message(queue, 1, Message::RootRequest { nonce: 4 }));
         assert_eq!(count_batch(queue), 1, "the deadline delivers deferred frames");
-        assert!(push_message(queue, 1, Message::RestartRequest { nonce: 5 }));
+        assert!(push_message(queue, 1, Message::StartupRequest { nonce: 5 }));
     }
 
     #[test]
     fn peer_at_its_limit_neither_displaces_nor_delays_another_peer() {
         let queue = &mut EventQueue::default();
         for nonce in 0..3_000 {
-            push_message(queue, 1, Message::RestartRequest { nonce });
+            push_message(queue, 1, Message::StartupRequest { nonce });
         }
-        push_message(queue, 2, Message::RestartRequest { nonce: 0 });
+        push_message(queue, 2, Message::StartupRequest { nonce: 0 });
         assert_eq!(count_batch(queue), MAX_BATCH_INPUTS_PER_PEER + 1);
         for _ in 1..MAX_INPUTS_PER_PEER / MAX_BATCH_INPUTS_PER_PEER {
             assert!(queue.needs_wake_up());
             assert_eq!(count_batch(queue), MAX_BATCH_INPUTS_PER_PEER);
         }
         assert!(!queue.needs_wake_up());
-        push_message(queue, 1, Message::RestartRequest { nonce: 0 });
+        push_message(queue, 1, Message::StartupRequest { nonce: 0 });
         assert_eq!(count_batch(queue), 1);
     }
 }

@@ -95,7 +95,7 @@ impl Backend {
 
     /// Finds how each of `transactions`, at most [`LOOKUP_BATCH_SIZE`], has ended. It returns fewer results if `budget`
     /// is spent first. This may read the disk.
-    pub fn find_endings(
+    pub fn find_outcomes(
         &self,
         transactions: &[NonceAudit],
         budget: &mut EventBudget,
@@ -106,7 +106,7 @@ impl Backend {
             .map(|(submission, _)| submission.get_key());
         let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(|key| (key.wallet, key.nonce))));
         let lookups = BTreeMap::from_iter(nonces.iter().zip(self.store.find_by_nonces(&nonces)));
-        let find_ending = |(submission, audit): &NonceAudit, budget: &mut EventBudget| {
+        let find_outcome = |(submission, audit): &NonceAudit, budget: &mut EventBudget| {
             let key = submission.get_key();
             if let Some(audit) = audit {
                 if audit.is_open() {
@@ -127,24 +127,24 @@ impl Backend {
             }
             self.check_not_executed(key).map(|()| (FinalStatus::Superseded, audit))
         };
-        let mut endings = Vec::<RpcResult<(FinalStatus, AuditedStatus)>>::with_capacity(transactions.len());
+        let mut outcomes = Vec::<RpcResult<(FinalStatus, AuditedStatus)>>::with_capacity(transactions.len());
         for transaction in transactions {
             if budget.is_spent() {
                 break;
             }
             // The copies of a transaction share its record and its audit.
-            let shared = (endings.iter().flatten()).find_map(|(status, audit)| {
+            let shared = (outcomes.iter().flatten()).find_map(|(status, audit)| {
                 audit.share_with(transaction.0).map(|audit| (status.clone(), audit))
             });
             if let Some((FinalStatus::Executed(record), _)) = &shared {
                 budget.charge_events(record.get_receipt().iter_events().count());
             }
-            endings.push(shared.map_or_else(|| find_ending(transaction, budget), Ok));
+            outcomes.push(shared.map_or_else(|| find_outcome(transaction, budget), Ok));
         }
-        endings
+        outcomes
     }
 
-    /// Like [`Self::find_endings`], for any number of `transactions`, and with records.
+    /// Like [`Self::find_outcomes`], for any number of `transactions`, and with records.
     pub fn find_final_statuses(
         &self,
         transactions: &[NonceAudit],
@@ -156,9 +156,9 @@ impl Backend {
                 break;
             }
             let ids = transactions.iter().map(|(submission, _)| Some(submission.get_key().id));
-            results.extend(ids.zip(self.find_endings(transactions, budget)).map(|(id, ending)| {
-                let (ending, audit) = ending?;
-                let status = match ending {
+            results.extend(ids.zip(self.find_outcomes(transactions, budget)).map(|(id, outcome)| {
+                let (outcome, audit) = outcome?;
+                let status = match outcome {
                     FinalStatus::Executed(record) => {
                         TransactionStatus::Executed(self.convert_record(&record)?.into())
                     }

@@ -17,7 +17,7 @@ use crate::records::EventBudget;
 use crate::send_queue::SendQueue;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
-use crate::tracker::{Ending, FinalitySink, OutcomeSink};
+use crate::tracker::{FinalitySink, OutcomeSink, TrackedOutcome};
 
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
@@ -116,20 +116,20 @@ impl TransactionStream {
         };
         let (mut blocks, mut refusals) = (BTreeMap::new(), Vec::new());
         for (submission, result) in
-            submissions.iter().zip(backend.find_endings(&audits, &mut EventBudget::build_unlimited()))
+            submissions.iter().zip(backend.find_outcomes(&audits, &mut EventBudget::build_unlimited()))
         {
             let sequence = submission.get_sequence();
-            let Ok((ending, audit)) = result.map_err(|error| refusals.push((sequence, error))) else {
+            let Ok((outcome, audit)) = result.map_err(|error| refusals.push((sequence, error))) else {
                 continue;
             };
-            let (slot, height) = match &ending {
+            let (slot, height) = match &outcome {
                 FinalStatus::Executed(record) => (record.block.slot, record.block.height),
                 _ => (tip.slot, tip.height),
             };
             let (outcomes, audits) = blocks
                 .entry(height)
                 .or_insert_with(|| (BlockOutcomes { slot, height, ..Default::default() }, Vec::new()));
-            match ending {
+            match outcome {
                 FinalStatus::Executed(record) => {
                     push_executed(outcomes, sequence, record.get_receipt(), record.index)
                 }
@@ -181,25 +181,29 @@ fn push_expired(outcomes: &mut BlockOutcomes, submission: &Submission) {
 }
 
 impl OutcomeSink for TransactionStream {
-    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
+    fn handle_outcomes(
+        &self,
+        block: &Block,
+        tracked_outcomes: Vec<(Submission, TrackedOutcome<'_>, AuditedStatus)>,
+    ) {
         let header = block.get_header();
         let mut outcomes = BlockOutcomes {
             slot: header.slot,
             height: header.height,
-            sequences: Vec::with_capacity(endings.len()),
-            codes: Vec::with_capacity(endings.len()),
-            entry_indexes: Vec::with_capacity(endings.len()),
-            ids: Vec::with_capacity(endings.len()),
+            sequences: Vec::with_capacity(tracked_outcomes.len()),
+            codes: Vec::with_capacity(tracked_outcomes.len()),
+            entry_indexes: Vec::with_capacity(tracked_outcomes.len()),
+            ids: Vec::with_capacity(tracked_outcomes.len()),
             ..Default::default()
         };
-        let mut audits = Vec::with_capacity(endings.len());
-        for (submission, ending, audit) in endings {
-            match ending {
-                Ending::Executed { entry_index, receipt, .. } => {
+        let mut audits = Vec::with_capacity(tracked_outcomes.len());
+        for (submission, outcome, audit) in tracked_outcomes {
+            match outcome {
+                TrackedOutcome::Executed { entry_index, receipt, .. } => {
                     push_executed(&mut outcomes, submission.get_sequence(), receipt, entry_index);
                 }
-                Ending::Superseded => push_superseded(&mut outcomes, &submission),
-                Ending::Expired => push_expired(&mut outcomes, &submission),
+                TrackedOutcome::Superseded => push_superseded(&mut outcomes, &submission),
+                TrackedOutcome::Expired => push_expired(&mut outcomes, &submission),
             }
             audits.push(audit);
         }

@@ -24,7 +24,7 @@ use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outd
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::records::EventBudget;
 use crate::statuses::{LOOKUP_BATCH_SIZE, NonceAudit, PENDING, UncheckedResult, has_ended, is_open};
-use crate::tracker::{Ending, OutcomeSink, OutcomeTarget};
+use crate::tracker::{OutcomeSink, OutcomeTarget, TrackedOutcome};
 
 /// What each transaction of a call counts against the request memory: its [`Progress`], with an error or an audit.
 const TRANSACTION_STATE_BYTES: usize = 512;
@@ -49,11 +49,11 @@ enum Progress {
     Watched(Submission),
     /// The confirmed chain has ended it. The history says how.
     Ended(Submission),
-    Audited(Submission, BlockEnding, AuditedStatus),
+    Audited(Submission, RetainedOutcome, AuditedStatus),
 }
 
 /// How a block ended a watched transaction.
-enum BlockEnding {
+enum RetainedOutcome {
     Executed(RetainedExecution),
     Superseded { height: u64 },
     Expired,
@@ -68,12 +68,12 @@ struct RetainedExecution {
     _charge: Charge,
 }
 
-impl BlockEnding {
-    /// Whether this ending of `submission` holds at the block of the context.
+impl RetainedOutcome {
+    /// Whether this outcome of `submission` holds at the block of the context.
     fn is_reached(&self, submission: &Submission, Context { slot, height, .. }: Context) -> bool {
         match *self {
-            Self::Executed(RetainedExecution { height: ending_height, .. })
-            | Self::Superseded { height: ending_height } => ending_height <= height,
+            Self::Executed(RetainedExecution { height: outcome_height, .. })
+            | Self::Superseded { height: outcome_height } => outcome_height <= height,
             Self::Expired => submission.get_key().expiry_slot <= slot,
         }
     }
@@ -104,25 +104,25 @@ impl BlockEnding {
     }
 }
 
-/// Hands endings to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
+/// Hands outcomes to the call's task, so that no record is built on the validator's thread. The batch size bounds it.
 struct Waiter {
     client: Arc<ClientConnection>,
     sender: mpsc::UnboundedSender<(u64, Result<Progress, RpcError>)>,
 }
 
 impl OutcomeSink for Waiter {
-    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>) {
+    fn handle_outcomes(&self, block: &Block, outcomes: Vec<(Submission, TrackedOutcome<'_>, AuditedStatus)>) {
         let (slot, height) = (block.get_header().slot, block.get_header().height);
-        for (submission, ending, audit) in endings {
-            let ending = match ending {
-                Ending::Executed { entry_index, entry, receipt } => {
+        for (submission, outcome, audit) in outcomes {
+            let outcome = match outcome {
+                TrackedOutcome::Executed { entry_index, entry, receipt } => {
                     // The audit has the receipt too.
                     let receipt = receipt.as_bytes();
                     let byte_count = entry.len() + 2 * receipt.len();
                     let is_retained = receipt.len() <= MAX_RETAINED_RECEIPT_BYTES
                         && self.client.has_share(Resource::RequestBytes, byte_count);
                     is_retained.then(|| {
-                        BlockEnding::Executed(RetainedExecution {
+                        RetainedOutcome::Executed(RetainedExecution {
                             slot,
                             height,
                             entry_index,
@@ -132,11 +132,11 @@ impl OutcomeSink for Waiter {
                         })
                     })
                 }
-                Ending::Superseded => Some(BlockEnding::Superseded { height }),
-                Ending::Expired => Some(BlockEnding::Expired),
+                TrackedOutcome::Superseded => Some(RetainedOutcome::Superseded { height }),
+                TrackedOutcome::Expired => Some(RetainedOutcome::Expired),
             };
-            let progress = ending
-                .map_or(Progress::Ended(submission), |ending| Progress::Audited(submission, ending, audit));
+            let progress = outcome
+                .map_or(Progress::Ended(submission), |outcome| Progress::Audited(submission, outcome, audit));
             // The call may have timed out.
             self.sender.send((submission.get_sequence(), Ok(progress))).ok();
         }
@@ -213,8 +213,8 @@ impl SubmissionCall {
         Ok(Self { transactions, commitment: Commitment::Confirmed, awaits_finality: false, _charge })
     }
 
-    /// Waits until the tracker has reported every watched transaction, and each ending has reached the commitment.
-    async fn wait_for_endings(
+    /// Waits until the tracker has reported every watched transaction, and each outcome has reached the commitment.
+    async fn wait_for_outcomes(
         &mut self,
         backend: &Backend,
         reports: &mut mpsc::UnboundedReceiver<(u64, Result<Progress, RpcError>)>,
@@ -234,9 +234,9 @@ impl SubmissionCall {
         for state in &self.transactions {
             loop {
                 let (context, is_reached) = match state {
-                    Progress::Audited(submission, ending, _) => {
+                    Progress::Audited(submission, outcome, _) => {
                         let context = backend.get_context(self.commitment);
-                        (context, ending.is_reached(submission, context))
+                        (context, outcome.is_reached(submission, context))
                     }
                     Progress::Ended(submission) => {
                         let (context, nonces) = backend.read_nonces([submission.get_key()], self.commitment);
@@ -248,7 +248,7 @@ impl SubmissionCall {
                     break;
                 }
                 let min_height = match state {
-                    Progress::Audited(_, BlockEnding::Executed(execution), _) => execution.height,
+                    Progress::Audited(_, RetainedOutcome::Executed(execution), _) => execution.height,
                     _ => context.height + 1,
                 };
                 backend.wait_for_tip(self.commitment, |tip| tip.height >= min_height).await;
@@ -274,7 +274,7 @@ impl SubmissionCall {
     pub fn is_small(&self) -> bool {
         let get_receipt_length = |state: &Progress| match state {
             Progress::Ended(_) => None,
-            Progress::Audited(_, BlockEnding::Executed(execution), _) => Some(execution.receipt.len()),
+            Progress::Audited(_, RetainedOutcome::Executed(execution), _) => Some(execution.receipt.len()),
             _ => Some(0),
         };
         let receipt_bytes = self.transactions.iter().map(get_receipt_length).sum::<Option<usize>>();
@@ -361,12 +361,12 @@ impl ResponseBuilder {
                 build_open(submission, find_status(submission).unwrap_or(TransactionStatus::Unknown))
             }
             Progress::Ended(submission) => build_open(submission, PENDING),
-            Progress::Audited(submission, ending, audit) => {
+            Progress::Audited(submission, outcome, audit) => {
                 let id = Some(submission.get_key().id);
-                if !ending.is_reached(&submission, self.context) {
+                if !outcome.is_reached(&submission, self.context) {
                     return UncheckedResult { id, status: PENDING, audit: Some(audit) };
                 }
-                match ending.build_status(backend, self.context.commitment, &mut self.budget) {
+                match outcome.build_status(backend, self.context.commitment, &mut self.budget) {
                     Ok(Some(status)) => UncheckedResult { id, status, audit: Some(audit) },
                     Ok(None) => build_open(submission, PENDING),
                     Err(error) => UncheckedResult::from_error(id, error),
@@ -414,7 +414,7 @@ pub(crate) async fn submit_and_wait(
     let mut call =
         SubmissionCall::admit_transactions(backend, client, params.transactions, Some(target)).await?;
     call.commitment = params.commitment;
-    if timeout_at(deadline, call.wait_for_endings(backend, &mut reports)).await.is_err() {
+    if timeout_at(deadline, call.wait_for_outcomes(backend, &mut reports)).await.is_err() {
         call.handle_timeout(backend)?;
     }
     Ok(call)

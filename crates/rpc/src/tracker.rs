@@ -30,7 +30,7 @@ const SWEEP_WATCHER_LIMIT: usize = 4096;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a confirmed block ended a transaction.
-pub(crate) enum Ending<'a> {
+pub(crate) enum TrackedOutcome<'a> {
     Executed { entry_index: u32, entry: &'a [u8], receipt: ReceiptView<'a> },
     Superseded,
     Expired,
@@ -38,8 +38,8 @@ pub(crate) enum Ending<'a> {
 
 /// Receives the outcomes of watched transactions. The methods must not block.
 pub(crate) trait OutcomeSink: Send + Sync {
-    /// `endings` says how `block` ended each transaction. The sink compares its answer with the audits.
-    fn handle_endings(&self, block: &Block, endings: Vec<(Submission, Ending<'_>, AuditedStatus)>);
+    /// `outcomes` says how `block` ended each transaction. The sink compares its answer with the audits.
+    fn handle_outcomes(&self, block: &Block, outcomes: Vec<(Submission, TrackedOutcome<'_>, AuditedStatus)>);
 
     /// The server no longer reports on these sequence numbers. Their transactions may still apply.
     fn handle_refusals(&self, refusals: Vec<(u64, RpcError)>);
@@ -69,13 +69,13 @@ struct Watcher {
 /// A watcher, with the index, the bytes and the receipt of the entry that consumed its nonce.
 type Match<'a> = (Watcher, u32, &'a [u8], ReceiptView<'a>);
 
-/// The endings of one block, grouped by the address of their sink.
+/// The outcomes of one block, grouped by the address of their sink.
 #[derive(Default)]
 struct Deliveries<'a>(FxHashMap<usize, Delivery<'a>>);
 
 struct Delivery<'a> {
     target: Arc<OutcomeTarget>,
-    endings: Vec<(Submission, Ending<'a>, AuditedStatus)>,
+    outcomes: Vec<(Submission, TrackedOutcome<'a>, AuditedStatus)>,
     refusals: Vec<(u64, RpcError)>,
 }
 
@@ -93,10 +93,10 @@ impl<'a> Deliveries<'a> {
         let (mut matches, mut previous_index) = (matches.into_iter().peekable(), None);
         while let Some((watcher, entry_index, entry, receipt)) = matches.next() {
             let is_executed = receipt.get_id() == watcher.submission.get_key().id;
-            let ending = if is_executed {
-                Ending::Executed { entry_index, entry, receipt }
+            let outcome = if is_executed {
+                TrackedOutcome::Executed { entry_index, entry, receipt }
             } else {
-                Ending::Superseded
+                TrackedOutcome::Superseded
             };
             let execution = Execution { slot, height, entry_index, entry, receipt: receipt.as_bytes() };
             let submission = watcher.submission;
@@ -111,31 +111,31 @@ impl<'a> Deliveries<'a> {
             } else {
                 run_audit()
             };
-            deliveries.push_ending(watcher, ending, audit);
+            deliveries.push_outcome(watcher, outcome, audit);
         }
         deliveries
     }
 
-    fn push_ending(
+    fn push_outcome(
         &mut self,
         Watcher { submission, target }: Watcher,
-        ending: Ending<'a>,
+        outcome: TrackedOutcome<'a>,
         audit: RpcResult<AuditedStatus>,
     ) {
         let entry = self.0.entry(target.sink.as_ptr().addr());
-        let delivery = entry.or_insert(Delivery { target, endings: Vec::new(), refusals: Vec::new() });
+        let delivery = entry.or_insert(Delivery { target, outcomes: Vec::new(), refusals: Vec::new() });
         match audit {
-            Ok(audit) => delivery.endings.push((submission, ending, audit)),
+            Ok(audit) => delivery.outcomes.push((submission, outcome, audit)),
             Err(error) => delivery.refusals.push((submission.get_sequence(), error)),
         }
     }
 
-    fn deliver_endings(self, block: &Block) {
-        for Delivery { target, endings, refusals } in self.0.into_values() {
-            target.client.release_amount(Resource::AwaitedTransactions, endings.len() + refusals.len());
+    fn deliver_outcomes(self, block: &Block) {
+        for Delivery { target, outcomes, refusals } in self.0.into_values() {
+            target.client.release_amount(Resource::AwaitedTransactions, outcomes.len() + refusals.len());
             if let Some(sink) = target.sink.upgrade() {
-                if !endings.is_empty() {
-                    sink.handle_endings(block, endings);
+                if !outcomes.is_empty() {
+                    sink.handle_outcomes(block, outcomes);
                 }
                 sink.handle_refusals(refusals);
             }
@@ -352,13 +352,13 @@ impl Tracker {
                 ))
             };
             let audit = backend.reference.audit_nonce(watcher.submission, context);
-            deliveries.push_ending(
+            deliveries.push_outcome(
                 watcher,
-                Ending::Expired,
+                TrackedOutcome::Expired,
                 audit.and_then(|audit| audit.ok_or_else(build_error)),
             );
         }
-        deliveries.deliver_endings(block);
+        deliveries.deliver_outcomes(block);
     }
 
     /// Matches a confirmed block that the store lacks. Nothing expires, because an earlier block may be missing.
@@ -375,7 +375,7 @@ impl Tracker {
             let get_receipt = |index| proof.get_receipt(index);
             let matches =
                 self.table.lock().match_block(block, get_receipt, |watcher| watcher.target.accepts_early);
-            Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_endings(block);
+            Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_outcomes(block);
         }
     }
 
@@ -448,7 +448,7 @@ mod tests {
     struct IgnoringSink;
 
     impl OutcomeSink for IgnoringSink {
-        fn handle_endings(&self, _: &Block, _: Vec<(Submission, Ending<'_>, AuditedStatus)>) {}
+        fn handle_outcomes(&self, _: &Block, _: Vec<(Submission, TrackedOutcome<'_>, AuditedStatus)>) {}
 
         fn handle_refusals(&self, _: Vec<(u64, RpcError)>) {}
     }

@@ -100,7 +100,7 @@ impl Simulation {
         self.processes[process].running.as_ref()?.get_overlay()
     }
 
-    /// Returns the invalid signatures that the core behind an overlay found in proposals and restart replies.
+    /// Returns the invalid signatures that the core behind an overlay found in proposals and startup replies.
     pub fn count_embedded_invalid_signatures(&self, process: usize) -> u64 {
         self.processes[process].running.as_ref().map_or(0, |running| running.embedded_invalid_signature_count)
     }

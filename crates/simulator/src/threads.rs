@@ -20,7 +20,7 @@ impl Running {
     fn handle_event(&mut self, reading: Duration, event: Event) {
         let has_embedded_signatures = matches!(
             event,
-            Event::Input(Input::Proposal { .. } | Input::Message { message: Message::RestartReply(_), .. })
+            Event::Input(Input::Proposal { .. } | Input::Message { message: Message::StartupReply(_), .. })
         );
         if !has_embedded_signatures || self.get_overlay().is_none() {
             return self.replica.handle_event(reading, event);

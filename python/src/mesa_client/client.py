@@ -266,7 +266,7 @@ class Client:
     def get_min_fee(self, expiry_slot: int) -> int:
         """Returns the highest minimum fee from now until `expiry_slot`.
 
-        Call `estimate_slot_after` first, which proves the fees. Until then, they are one validator's word.
+        Call `estimate_slot_after` first, which proves the fees. Until then, they are unverified.
         """
         return max(self.list_min_fees(expiry_slot))
 

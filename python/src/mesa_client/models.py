@@ -541,7 +541,7 @@ class Superseded(_Model, tag_field="status", tag="superseded"):
 
 
 class Expired(_Model, tag_field="status", tag="expired"):
-    """The expiry slot passed. That the transaction did not execute before is one validator's word."""
+    """The expiry slot passed. That the transaction did not execute before is unverified."""
 
 
 class Refused(_Model, tag_field="status", tag="refused"):

@@ -52,7 +52,7 @@ enum Operation {
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let request = match arguments.operation {
-        Operation::Change(operation) => return crate::user::run_future(operation.run_operation(output)),
+        Operation::Change(operation) => return crate::wallet::run_future(operation.run_operation(output)),
         Operation::EnableParallel => AdminRequest::EnableParallel,
         Operation::ApproveRules { version, allow_outdated } => {
             AdminRequest::ApproveRules { version, allows_outdated: allow_outdated }

@@ -7,13 +7,13 @@ use mesa_client::{Client, Connection};
 use mesa_types::{AssetId, Code, Instruction, MarketId, Slot, WalletId};
 
 use crate::output::OutputFormat;
-use crate::user::amount::format_amount;
-use crate::user::catalog::{Catalog, FundsArguments, find_verified_account};
-use crate::user::execution::SignerArguments;
-use crate::user::format::format_table;
-use crate::user::keys::{WalletArgument, parse_wallet};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::amount::format_amount;
+use crate::wallet::catalog::{Catalog, FundsArguments, find_verified_account};
+use crate::wallet::format::format_table;
+use crate::wallet::keys::{WalletArgument, parse_wallet};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::SignerArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {

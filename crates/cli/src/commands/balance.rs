@@ -10,13 +10,13 @@ use mesa_client::Client;
 use serde_json::json;
 
 use crate::output::OutputFormat;
-use crate::user::account_history::AccountHistory;
-use crate::user::amount::format_amount;
-use crate::user::catalog::{Catalog, describe_missing_account};
-use crate::user::format::format_table;
-use crate::user::keys::OwnerArguments;
-use crate::user::network::{CommitmentArgument, NetworkArguments};
-use crate::user::run_future;
+use crate::wallet::account_history::AccountHistory;
+use crate::wallet::amount::format_amount;
+use crate::wallet::catalog::{Catalog, describe_missing_account};
+use crate::wallet::format::format_table;
+use crate::wallet::keys::OwnerArguments;
+use crate::wallet::network::{CommitmentArgument, NetworkArguments};
+use crate::wallet::run_future;
 
 /// The longest wait for the posting against which a balance is checked.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);

@@ -13,13 +13,13 @@ use serde_json::json;
 
 use crate::output::OutputFormat;
 use crate::payout::wallet_list::parse_wallet_list;
-use crate::user::account_history::parse_time;
-use crate::user::amount::format_amount;
-use crate::user::catalog::Catalog;
-use crate::user::format::{format_table, format_time};
-use crate::user::network::{NetworkArguments, parse_predecessor};
-use crate::user::text_file::EncodingArguments;
-use crate::user::{PendingFile, run_future};
+use crate::wallet::account_history::parse_time;
+use crate::wallet::amount::format_amount;
+use crate::wallet::catalog::Catalog;
+use crate::wallet::format::{format_table, format_time};
+use crate::wallet::network::{NetworkArguments, parse_predecessor};
+use crate::wallet::text_file::EncodingArguments;
+use crate::wallet::{PendingFile, run_future};
 
 /// Bounds the memory of an export.
 const WALLETS_PER_BATCH: u32 = 12_000;

@@ -14,12 +14,12 @@ use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{Instruction, WalletId};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::Catalog;
-use crate::user::execution::ExecutionReport;
-use crate::user::keys::read_wallet_key;
-use crate::user::network::{CommitmentArgument, NetworkArguments};
-use crate::user::terms::{describe_terms, print_terms};
-use crate::user::{PendingFile, run_future};
+use crate::wallet::catalog::Catalog;
+use crate::wallet::execution_report::ExecutionReport;
+use crate::wallet::keys::read_wallet_key;
+use crate::wallet::network::{CommitmentArgument, NetworkArguments};
+use crate::wallet::terms::{describe_terms, print_terms};
+use crate::wallet::{PendingFile, run_future};
 
 #[derive(clap::Args)]
 pub struct Arguments {

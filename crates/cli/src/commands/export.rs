@@ -16,9 +16,9 @@ use mesa_client::Cursor;
 use serde::{Deserialize, Serialize};
 
 use crate::output::{OutputFormat, escape_json};
-use crate::user::catalog::Catalog;
-use crate::user::keys::{WalletArgument, parse_wallet};
-use crate::user::network::NetworkArguments;
+use crate::wallet::catalog::Catalog;
+use crate::wallet::keys::{WalletArgument, parse_wallet};
+use crate::wallet::network::NetworkArguments;
 
 const CURSOR_FILE_VERSION: u32 = 1;
 /// The cursor file is replaced at most this often, because that takes three fsyncs.
@@ -111,7 +111,7 @@ impl Progress {
 
 fn open_output(path: Option<&Path>) -> anyhow::Result<File> {
     let Some(path) = path else { return Ok(std::io::stdout().as_fd().try_clone_to_owned()?.into()) };
-    crate::user::pending_file::check_output_path(path)?;
+    crate::wallet::pending_file::check_output_path(path)?;
     let open_file = || {
         let file = File::options().append(true).create(true).open(path)?;
         mesa_files::sync_parent(path).map(|()| file)

@@ -6,15 +6,15 @@ use mesa_api::methods::{GetHistory, GetWallet};
 use serde_json::json;
 
 use crate::output::OutputFormat;
-use crate::user::account_history::check_running_balance;
-use crate::user::catalog::{Catalog, describe_missing_account};
-use crate::user::format::{escape_for_terminal, format_table};
-use crate::user::keys::OwnerArguments;
-use crate::user::network::NetworkArguments;
-use crate::user::postings::{PostingRow, list_postings, resolve_counterparties};
-use crate::user::predecessors::{describe_continuation, read_page_across_chains};
-use crate::user::run_future;
-use crate::user::stored_reads::find_stale_archive_options;
+use crate::wallet::account_history::check_running_balance;
+use crate::wallet::catalog::{Catalog, describe_missing_account};
+use crate::wallet::format::{escape_for_terminal, format_table};
+use crate::wallet::keys::OwnerArguments;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::postings::{PostingRow, list_postings, resolve_counterparties};
+use crate::wallet::predecessors::{describe_continuation, read_page_across_chains};
+use crate::wallet::run_future;
+use crate::wallet::stored_reads::find_stale_archive_options;
 
 #[derive(clap::Args)]
 pub struct Arguments {

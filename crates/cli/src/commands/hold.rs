@@ -12,15 +12,16 @@ use serde_json::json;
 
 use super::transfer::PaymentArguments;
 use crate::output::OutputFormat;
-use crate::user::amount::format_amount;
-use crate::user::catalog::{
+use crate::wallet::amount::format_amount;
+use crate::wallet::arguments::parse_duration;
+use crate::wallet::catalog::{
     Catalog, parse_positive_amount, read_account_holds, read_accounts, verify_owners,
 };
-use crate::user::execution::{Sender, SignerArguments, parse_duration};
-use crate::user::format::format_table;
-use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::format::format_table;
+use crate::wallet::keys::{OwnerArguments, WalletArgument, parse_wallet};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{Sender, SignerArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -8,8 +8,8 @@ use mesa_types::{PublicKey, SignatureScheme};
 use serde_json::json;
 
 use crate::output::OutputFormat;
-use crate::user::run_future;
-use crate::user::wallet_key::WalletKey;
+use crate::wallet::run_future;
+use crate::wallet::wallet_key::WalletKey;
 
 #[derive(clap::Args)]
 pub struct Arguments {

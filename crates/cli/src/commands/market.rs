@@ -4,11 +4,11 @@ use anyhow::Context;
 use mesa_types::Instruction;
 
 use crate::output::OutputFormat;
-use crate::user::catalog::{Catalog, parse_positive_amount};
-use crate::user::execution::SignerArguments;
-use crate::user::format::format_table;
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::catalog::{Catalog, parse_positive_amount};
+use crate::wallet::format::format_table;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::SignerArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -10,13 +10,14 @@ use mesa_api::{MarketInfo, PriceLevel};
 use mesa_types::{Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, TimeInForce};
 
 use crate::output::OutputFormat;
-use crate::user::amount::{format_amount, parse_amount};
-use crate::user::catalog::{Catalog, FundsArguments};
-use crate::user::execution::{Sender, SignerArguments, parse_duration};
-use crate::user::format::{format_name, format_table};
-use crate::user::keys::OwnerArguments;
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::amount::{format_amount, parse_amount};
+use crate::wallet::arguments::parse_duration;
+use crate::wallet::catalog::{Catalog, FundsArguments};
+use crate::wallet::format::{format_name, format_table};
+use crate::wallet::keys::OwnerArguments;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{Sender, SignerArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -24,13 +24,13 @@ use crate::payout::results::{
 };
 use crate::payout::rounds::{Rounds, build_instruction, estimate_fees};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
-use crate::user::account_history::parse_time;
-use crate::user::catalog::{describe_missing_account, verify_owners};
-use crate::user::execution::{KeyArguments, Sender};
-use crate::user::journal::{Contents, Cutoff, Ending, Entry, Journal, Record, RowKey};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
-use crate::user::text_file::EncodingArguments;
+use crate::wallet::account_history::parse_time;
+use crate::wallet::catalog::{describe_missing_account, verify_owners};
+use crate::wallet::journal::{Cutoff, Entry, FinalOutcome, Journal, JournalState, Record, RowKey};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{KeyArguments, Sender};
+use crate::wallet::text_file::EncodingArguments;
 
 const CONCURRENT_LOOKUPS: usize = 256;
 
@@ -100,13 +100,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let result_path = path.with_extension("result.csv");
         let mut journal = payout.open_journal(&path, &result_path).await?;
         let (pay_again, mut summary) = (arguments.pay_again.as_deref(), Summary::default());
-        let choices = Choices::new(&payout.rows, journal.get_contents(), pay_again, arguments.skip_paid)?;
-        payout.check_sent_rows(journal.get_contents())?;
+        let choices = Choices::new(&payout.rows, journal.get_state(), pay_again, arguments.skip_paid)?;
+        payout.check_sent_rows(journal.get_state())?;
         if arguments.dry_run {
-            let (plan, totals, _) = payout.plan_transfers(journal.get_contents(), &choices).await?;
+            let (plan, totals, _) = payout.plan_transfers(journal.get_state(), &choices).await?;
             summary.set_totals(&payout.sender.catalog, &totals);
             let unpaid_rows = UnpaidRows::Matched(HashMap::new());
-            count_rows(&payout.rows, &journal.get_contents().index_rows(), &unpaid_rows, &mut summary);
+            count_rows(&payout.rows, &journal.get_state().index_rows(), &unpaid_rows, &mut summary);
             summary.unpaid -= plan.skipped.len();
             summary.already_paid += plan.skipped.len();
             return output.print_result(&summary, || {
@@ -117,15 +117,15 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let mut totals = Totals::default();
         let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary, &mut totals).await;
         summary.set_totals(&payout.sender.catalog, &totals);
-        if !journal.get_contents().has_begun() {
+        if !journal.get_state().has_begun() {
             journal.mark_reported(&payout.sender.state);
             return result;
         }
-        let unpaid_rows = payout.search_unpaid_rows(journal.get_contents()).await.map_or(
+        let unpaid_rows = payout.search_unpaid_rows(journal.get_state()).await.map_or(
             UnpaidRows::Unknown("the ledger was not searched for a payment by another run"),
             UnpaidRows::Matched,
         );
-        let attempts = journal.get_contents().index_rows();
+        let attempts = journal.get_state().index_rows();
         count_rows(&payout.rows, &attempts, &unpaid_rows, &mut summary);
         write_results(&payout.rows, &payout.sender.catalog, &attempts, &result_path, &unpaid_rows)?;
         summary.result_file = Some(result_path.to_string_lossy().into_owned());
@@ -173,17 +173,17 @@ impl<'a> Payout<'a> {
         let id = self.arguments.id.as_deref();
         let mut journal = state.open_payout(payer, id.unwrap_or(&path.canonicalize()?.to_string_lossy()))?;
         journal.inherit_payout(self.sender.get_client(), state, payer).await?;
-        if id.is_none() && !journal.get_contents().has_begun() {
+        if id.is_none() && !journal.get_state().has_begun() {
             journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
         }
-        self.check_result_file(journal.get_contents(), result_path)?;
+        self.check_result_file(journal.get_state(), result_path)?;
         Ok(journal)
     }
 
     /// Refuses a result file that a run with another journal wrote.
-    fn check_result_file(&self, contents: &Contents, result_path: &Path) -> anyhow::Result<()> {
+    fn check_result_file(&self, journal_state: &JournalState, result_path: &Path) -> anyhow::Result<()> {
         ensure!(
-            contents.has_begun()
+            journal_state.has_begun()
                 || !result_path.exists()
                 || self.arguments.id.is_some() && !has_unresolved_row(result_path)?,
             "{} exists, but the state directory has no journal of this file for wallet {}, so rows may be paid already; \
@@ -195,8 +195,8 @@ impl<'a> Payout<'a> {
     }
 
     /// Refuses a file whose paid rows have changed: an edited row is a new payment.
-    fn check_sent_rows(&self, contents: &Contents) -> anyhow::Result<()> {
-        let mut attempts = contents.index_rows();
+    fn check_sent_rows(&self, journal_state: &JournalState) -> anyhow::Result<()> {
+        let mut attempts = journal_state.index_rows();
         for (_, row) in &self.rows {
             attempts.remove(row);
         }
@@ -227,8 +227,11 @@ impl<'a> Payout<'a> {
     }
 
     /// Reads the wallets that the unsent rows need, and returns those rows too.
-    async fn read_unsent_rows(&self, contents: &Contents) -> anyhow::Result<(Vec<&(u64, RowKey)>, Wallets)> {
-        let (attempts, wallet) = (contents.index_rows(), &self.sender.wallet);
+    async fn read_unsent_rows(
+        &self,
+        journal_state: &JournalState,
+    ) -> anyhow::Result<(Vec<&(u64, RowKey)>, Wallets)> {
+        let (attempts, wallet) = (journal_state.index_rows(), &self.sender.wallet);
         let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
         let rows = Vec::from_iter(self.rows.iter().filter(|(_, row)| !is_sent(row)));
         let ids =
@@ -262,10 +265,10 @@ impl<'a> Payout<'a> {
     /// Checks every unsent row, the ledger and the funds. Also returns the state that was searched.
     async fn plan_transfers<'r>(
         &'r self,
-        contents: &Contents,
+        journal_state: &JournalState,
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, Totals, Checkpoint)> {
-        let (rows, wallets) = self.read_unsent_rows(contents).await?;
+        let (rows, wallets) = self.read_unsent_rows(journal_state).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
             match self.build_transfer(&wallets, row) {
@@ -280,13 +283,13 @@ impl<'a> Payout<'a> {
             [(leg.to, wallet, asset), (leg.from, self.sender.wallet.get_id(), asset)]
         };
         verify_owners(self.sender.get_client(), transfers.iter().flat_map(list_owners)).await?;
-        let (plan, checkpoint) = self.check_ledger(&transfers, contents, choices).await?;
+        let (plan, checkpoint) = self.check_ledger(&transfers, journal_state, choices).await?;
         self.check_transfers(&plan.transfers, &wallets)?;
         let totals = self.check_funds(&plan.transfers, &wallets).await?;
         Ok((plan, totals, checkpoint))
     }
 
-    /// Refuses the `transfers` that may name a stranger, or that the network would not execute.
+    /// Refuses the `transfers` that may name an unintended wallet, or that the network would not execute.
     fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
         let rules_version = self.rules_version;
         let check_transfer = |transfer: &Transfer<'_>| {
@@ -368,29 +371,30 @@ impl<'a> Payout<'a> {
     fn build_search<'s>(
         &'s self,
         transfers: &'s [Transfer<'s>],
-        contents: &'s Contents,
+        journal_state: &'s JournalState,
         first_height: u64,
         options: ReadOptions,
     ) -> Search<'s> {
         let (sender, since_ms) = (&self.sender, self.arguments.since);
         let (client, node_cache) = (sender.get_client(), &self.node_cache);
-        Search { sender, client, node_cache, transfers, contents, first_height, since_ms, options }
+        Search { sender, client, node_cache, transfers, journal_state, first_height, since_ms, options }
     }
 
     /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the state before that.
     async fn check_ledger<'r>(
         &'r self,
         transfers: &[Transfer<'r>],
-        contents: &Contents,
+        journal_state: &JournalState,
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, Checkpoint)> {
         const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
                                     or pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
         let checkpoint = Checkpoint::read_unreserved(&self.sender).await?;
         let (end_height, options) = (checkpoint.end_height, checkpoint.get_options());
-        let build_plan =
-            |payments: &[_]| choices.plan_transfers(&self.rows, transfers, payments, contents, end_height);
-        let cutoffs = choices.list_search_cutoffs(transfers, contents, end_height);
+        let build_plan = |payments: &[_]| {
+            choices.plan_transfers(&self.rows, transfers, payments, journal_state, end_height)
+        };
+        let cutoffs = choices.list_search_cutoffs(transfers, journal_state, end_height);
         let first_height = self.select_first_height(&cutoffs, options).await.context(SEARCH_ERROR)?;
         if cutoffs
             .iter()
@@ -398,8 +402,8 @@ impl<'a> Payout<'a> {
         {
             return Ok((build_plan(&[])?, checkpoint));
         }
-        let search = self.build_search(transfers, contents, first_height, options);
-        let first_nonce = self.select_first_nonce(contents, &cutoffs, first_height);
+        let search = self.build_search(transfers, journal_state, first_height, options);
+        let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
         let earlier =
             EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
         // Proofs take most of a search's time, and a refusal needs none.
@@ -421,8 +425,13 @@ impl<'a> Payout<'a> {
     }
 
     /// Returns a nonce below which a search from `first_height`, for rows with `cutoffs`, needs none.
-    fn select_first_nonce(&self, contents: &Contents, cutoffs: &[Option<Cutoff>], first_height: u64) -> u64 {
-        let (Sender { state, wallet, .. }, attempts) = (&self.sender, contents.attempts.iter());
+    fn select_first_nonce(
+        &self,
+        journal_state: &JournalState,
+        cutoffs: &[Option<Cutoff>],
+        first_height: u64,
+    ) -> u64 {
+        let (Sender { state, wallet, .. }, attempts) = (&self.sender, journal_state.attempts.iter());
         let envelopes = attempts.map(|attempt| attempt.transaction.envelope);
         let sent_nonce = envelopes
             .filter(|envelope| envelope.wallet == wallet.get_id())
@@ -436,9 +445,9 @@ impl<'a> Payout<'a> {
     }
 
     /// Describes, by line, the payment that matches each unsent row and is not confirmed, such as another run's.
-    async fn search_unpaid_rows(&self, contents: &Contents) -> anyhow::Result<HashMap<u64, String>> {
-        ensure!(contents.list_unresolved().is_empty(), "the payout's own transactions have no outcome");
-        let (rows, wallets) = self.read_unsent_rows(contents).await?;
+    async fn search_unpaid_rows(&self, journal_state: &JournalState) -> anyhow::Result<HashMap<u64, String>> {
+        ensure!(journal_state.list_unresolved().is_empty(), "the payout's own transactions have no outcome");
+        let (rows, wallets) = self.read_unsent_rows(journal_state).await?;
         let transfers =
             Vec::from_iter(rows.into_iter().filter_map(|row| self.build_transfer(&wallets, row).ok()));
         if transfers.is_empty() {
@@ -446,10 +455,13 @@ impl<'a> Payout<'a> {
         }
         let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
-        let cutoffs =
-            Choices::new(&self.rows, contents, None, false)?.list_search_cutoffs(&transfers, contents, 0);
+        let cutoffs = Choices::new(&self.rows, journal_state, None, false)?.list_search_cutoffs(
+            &transfers,
+            journal_state,
+            0,
+        );
         let first_height = self.select_first_height(&cutoffs, options).await?;
-        let search = self.build_search(&transfers, contents, first_height, options);
+        let search = self.build_search(&transfers, journal_state, first_height, options);
         let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
         let payments = earlier.list_with(search.list_unproven_payments().await?);
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
@@ -466,12 +478,12 @@ impl<'a> Payout<'a> {
     ) -> anyhow::Result<()> {
         let Sender { wallet, state, .. } = &self.sender;
         state.end_interrupted(wallet).await?;
-        let action = select_action(&self.sender, journal.get_contents()).await?;
+        let action = select_action(&self.sender, journal.get_state()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
         let (Plan { transfers, skipped, decisions }, _, checkpoint) =
-            self.plan_transfers(journal.get_contents(), choices).await?;
+            self.plan_transfers(journal.get_state(), choices).await?;
         // Another machine may have begun during the search.
-        self.check_result_file(journal.get_contents(), result_path)?;
+        self.check_result_file(journal.get_state(), result_path)?;
         journal.append_record(Record::Decisions(decisions))?;
         if !skipped.is_empty() {
             journal.append_record(Record::Signed(Entry::from_attempts(skipped)))?;
@@ -480,7 +492,7 @@ impl<'a> Payout<'a> {
         write_results(
             &self.rows,
             &self.sender.catalog,
-            &journal.get_contents().index_rows(),
+            &journal.get_state().index_rows(),
             result_path,
             &UnpaidRows::Unknown("the payout is running or was interrupted"),
         )?;
@@ -494,8 +506,8 @@ impl<'a> Payout<'a> {
             progress: start_progress_bar("Paying", transfers.len()),
         };
         rounds.pay_transfers(transfers, checkpoint.nonce).await?;
-        let paid_slots = journal.get_contents().attempts.iter().filter_map(|attempt| match attempt.ending {
-            Some(Ending::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
+        let paid_slots = journal.get_state().attempts.iter().filter_map(|attempt| match attempt.ending {
+            Some(FinalOutcome::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
             _ => None,
         });
         if let Some(slot) = paid_slots.max() {

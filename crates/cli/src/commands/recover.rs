@@ -8,7 +8,7 @@ use mesa_types::{BlockId, ValidatorId};
 use mesa_validator::{Config, clear_halt};
 
 use crate::output::OutputFormat;
-use crate::user::format::format_time;
+use crate::wallet::format::format_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {

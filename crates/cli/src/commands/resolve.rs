@@ -9,12 +9,13 @@ use mesa_types::{ChainId, Slot, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::select_action;
-use crate::user::execution::{KeyArguments, Sender, get_receipt_status};
-use crate::user::format::{describe_failed_payments, format_name};
-use crate::user::journal::{Action, Ending, Journal};
-use crate::user::network::NetworkArguments;
-use crate::user::predecessors::find_earlier_record;
-use crate::user::run_future;
+use crate::wallet::execution_report::get_receipt_status;
+use crate::wallet::format::{describe_failed_payments, format_name};
+use crate::wallet::journal::{Action, FinalOutcome, Journal};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::predecessors::find_earlier_record;
+use crate::wallet::run_future;
+use crate::wallet::sender::{KeyArguments, Sender};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -121,11 +122,10 @@ async fn resolve_unjournaled(sender: &Sender, id: TransactionId, action: Action)
 /// Proves how the transactions in the `journal` of an earlier chain ended. It omits a payout's rows whose recorded
 /// ending the recovery has kept.
 async fn resolve_earlier_journal(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
-    let mut results =
-        journal.resolve_on_archive(sender.get_client(), &journal.get_contents().attempts).await?;
+    let mut results = journal.resolve_on_archive(sender.get_client(), &journal.get_state().attempts).await?;
     results.retain(|result| {
         result.endings.iter().any(|(attempt, ending)| {
-            let is_applied = matches!(ending, Ending::Applied { .. });
+            let is_applied = matches!(ending, FinalOutcome::Applied { .. });
             attempt.row.is_none() || attempt.ending.is_none() || attempt.may_have_applied() != is_applied
         })
     });
@@ -156,7 +156,7 @@ pub fn run_command(
             }
             for mut journal in journals {
                 if id.is_some_and(|id| {
-                    journal.get_contents().list_unresolved().iter().all(|found| found.id != id)
+                    journal.get_state().list_unresolved().iter().all(|found| found.id != id)
                 }) {
                     continue;
                 }
@@ -164,11 +164,8 @@ pub fn run_command(
                 eprintln!("Resolving {path}");
                 if directory.chain_id == state.chain_id {
                     let resolve_journal = async {
-                        let action = if cancel {
-                            action
-                        } else {
-                            select_action(&sender, journal.get_contents()).await?
-                        };
+                        let action =
+                            if cancel { action } else { select_action(&sender, journal.get_state()).await? };
                         journal.resolve_transactions(wallet, action, *commitment).await
                     };
                     let results = resolve_journal.await.with_context(|| {
@@ -188,7 +185,7 @@ pub fn run_command(
             reports.push(resolve_unjournaled(&sender, id, action).await?);
         }
         let remaining_work = BTreeSet::from_iter(
-            resolved_journals.iter().filter_map(|journal| journal.get_contents().describe_remaining_work()),
+            resolved_journals.iter().filter_map(|journal| journal.get_state().describe_remaining_work()),
         );
         if output == OutputFormat::Json {
             remaining_work.iter().for_each(|line| eprintln!("{line}"));

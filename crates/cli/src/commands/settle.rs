@@ -12,12 +12,12 @@ use mesa_types::{AssetId, Envelope, Instruction, Leg, Reference, ShortList, Tran
 
 use super::draft;
 use crate::output::OutputFormat;
-use crate::user::catalog::{Catalog, find_account, find_verified_account, parse_positive_amount};
-use crate::user::execution::{parse_duration, parse_reference};
-use crate::user::keys::{IdPolicy, WalletArgument, parse_wallet};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
-use crate::user::terms::create_draft_file;
+use crate::wallet::arguments::{parse_duration, parse_reference};
+use crate::wallet::catalog::{Catalog, find_account, find_verified_account, parse_positive_amount};
+use crate::wallet::keys::{IdPolicy, WalletArgument, parse_wallet};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::terms::create_draft_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {

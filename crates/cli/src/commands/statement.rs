@@ -15,17 +15,17 @@ use mesa_types::{Slot, WalletId};
 
 use self::reconciliation::Reconciliation;
 use crate::output::OutputFormat;
-use crate::user::account_history::{AccountHistory, parse_time};
-use crate::user::amount::{format_amount, parse_decimal};
-use crate::user::catalog::{Catalog, describe_missing_account};
-use crate::user::format::{
+use crate::wallet::account_history::{AccountHistory, parse_time};
+use crate::wallet::amount::{format_amount, parse_decimal};
+use crate::wallet::catalog::{Catalog, describe_missing_account};
+use crate::wallet::format::{
     BYTE_ORDER_MARK, escape_for_display_in_spreadsheet, escape_for_spreadsheet, escape_for_terminal,
 };
-use crate::user::keys::OwnerArguments;
-use crate::user::network::NetworkArguments;
-use crate::user::postings::{Posting, PostingRow, resolve_counterparties};
-use crate::user::stored_reads::find_stale_archive_options;
-use crate::user::{PendingFile, run_future};
+use crate::wallet::keys::OwnerArguments;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::postings::{Posting, PostingRow, resolve_counterparties};
+use crate::wallet::stored_reads::find_stale_archive_options;
+use crate::wallet::{PendingFile, run_future};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -4,9 +4,9 @@ use mesa_api::methods::GetStatus;
 use mesa_api::{NodeState, NodeStatus, Status, ValidatorCondition};
 
 use crate::output::OutputFormat;
-use crate::user::format::{escape_for_terminal, format_name};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::format::{escape_for_terminal, format_name};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
 
 #[derive(clap::Args)]
 pub struct Arguments {

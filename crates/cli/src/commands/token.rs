@@ -6,8 +6,8 @@ use mesa_api::methods::GetChallenge;
 use mesa_crypto::KeyFile;
 
 use crate::output::OutputFormat;
-use crate::user::keys::read_access_key;
-use crate::user::network::NetworkArguments;
+use crate::wallet::keys::read_access_key;
+use crate::wallet::network::NetworkArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,5 +29,5 @@ async fn print_token(arguments: Arguments, output: OutputFormat) -> anyhow::Resu
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    crate::user::run_future(print_token(arguments, output))
+    crate::wallet::run_future(print_token(arguments, output))
 }

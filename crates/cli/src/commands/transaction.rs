@@ -7,15 +7,15 @@ use mesa_client::{Client, ClientError, Outcome, Resolution};
 use mesa_types::{Code, TransactionId};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::Catalog;
-use crate::user::execution::{check_against_proof, get_outcome_name, get_receipt_status};
-use crate::user::format::{
+use crate::wallet::catalog::Catalog;
+use crate::wallet::execution_report::{check_against_proof, get_outcome_name, get_receipt_status};
+use crate::wallet::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
 };
-use crate::user::network::{NetworkArguments, parse_predecessor};
-use crate::user::predecessors::{describe_continuation, find_earlier_record, read_page_across_chains};
-use crate::user::run_future;
-use crate::user::stored_reads::find_stale_archive_options;
+use crate::wallet::network::{NetworkArguments, parse_predecessor};
+use crate::wallet::predecessors::{describe_continuation, find_earlier_record, read_page_across_chains};
+use crate::wallet::run_future;
+use crate::wallet::stored_reads::find_stale_archive_options;
 
 const PAGE_ITEMS: u32 = 100;
 const STALE_ARCHIVE_ERROR: &str = "the archive returned no such transaction from its blocks";

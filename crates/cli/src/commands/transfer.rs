@@ -3,11 +3,12 @@
 use mesa_types::{Instruction, Leg, Reference};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::{FundsArguments, find_verified_account};
-use crate::user::execution::{Sender, SignerArguments, parse_reference};
-use crate::user::keys::{WalletArgument, parse_wallet};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::arguments::parse_reference;
+use crate::wallet::catalog::{FundsArguments, find_verified_account};
+use crate::wallet::keys::{WalletArgument, parse_wallet};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{Sender, SignerArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -6,11 +6,12 @@ use mesa_types::batch::{Payment, count_fitting_payments};
 use mesa_types::{Instruction, ShortList};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::{find_verified_account, parse_positive_amount};
-use crate::user::execution::{Sender, SignerArguments, parse_reference};
-use crate::user::keys::parse_wallet;
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::arguments::parse_reference;
+use crate::wallet::catalog::{find_verified_account, parse_positive_amount};
+use crate::wallet::keys::parse_wallet;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{Sender, SignerArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

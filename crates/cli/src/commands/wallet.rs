@@ -10,12 +10,13 @@ use mesa_client::Revocation;
 use mesa_types::{Instruction, PublicKey, ShortList, WalletId};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::Catalog;
-use crate::user::execution::{ExecutionReport, Sender, SignerArguments};
-use crate::user::format::format_table;
-use crate::user::keys::{OwnerArguments, WalletArgument, parse_wallet, read_unlinked_key};
-use crate::user::network::NetworkArguments;
-use crate::user::run_future;
+use crate::wallet::catalog::Catalog;
+use crate::wallet::execution_report::ExecutionReport;
+use crate::wallet::format::format_table;
+use crate::wallet::keys::{OwnerArguments, WalletArgument, parse_wallet, read_unlinked_key};
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::run_future;
+use crate::wallet::sender::{Sender, SignerArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use mesa_api::AssetInfo;
 
-use crate::user::amount::{is_separator_ambiguous, parse_decimal};
+use crate::wallet::amount::{is_separator_ambiguous, parse_decimal};
 
 const CURRENCY_SIGNS: [(&str, &str); 5] =
     [("USD", "$"), ("EUR", "€"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];

@@ -17,9 +17,9 @@ use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, 
 use super::payment_ids::split_payment_id;
 use super::references::PaymentIndex;
 use super::sheet::{MAX_REPORTED_ERRORS, Payment};
-use crate::user::execution::Sender;
-use crate::user::format::{escape_for_terminal, format_time};
-use crate::user::journal::{Action, Attempt, Contents, Cutoff, Decisions, Ending, RowKey};
+use crate::wallet::format::{escape_for_terminal, format_time};
+use crate::wallet::journal::{Action, Attempt, Cutoff, Decisions, FinalOutcome, JournalState, RowKey};
+use crate::wallet::sender::Sender;
 
 /// Returns the index of the latest of `payments` whose reference each of `transfers` matches.
 ///
@@ -147,11 +147,11 @@ impl<'a> Choices<'a> {
     /// count once, so that the repetition of an interrupted command confirms nothing new.
     pub fn new(
         rows: &'a [(u64, RowKey)],
-        contents: &Contents,
+        journal_state: &JournalState,
         pay_again: Option<&[u64]>,
         skips_paid: bool,
     ) -> anyhow::Result<Self> {
-        let Decisions { used_lines, has_confirmed_all, confirmations, .. } = &contents.decisions;
+        let Decisions { used_lines, has_confirmed_all, confirmations, .. } = &journal_state.decisions;
         let find_row = |line: &u64| {
             let index = rows.binary_search_by_key(line, |row| row.0).ok();
             index
@@ -172,10 +172,10 @@ impl<'a> Choices<'a> {
             .map(|(row, _)| row)
             .collect();
         named_rows.retain(|(_, row)| !version_2_rows.contains(row));
-        let attempts = contents.index_rows();
+        let attempts = journal_state.index_rows();
         let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
-        let is_unfinished_import = contents.is_import()
-            && !(contents.list_unresolved().is_empty() && rows.iter().all(|(_, row)| is_sent(row)));
+        let is_unfinished_import = journal_state.is_import()
+            && !(journal_state.list_unresolved().is_empty() && rows.iter().all(|(_, row)| is_sent(row)));
         for (line, row) in &named_rows {
             ensure!(
                 is_unfinished_import || !is_sent(row),
@@ -195,11 +195,11 @@ impl<'a> Choices<'a> {
     fn list_cutoffs(
         &self,
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
         end_height: u64,
     ) -> Vec<Option<Cutoff>> {
         let cutoffs: HashMap<_, _> =
-            contents.decisions.confirmations.iter().map(|(row, cutoff)| (row, *cutoff)).collect();
+            journal_state.decisions.confirmations.iter().map(|(row, cutoff)| (row, *cutoff)).collect();
         let find_cutoff = |Transfer { row, .. }: &Transfer<'_>| {
             self.confirmed_rows
                 .contains(row)
@@ -213,10 +213,10 @@ impl<'a> Choices<'a> {
     pub fn list_search_cutoffs(
         &self,
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
         end_height: u64,
     ) -> Vec<Option<Cutoff>> {
-        let cutoffs = transfers.iter().zip(self.list_cutoffs(transfers, contents, end_height));
+        let cutoffs = transfers.iter().zip(self.list_cutoffs(transfers, journal_state, end_height));
         cutoffs.map(|(transfer, cutoff)| cutoff.filter(|_| transfer.row.payment_id.is_none())).collect()
     }
 
@@ -227,10 +227,10 @@ impl<'a> Choices<'a> {
         transfers: &[Transfer<'_>],
         cutoffs: &[Option<Cutoff>],
         payments: &'p [EarlierPayment],
-        contents: &Contents,
+        journal_state: &JournalState,
     ) -> Vec<Option<&'p EarlierPayment>> {
         // Version 1 did not journal --pay-again, so the user may have confirmed every payment before its first.
-        let import_cutoff = contents.attempts.first().filter(|_| contents.is_import());
+        let import_cutoff = journal_state.attempts.first().filter(|_| journal_state.is_import());
         let import_cutoff = import_cutoff.map(|attempt| Cutoff::Nonce(attempt.transaction.envelope.nonce));
         let skips_paid =
             self.skips_paid || transfers.iter().any(|transfer| transfer.row.payment_id.is_some());
@@ -257,11 +257,11 @@ impl<'a> Choices<'a> {
         rows: &'a [(u64, RowKey)],
         transfers: &[Transfer<'a>],
         payments: &[EarlierPayment],
-        contents: &Contents,
+        journal_state: &JournalState,
         end_height: u64,
     ) -> anyhow::Result<Plan<'a>> {
-        let cutoffs = self.list_cutoffs(transfers, contents, end_height);
-        let skipped = self.select_skipped(transfers, &cutoffs, payments, contents);
+        let cutoffs = self.list_cutoffs(transfers, journal_state, end_height);
+        let skipped = self.select_skipped(transfers, &cutoffs, payments, journal_state);
         let decisions = Decisions {
             used_lines: self.used_lines.clone(),
             has_confirmed_all: self.has_confirmed_all,
@@ -280,7 +280,7 @@ impl<'a> Choices<'a> {
                 let envelope = envelopes.entry(id).or_insert_with(decode_envelope).with_context(|| {
                     format!("cannot skip line {line}: transaction {id} has an unknown version or instruction; upgrade mesa")
                 })?;
-                let ending = Some(Ending::Applied { slot: *slot });
+                let ending = Some(FinalOutcome::Applied { slot: *slot });
                 plan.skipped.push(Attempt {
                     transaction: SignedTransaction { id: *id, envelope, bytes: transaction.0.clone() },
                     payment_index: *payment_index,
@@ -296,7 +296,7 @@ impl<'a> Choices<'a> {
             }
             plan.decisions.confirmations.extend(cutoff.map(|cutoff| (row.clone(), cutoff)));
         }
-        let import_note = if contents.is_import() {
+        let import_note = if journal_state.is_import() {
             ". An earlier release began this payout, so --skip-paid omits only later payments; remove other paid rows"
         } else {
             ""
@@ -310,7 +310,7 @@ impl<'a> Choices<'a> {
             transfers.len(),
             format_conflicts(&conflicts)
         );
-        plan.decisions.repeated_rows = self.check_repeated_rows(rows, &plan.transfers, contents)?;
+        plan.decisions.repeated_rows = self.check_repeated_rows(rows, &plan.transfers, journal_state)?;
         // A batch pays from one account, and the journal stores it once for consecutive rows.
         plan.transfers.sort_by_key(|transfer| (transfer.leg.from, &transfer.row.payment));
         plan.skipped.sort_by_key(|attempt| attempt.transaction.id);
@@ -323,11 +323,11 @@ impl<'a> Choices<'a> {
         &self,
         rows: &[(u64, RowKey)],
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
     ) -> anyhow::Result<HashSet<RowKey>> {
         let unsent_rows: HashSet<_> = transfers.iter().map(|transfer| transfer.row).collect();
         let is_new =
-            |row: &RowKey| unsent_rows.contains(row) && !contents.decisions.repeated_rows.contains(row);
+            |row: &RowKey| unsent_rows.contains(row) && !journal_state.decisions.repeated_rows.contains(row);
         // A row without a reference matches every other, but not the reverse.
         let mut indexes = Vec::from_iter(0..rows.len());
         indexes.sort_by_cached_key(|index| {
@@ -356,7 +356,8 @@ impl<'a> Choices<'a> {
             conflicts.len(),
             format_conflicts(&conflicts)
         );
-        let accepted_rows = contents.decisions.repeated_rows.iter().filter(|row| unsent_rows.contains(row));
+        let accepted_rows =
+            journal_state.decisions.repeated_rows.iter().filter(|row| unsent_rows.contains(row));
         repeated_rows.extend(accepted_rows.cloned());
         Ok(repeated_rows)
     }
@@ -400,9 +401,9 @@ pub fn format_conflicts(conflicts: &[(u64, String)]) -> String {
 
 /// Selects how to end the unresolved transactions of a journal. A payout's are sent again only if no payment since its
 /// search matches one of them.
-pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Result<Action> {
+pub async fn select_action(sender: &Sender, journal_state: &JournalState) -> anyhow::Result<Action> {
     let (mut transfers, mut expiry_slot) = (Vec::new(), None);
-    for (attempt, instruction) in contents.list_instructions(|attempt, _| attempt.ending.is_none())? {
+    for (attempt, instruction) in journal_state.list_instructions(|attempt, _| attempt.ending.is_none())? {
         if let (Some(row), Instruction::Transfer { leg, .. }) = (&attempt.row, instruction) {
             transfers.push(Transfer { line: 0, row, leg });
             expiry_slot = expiry_slot.max(Some(attempt.transaction.envelope.expiry_slot));
@@ -411,7 +412,7 @@ pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Resu
     let Some(expiry_slot) = expiry_slot else { return Ok(Action::Resend) };
     // The quorum round excludes the state of a halted or lagging validator.
     let slot = sender.get_client().read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-    let Some(first_height) = contents.decisions.end_height.filter(|_| expiry_slot > slot) else {
+    let Some(first_height) = journal_state.decisions.end_height.filter(|_| expiry_slot > slot) else {
         return Ok(Action::Cancel);
     };
     let options = ReadOptions::CONFIRMED.with_min_slot(slot);
@@ -420,7 +421,7 @@ pub async fn select_action(sender: &Sender, contents: &Contents) -> anyhow::Resu
         client: sender.get_client(),
         node_cache: &NodeCache::default(),
         transfers: &transfers,
-        contents,
+        journal_state,
         first_height,
         since_ms: None,
         options,

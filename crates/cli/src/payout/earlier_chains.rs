@@ -10,8 +10,8 @@ use super::earlier_payments::{
     COPY_PERIOD_MS, EarlierPayment, NodeCache, PaymentRecord, Search, find_first_height, verify_since_height,
 };
 use super::own_transactions::{NonceBounds, OwnTransactions};
-use crate::user::account_history::MAX_LAG_BLOCKS;
-use crate::user::journal::Cutoff;
+use crate::wallet::account_history::MAX_LAG_BLOCKS;
+use crate::wallet::journal::Cutoff;
 
 /// What the earlier chains add to a search.
 #[derive(Default)]

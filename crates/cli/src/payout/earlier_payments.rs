@@ -18,12 +18,13 @@ use super::node_searches::NodeSearches;
 use super::own_transactions::{NonceBounds, OwnTransactions};
 use super::payment_ids::split_payment_id;
 use super::sheet::Payment;
-use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS};
-use crate::user::catalog::read_account_holds;
-use crate::user::execution::{Sender, check_against_proof};
-use crate::user::format::format_time;
-use crate::user::journal::{Contents, Cutoff, RowKey};
-use crate::user::postings::Posting;
+use crate::wallet::account_history::{AccountHistory, MAX_LAG_BLOCKS};
+use crate::wallet::catalog::read_account_holds;
+use crate::wallet::execution_report::check_against_proof;
+use crate::wallet::format::format_time;
+use crate::wallet::journal::{Cutoff, JournalState, RowKey};
+use crate::wallet::postings::Posting;
+use crate::wallet::sender::Sender;
 
 /// How long a list is recognized without its references: over a long weekend, but not until a weekly payout.
 pub const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
@@ -231,7 +232,7 @@ pub struct Search<'a> {
     pub node_cache: &'a NodeCache,
     pub transfers: &'a [Transfer<'a>],
     /// The payments that this journal assigns to a row are omitted.
-    pub contents: &'a Contents,
+    pub journal_state: &'a JournalState,
     pub first_height: u64,
     /// The time of `--since`.
     pub since_ms: Option<u64>,
@@ -302,7 +303,7 @@ impl Search<'_> {
         Ok(payment)
     }
 
-    /// Lists the payments, oldest first, on one validator's word. That suffices to refuse a row, but not to send or
+    /// Lists the payments, oldest first, from one unverified response. That suffices to refuse a row, but not to send or
     /// skip one.
     pub async fn list_unproven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
         let payments = self.search_history(false, |_| Ok(())).await?;
@@ -395,7 +396,7 @@ impl Search<'_> {
         let rows = self.index_rows();
         // A settlement or a batch pays several rows with one id.
         let mut assigned_rows = HashMap::<_, VecDeque<_>>::new();
-        for attempt in self.contents.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
+        for attempt in self.journal_state.attempts.iter().filter(|attempt| attempt.may_have_applied()) {
             assigned_rows
                 .entry(attempt.transaction.id)
                 .or_default()

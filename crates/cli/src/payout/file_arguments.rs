@@ -7,7 +7,7 @@ use mesa_types::{AssetId, WalletId};
 
 use super::cell::{DecimalSeparator, infer_decimal_separator, parse_cell_amount};
 use super::sheet::{Row, SheetOptions, parse_sheet};
-use crate::user::catalog::Catalog;
+use crate::wallet::catalog::Catalog;
 
 #[derive(clap::Args)]
 pub struct FileArguments {

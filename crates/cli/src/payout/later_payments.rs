@@ -7,8 +7,8 @@ use mesa_types::Slot;
 use super::duplicates::{describe_conflicts, format_conflicts};
 use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
 use super::own_transactions::{NonceBounds, RunningPayout};
-use crate::user::execution::Sender;
-use crate::user::journal::Contents;
+use crate::wallet::journal::JournalState;
+use crate::wallet::sender::Sender;
 
 /// A state of the payer at which a search ends.
 #[derive(Clone, Copy)]
@@ -61,10 +61,10 @@ impl<'a> LaterPayments<'a> {
     pub async fn advance_checkpoint(
         &mut self,
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
     ) -> anyhow::Result<u64> {
         let end = Checkpoint::read_unreserved(self.sender).await?;
-        self.payments = self.check_transfers(transfers, contents, end).await?;
+        self.payments = self.check_transfers(transfers, journal_state, end).await?;
         self.payments.retain(|payment| payment.height < end.end_height);
         self.checkpoint = end;
         Ok(end.nonce)
@@ -75,12 +75,12 @@ impl<'a> LaterPayments<'a> {
     pub async fn check_reservation(
         &self,
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
         reservation: &TransactionRecord,
         nonce: u64,
     ) -> anyhow::Result<bool> {
         let end = Checkpoint { end_height: reservation.height + 1, slot: reservation.slot, nonce };
-        match self.check_transfers(transfers, contents, end).await {
+        match self.check_transfers(transfers, journal_state, end).await {
             Err(error) if error.is::<RunningPayout>() => Ok(false),
             result => result.map(|_| true),
         }
@@ -90,14 +90,22 @@ impl<'a> LaterPayments<'a> {
     async fn check_transfers(
         &self,
         transfers: &[Transfer<'_>],
-        contents: &Contents,
+        journal_state: &JournalState,
         end: Checkpoint,
     ) -> anyhow::Result<Vec<EarlierPayment>> {
         let Self { sender, node_cache, checkpoint: start, .. } = *self;
         let (client, first_height) = (sender.get_client(), start.end_height);
         let options = ReadOptions::CONFIRMED.with_min_slot(end.slot.max(start.slot));
-        let search =
-            Search { sender, client, node_cache, transfers, contents, first_height, since_ms: None, options };
+        let search = Search {
+            sender,
+            client,
+            node_cache,
+            transfers,
+            journal_state,
+            first_height,
+            since_ms: None,
+            options,
+        };
         let bounds =
             NonceBounds { first_nonce: start.nonce, end_nonce: end.nonce, slot: end.slot, is_exact: true };
         let found =

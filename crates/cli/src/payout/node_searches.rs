@@ -13,7 +13,7 @@ use mesa_types::{TransactionId, ValidatorId};
 
 use super::earlier_payments::{EarlierPayment, Search};
 use super::sheet::Payment;
-use crate::user::account_history::MAX_LAG_BLOCKS;
+use crate::wallet::account_history::MAX_LAG_BLOCKS;
 
 /// How long a call to one node is retried. The payer's nonce may be consumed meanwhile, which restarts the search.
 const NODE_RETRY_TIMEOUT: Duration = Duration::from_secs(3);

@@ -11,8 +11,8 @@ use mesa_client::{Connection, SignedTransaction};
 use mesa_types::{AccountId, Code, Slot, TransactionId};
 
 use super::earlier_payments::{Search, verify_records};
-use crate::user::execution::check_against_proof;
-use crate::user::postings::list_postings;
+use crate::wallet::execution_report::check_against_proof;
+use crate::wallet::postings::list_postings;
 
 const CONCURRENT_LOOKUPS: usize = 64;
 /// The most records that await their proofs.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::{Context, ensure};
 
 use super::sheet::Row;
-use crate::user::execution::parse_reference;
+use crate::wallet::arguments::parse_reference;
 
 const ID_PREFIX: &str = "id=";
 

@@ -6,11 +6,11 @@ use std::path::Path;
 
 use mesa_types::{AssetId, Slot, TransactionId, WalletId};
 
-use crate::user::PendingFile;
-use crate::user::amount::format_amount;
-use crate::user::catalog::Catalog;
-use crate::user::format::{BYTE_ORDER_MARK, escape_for_spreadsheet};
-use crate::user::journal::{Attempt, Ending, RowKey};
+use crate::wallet::PendingFile;
+use crate::wallet::amount::format_amount;
+use crate::wallet::catalog::Catalog;
+use crate::wallet::format::{BYTE_ORDER_MARK, escape_for_spreadsheet};
+use crate::wallet::journal::{Attempt, FinalOutcome, RowKey};
 
 #[derive(Default, serde::Serialize)]
 pub struct Summary {
@@ -105,10 +105,10 @@ pub fn count_rows(
 ) {
     for (line, row) in rows {
         match attempts.get(row).map(|attempt| &attempt.ending) {
-            Some(Some(Ending::Applied { .. })) => summary.already_paid += 1,
+            Some(Some(FinalOutcome::Applied { .. })) => summary.already_paid += 1,
             Some(None) => summary.unresolved += 1,
             _ if unpaid_rows.find_doubt(*line).is_some() => summary.unresolved += 1,
-            Some(Some(Ending::Unapplied { .. })) | None => summary.unpaid += 1,
+            Some(Some(FinalOutcome::Unapplied { .. })) | None => summary.unpaid += 1,
         }
     }
     summary.row_count = rows.len();
@@ -140,9 +140,9 @@ pub fn write_results(
         let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
         let doubt = unpaid_rows.find_doubt(line).map(|doubt| escape_for_spreadsheet(&doubt));
         let (status, detail, slot) = match attempt {
-            Some(Attempt { ending: Some(Ending::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
+            Some(Attempt { ending: Some(FinalOutcome::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
             _ if doubt.is_some() => ("unresolved", doubt.as_deref().unwrap_or_default(), None),
-            Some(Attempt { ending: Some(Ending::Unapplied { cause }), .. }) => {
+            Some(Attempt { ending: Some(FinalOutcome::Unapplied { cause }), .. }) => {
                 ("unpaid", cause.as_str(), None)
             }
             Some(_) => ("unresolved", "", None),

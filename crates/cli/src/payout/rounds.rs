@@ -18,9 +18,10 @@ use mesa_types::{Instruction, Reference};
 use super::earlier_payments::Transfer;
 use super::later_payments::LaterPayments;
 use super::results::{Summary, Totals};
-use crate::user::execution::{Sender, parse_reference};
-use crate::user::journal::{Action, Attempt, Ending, Entry, Journal, Record};
-use crate::user::terms::extract_transfer;
+use crate::wallet::arguments::parse_reference;
+use crate::wallet::journal::{Action, Attempt, Entry, FinalOutcome, Journal, Record};
+use crate::wallet::sender::Sender;
+use crate::wallet::terms::extract_transfer;
 
 /// The fewest rows of a round without batches, which shrinks on a slow link.
 const MIN_ROUND_TRANSFERS: usize = 16;
@@ -128,7 +129,7 @@ impl Rounds<'_> {
                     "other payers consumed the nonces of {stalled_count} consecutive rounds; slow them, or use another wallet"
                 );
                 next_nonce =
-                    self.later_payments.advance_checkpoint(&unpaid, self.journal.get_contents()).await?;
+                    self.later_payments.advance_checkpoint(&unpaid, self.journal.get_state()).await?;
                 // The previous wallet still assigns nonces to the transactions that were signed and not sent.
                 wallet_copy = Some(sender.wallet.copy_with_chain_nonce().await?);
             }
@@ -141,7 +142,7 @@ impl Rounds<'_> {
                     .clamp(MIN_ROUND_TRANSFERS, MAX_BATCH_TRANSACTIONS - noop_count);
             }
             let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
-            let first_attempt = self.journal.get_contents().attempts.len();
+            let first_attempt = self.journal.get_state().attempts.len();
             let result = self.pay_round(wallet, &unpaid, row_count, noop_count, next_nonce).await;
             let paid_count = self.remove_paid(&mut unpaid, first_attempt);
             let contention;
@@ -165,10 +166,11 @@ impl Rounds<'_> {
     fn remove_paid(&mut self, unpaid: &mut Vec<Transfer<'_>>, first_attempt: usize) -> usize {
         // These attempts are those of the first rows, in order.
         let (mut attempts, row_count) =
-            (self.journal.get_contents().attempts[first_attempt..].iter(), unpaid.len());
+            (self.journal.get_state().attempts[first_attempt..].iter(), unpaid.len());
         unpaid.retain(|transfer| {
-            let is_paid =
-                attempts.next().is_some_and(|attempt| matches!(attempt.ending, Some(Ending::Applied { .. })));
+            let is_paid = attempts
+                .next()
+                .is_some_and(|attempt| matches!(attempt.ending, Some(FinalOutcome::Applied { .. })));
             if is_paid {
                 self.totals.add_row(transfer.row);
             }
@@ -207,7 +209,7 @@ impl Rounds<'_> {
         let Some(first_index) = first_index.filter(|index| *index < transactions.len()) else {
             return Ok((Contention::Superseded, end_nonce));
         };
-        let first_attempt = self.journal.get_contents().attempts.len();
+        let first_attempt = self.journal.get_state().attempts.len();
         self.record_payments(&transactions[noop_count..], &payment_counts, unpaid)?;
         let (head, tail) = transactions[first_index.min(noop_count)..].split_at(usize::from(noop_count == 0));
         let mut results = self.send_transactions(wallet, head).await?;
@@ -216,7 +218,7 @@ impl Rounds<'_> {
         }
         self.record_results(wallet, results.split_off(noop_count.saturating_sub(first_index)), first_attempt)
             .await?;
-        let attempts = &self.journal.get_contents().attempts[first_attempt..];
+        let attempts = &self.journal.get_state().attempts[first_attempt..];
         let contention = if !attempts.iter().all(Attempt::may_have_applied) {
             Contention::Superseded
         } else if noop_count > 0 {
@@ -244,8 +246,12 @@ impl Rounds<'_> {
                 );
                 continue;
             };
-            let contents = self.journal.get_contents();
-            if !self.later_payments.check_reservation(unpaid, contents, record, noop.envelope.nonce).await? {
+            let journal_state = self.journal.get_state();
+            if !self
+                .later_payments
+                .check_reservation(unpaid, journal_state, record, noop.envelope.nonce)
+                .await?
+            {
                 break;
             }
             let chain_nonce = wallet.refresh_nonce(mesa_api::ReadOptions::CONFIRMED).await?.value;
@@ -324,8 +330,8 @@ impl Rounds<'_> {
             bail!("a payment did not apply: {outcome}");
         }
         let applied_ids = HashSet::<_>::from_iter(applied.iter().map(|(id, _)| id));
-        for attempt in &self.journal.get_contents().attempts[first_attempt..] {
-            if let Some(Ending::Unapplied { cause }) = &attempt.ending {
+        for attempt in &self.journal.get_state().attempts[first_attempt..] {
+            if let Some(FinalOutcome::Unapplied { cause }) = &attempt.ending {
                 ensure!(!applied_ids.contains(&attempt.transaction.id), "a payment did not apply: {cause}");
             }
         }

@@ -18,8 +18,8 @@ use super::misreads::{
 };
 use super::payment_ids::{append_payment_id, find_repeated_ids};
 use super::totals::{RowShape, find_total_rows};
-use crate::user::catalog::Catalog;
-use crate::user::execution::parse_reference;
+use crate::wallet::arguments::parse_reference;
+use crate::wallet::catalog::Catalog;
 
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use mesa_types::WalletId;
 use super::columns::{DELIMITERS, MAX_TITLE_ROWS, Role, classify_title, find_column};
 use super::sheet::{iter_records, parse_wallet_cell};
 use super::totals::is_total_label;
-use crate::user::catalog::Catalog;
+use crate::wallet::catalog::Catalog;
 
 /// Parses the wallet column of `text`. Without a header, each line is one wallet.
 pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<WalletId>> {

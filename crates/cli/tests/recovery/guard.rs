@@ -160,7 +160,7 @@ fn a_logic_bug_halts_the_network_and_a_correct_build_resumes_it() {
 }
 
 #[test]
-fn halted_survivors_give_a_successor_with_the_right_result_of_the_vetoed_block() {
+fn halted_validators_give_a_successor_with_the_right_result_of_the_vetoed_block() {
     let mut network = start_cluster();
     let (payment, balance) = (sign_payment(&network), read_operator_balance(&network));
     inject_fault(&network, "lost-write", 0..VALIDATOR_COUNT);

@@ -1,4 +1,4 @@
-//! One validator's word selects neither an amount's scale nor its asset.
+//! An unverified response selects neither an amount's scale nor its asset.
 
 use mesa_api::EncodedCatalog;
 use mesa_types::catalog::CatalogOpening;

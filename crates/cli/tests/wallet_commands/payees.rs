@@ -9,7 +9,7 @@ use crate::proxy::Proxy;
 use crate::shell::Shell;
 
 #[test]
-fn wallet_id_of_a_stranger_is_paid_only_on_request() {
+fn id_of_a_foreign_wallet_is_paid_only_on_request() {
     let shell = Shell::start(1);
     let key = shell.run_json("keygen dave.json")["key"].take();
     let report = shell.run_json(&format!("wallet open --key carol --public-key {}", key.as_str().unwrap()));

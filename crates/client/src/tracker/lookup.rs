@@ -55,7 +55,7 @@ impl Client {
     pub async fn verify_record(&self, record: &TransactionRecord) -> Result<Response<Receipt>, ClientError> {
         let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
         let proven = match self.get_verified_receipt(id, options).await {
-            // A private node shows a stranger's receipt only to whoever has the signed bytes.
+            // A private node shows another wallet's receipt only to whoever has the signed bytes.
             Err(error) if self.is_withheld(&error) => {
                 self.confirm_records(&[record], options).await?;
                 let context =

@@ -59,7 +59,7 @@ impl Core {
     pub(super) fn always_runs_rules(&self, input: &Input) -> bool {
         match input {
             Input::Message { message: Message::RangeReply(_), .. } => self.catch_up.is_active(),
-            Input::Message { message: Message::RestartReply(_), .. } => !self.recovery.is_active(),
+            Input::Message { message: Message::StartupReply(_), .. } => !self.recovery.is_active(),
             Input::Message { message: Message::Timeout(signed, _), .. } => {
                 self.are_early_timeouts_active() && signed.statement.window > self.state.last_timeout_window
             }

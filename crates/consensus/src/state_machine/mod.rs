@@ -317,8 +317,8 @@ impl Core {
                 self.upgrade.announcements.record_announcement(&self.config, from, announcement, self.now)
             }
             Message::Suspicion(suspicion) => self.handle_suspicion(from, suspicion),
-            Message::RestartRequest { nonce } => self.serve_restart_request(from, nonce),
-            Message::RestartReply(reply) => self.handle_restart_reply(from, &reply),
+            Message::StartupRequest { nonce } => self.serve_startup_request(from, nonce),
+            Message::StartupReply(reply) => self.handle_startup_reply(from, &reply),
             Message::RootRequest { nonce } => self.serve_root_request(from, nonce),
             Message::RootReply { nonce, root_height } => self.handle_root_reply(from, nonce, root_height),
             Message::RootReplies(replies) => self.handle_root_replies(from, &replies),

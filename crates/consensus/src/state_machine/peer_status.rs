@@ -54,7 +54,7 @@ impl PeerMonitor {
             Message::Heartbeat(heartbeat) => record.heartbeat = Some(*heartbeat),
             Message::Pong { nonce } => record.round_trip.record_pong(*nonce, now),
             // The peer may have restarted on a build that never replaces its last heartbeat.
-            Message::RestartRequest { .. } => record.heartbeat = None,
+            Message::StartupRequest { .. } => record.heartbeat = None,
             _ => {}
         }
     }

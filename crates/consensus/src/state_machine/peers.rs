@@ -156,7 +156,7 @@ impl Core {
             message,
             Message::BlockRequest(_)
                 | Message::RangeRequest(_)
-                | Message::RestartRequest { .. }
+                | Message::StartupRequest { .. }
                 | Message::SetRequest { .. }
         ) {
             if !self.admit_input(from, Bucket::Requests) {
@@ -298,7 +298,7 @@ impl Core {
         self.peers.distant_peer.take_if(|(_, expiry_time)| *expiry_time <= self.now);
         let failure_count = self.peers.consecutive_failure_count;
         if self.peers.distant_peer.is_none()
-            && self.config.restart_peers.is_some()
+            && self.config.startup_peers.is_some()
             && failure_count >= MAX_NEIGHBOR_FAILURES
         {
             let window = self.state.get_window();

@@ -10,18 +10,18 @@ use super::Core;
 
 use crate::interface::RecoveryPhase;
 use crate::lockout::Tower;
-use crate::message::{Message, RestartReply, SignedHistory};
+use crate::message::{Message, SignedHistory, StartupReply};
 use crate::rules::{SafetyRule, check_resumption, compute_fence};
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
 use crate::statement::{Signed, Statement};
 use crate::window::{Window, get_last_slot, get_next_slot, get_window};
 
-/// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::restart_peers` suffices.
+/// From this request on, 1.5 window timeouts after the start, over 1/3 of the stake of `Config::startup_peers` suffices.
 /// With nearly 1/3 of all validators down, many have more than 1/3 of their neighbors down.
 const RELAXED_REQUEST_COUNT: u32 = 3;
 
-/// Returns the number of requests to `Config::restart_peers` before all validators are asked: 1.5 window timeouts'
+/// Returns the number of requests to `Config::startup_peers` before all validators are asked: 1.5 window timeouts'
 /// worth up to 749 validators, and 20 at 3,000, where a staggered start would otherwise cost millions of replies.
 fn get_neighbor_request_limit(validator_count: usize) -> u32 {
     (validator_count / 250).clamp(2, 11) as u32
@@ -34,7 +34,7 @@ pub(super) struct Recovery {
     replied: BTreeSet<ValidatorId>,
     /// The peers that answered with the inverted nonce. From a neighbor it means that it accepts this process and is in
     /// R3 itself. From any other peer it means that it is connected to none of our neighbors.
-    witnesses: BTreeSet<ValidatorId>,
+    approvers: BTreeSet<ValidatorId>,
     pub request_count: u32,
     next_request_at: Duration,
     /// When the wait for the remaining peers ends, once a quorum has replied.
@@ -53,7 +53,7 @@ impl Recovery {
             },
             is_replayed: false,
             replied: BTreeSet::new(),
-            witnesses: BTreeSet::new(),
+            approvers: BTreeSet::new(),
             request_count: 0,
             next_request_at: now,
             grace_deadline: None,
@@ -63,7 +63,7 @@ impl Recovery {
 
     pub fn forget_peer(&mut self, peer: ValidatorId) {
         self.replied.remove(&peer);
-        self.witnesses.remove(&peer);
+        self.approvers.remove(&peer);
     }
 
     pub fn is_active(&self) -> bool {
@@ -82,25 +82,25 @@ impl Recovery {
 }
 
 impl Core {
-    pub(super) fn serve_restart_request(&mut self, from: ValidatorId, nonce: u64) {
+    pub(super) fn serve_startup_request(&mut self, from: ValidatorId, nonce: u64) {
         self.upgrade.announcements.forget_peer(from);
         self.announce_support(&[from]);
         self.resend_suspicions(from);
-        if self.state.is_recovering && !self.is_restart_peer(from) {
+        if self.state.is_recovering && !self.is_startup_peer(from) {
             return; // R3
         }
-        let reply = RestartReply {
+        let reply = StartupReply {
             // R3: with the inverted nonce, a reply shows only that this neighbor accepts the requesting process.
             nonce: if self.state.is_recovering { !nonce } else { nonce },
             certificate: self.state.highest_certificate.clone(),
             timeout_certificate: self.state.get_entry_timeout_certificate().cloned(),
             history: self.peers.get_history(from),
         };
-        self.outputs.send_message(from, Message::RestartReply(Arc::new(reply)));
+        self.outputs.send_message(from, Message::StartupReply(Arc::new(reply)));
     }
 
-    pub(super) fn handle_restart_reply(&mut self, from: ValidatorId, reply: &RestartReply) {
-        self.recovery.witnesses.extend((reply.nonce == !self.config.nonce_seed).then_some(from));
+    pub(super) fn handle_startup_reply(&mut self, from: ValidatorId, reply: &StartupReply) {
+        self.recovery.approvers.extend((reply.nonce == !self.config.nonce_seed).then_some(from));
         if reply.nonce != self.config.nonce_seed || self.recovery.replied.contains(&from) {
             return;
         }
@@ -206,27 +206,27 @@ impl Core {
     /// With an overlay, only neighbors stay connected to a running process with our key, so only they refuse us. One of
     /// them must have accepted us, unless a quorum cannot reach them either.
     fn is_process_accepted(&self) -> bool {
-        let (Recovery { replied, witnesses, .. }, stakes) = (&self.recovery, self.get_current_stakes());
-        self.config.restart_peers.as_ref().is_none_or(|neighbors| {
-            neighbors.iter().any(|peer| replied.contains(peer) || witnesses.contains(peer))
+        let (Recovery { replied, approvers, .. }, stakes) = (&self.recovery, self.get_current_stakes());
+        self.config.startup_peers.as_ref().is_none_or(|neighbors| {
+            neighbors.iter().any(|peer| replied.contains(peer) || approvers.contains(peer))
                 || stakes
-                    .is_quorum(stakes.sum_stake(witnesses.iter().copied().chain([self.config.validator])))
+                    .is_quorum(stakes.sum_stake(approvers.iter().copied().chain([self.config.validator])))
         })
     }
 
-    fn is_restart_peer(&self, peer: ValidatorId) -> bool {
-        self.config.restart_peers.as_ref().is_some_and(|neighbors| neighbors.contains(&peer))
+    fn is_startup_peer(&self, peer: ValidatorId) -> bool {
+        self.config.startup_peers.as_ref().is_some_and(|neighbors| neighbors.contains(&peer))
     }
 
     /// Returns the peers whose replies suffice in place of a quorum's.
-    fn get_restart_peers(&self) -> Option<&[ValidatorId]> {
-        self.config.restart_peers.as_deref().filter(|_| self.recovery.phase == RecoveryPhase::Starting)
+    fn get_startup_peers(&self) -> Option<&[ValidatorId]> {
+        self.config.startup_peers.as_deref().filter(|_| self.recovery.phase == RecoveryPhase::Starting)
     }
 
-    /// Returns the stake of all restart peers, and of those that have replied.
+    /// Returns the stake of all startup peers, and of those that have replied.
     fn sum_neighbor_stakes(&self) -> (u64, u64) {
         let neighbors =
-            self.get_restart_peers().unwrap_or_default().iter().copied().filter(|peer| self.is_peer(*peer));
+            self.get_startup_peers().unwrap_or_default().iter().copied().filter(|peer| self.is_peer(*peer));
         let replied = neighbors.clone().filter(|peer| self.recovery.replied.contains(peer));
         (self.get_current_stakes().sum_stake(neighbors), self.get_current_stakes().sum_stake(replied))
     }
@@ -278,7 +278,7 @@ impl Core {
     /// Asks the peers that have not replied, with exponential backoff, and returns the time of the next attempt.
     fn request_replies(&mut self) -> Duration {
         if self.recovery.next_request_at <= self.now {
-            let request = Message::RestartRequest { nonce: self.config.nonce_seed };
+            let request = Message::StartupRequest { nonce: self.config.nonce_seed };
             if self.recovery.request_count == 0 && self.state.is_recovering {
                 self.outputs.request_persist(); // R3's marker.
             }
@@ -286,15 +286,15 @@ impl Core {
             let request_limit = get_neighbor_request_limit(stakes.get_validator_count());
             // Once enough have replied, only the replay remains, and further replies would take its CPU time.
             let has_enough_replies = self.recovery.grace_deadline.is_some();
-            let neighbors = (self.get_restart_peers())
+            let neighbors = (self.get_startup_peers())
                 .filter(|_| has_enough_replies || self.recovery.request_count < request_limit);
             if neighbors.is_none() && self.recovery.replied.is_empty() {
                 self.outputs.broadcast_message(Some(request));
             } else {
                 let is_accepted = self.is_process_accepted();
                 for peer in neighbors.map_or_else(|| stakes.iter_validators().collect(), <[_]>::to_vec) {
-                    let needs_witness = !is_accepted && !self.recovery.witnesses.contains(&peer);
-                    if self.is_peer(peer) && (needs_witness || !self.recovery.replied.contains(&peer)) {
+                    let needs_approval = !is_accepted && !self.recovery.approvers.contains(&peer);
+                    if self.is_peer(peer) && (needs_approval || !self.recovery.replied.contains(&peer)) {
                         self.outputs.send_message(peer, request.clone());
                     }
                 }

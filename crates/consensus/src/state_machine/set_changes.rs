@@ -166,7 +166,7 @@ impl Core {
         self.disputes.forget_peer(validator);
         self.recovery.forget_peer(validator);
         self.upgrade.announcements.forget_peer(validator);
-        let is_direct_peer = self.config.restart_peers.is_none() && self.is_peer(validator);
+        let is_direct_peer = self.config.startup_peers.is_none() && self.is_peer(validator);
         if is_direct_peer && !self.config.repair_peers.contains(&validator) {
             Arc::make_mut(&mut self.config).repair_peers.push(validator);
         }

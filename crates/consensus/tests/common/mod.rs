@@ -107,8 +107,8 @@ impl Harness {
 
     pub fn reply_with_history(&mut self, peer: u16, history: SignedHistory) {
         let certificate = Arc::new(BlockCertificate::Genesis(self.get_genesis_id()));
-        let reply = RestartReply { nonce: NONCE, certificate, timeout_certificate: None, history };
-        self.receive_message(peer, Message::RestartReply(Arc::new(reply)));
+        let reply = StartupReply { nonce: NONCE, certificate, timeout_certificate: None, history };
+        self.receive_message(peer, Message::StartupReply(Arc::new(reply)));
     }
 
     pub fn get_genesis_id(&self) -> BlockId {

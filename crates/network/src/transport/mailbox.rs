@@ -39,13 +39,13 @@ pub enum Command {
 }
 
 #[derive(Default)]
-struct Contents {
+struct MailboxState {
     commands: Vec<Command>,
     byte_counts: [usize; Channel::COUNT],
     is_reader_blocked: bool,
 }
 
-impl Contents {
+impl MailboxState {
     fn try_charge_frame(&mut self, channel: Channel, frame: &Bytes) -> bool {
         let byte_count = &mut self.byte_counts[channel as usize];
         let is_within_limit = *byte_count <= CHANNEL_LIMIT_BYTES;
@@ -56,7 +56,7 @@ impl Contents {
 
 /// The commands for one I/O thread.
 pub struct Mailbox {
-    contents: Mutex<Contents>,
+    contents: Mutex<MailboxState>,
     waker: mio::Waker,
 }
 

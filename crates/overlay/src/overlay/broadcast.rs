@@ -228,7 +228,7 @@ impl Overlay {
     fn handle_request(&mut self, from: ValidatorId, relay: Relay, envelope: &Envelope) -> Option<Relay> {
         let is_request = matches!(
             envelope.body,
-            Body::Message(Message::RestartRequest { .. } | Message::RootRequest { .. })
+            Body::Message(Message::StartupRequest { .. } | Message::RootRequest { .. })
         );
         if !is_request || envelope.recipient.is_some() || !self.open_envelope(vec![from], envelope.clone()) {
             return None;

@@ -264,7 +264,7 @@ impl Overlay {
     }
 
     fn deliver_message(&mut self, from: ValidatorId, message: Message) {
-        if matches!(message, Message::RestartRequest { .. }) {
+        if matches!(message, Message::StartupRequest { .. }) {
             // The reply must report the requester's latest share (R2).
             self.deliver_deferred_shares();
         }

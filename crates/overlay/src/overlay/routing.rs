@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use mesa_consensus::{Message, RestartReply};
+use mesa_consensus::{Message, StartupReply};
 use mesa_network::Channel;
 use mesa_types::{Signature, SignerSet, SigningDomain, ValidatorId};
 use rand::Rng;
@@ -53,13 +53,13 @@ impl Overlay {
         match envelope.body {
             _ if !is_valid || !self.is_peer(origin) => {}
             // A neighbor's reply must show that it accepts this process (R2), which one through a shortcut does not.
-            Body::Message(Message::RestartReply(_))
+            Body::Message(Message::StartupReply(_))
                 if self.grid.are_neighbors(origin, self.config.own_id) && self.links.is_isolated() => {}
             Body::Transactions(payload) => {
                 self.deliveries.push_back(Action::ReceiveTransactions { origin, payload })
             }
             Body::Message(message) => {
-                if matches!(message, Message::RestartRequest { .. } | Message::RootRequest { .. }) {
+                if matches!(message, Message::StartupRequest { .. } | Message::RootRequest { .. }) {
                     relays.retain(|relay| *relay != origin);
                     self.routes.return_routes.insert(origin, relays);
                 }
@@ -70,15 +70,15 @@ impl Overlay {
     }
 
     pub(super) fn send_message(&mut self, to: ValidatorId, message: Message) {
-        let is_reply = matches!(message, Message::RestartReply(_) | Message::RootReply { .. });
+        let is_reply = matches!(message, Message::StartupReply(_) | Message::RootReply { .. });
         let return_route = if is_reply { self.routes.return_routes.remove(&to) } else { None };
         // R2: the inverted nonce tells a distant validator that we cannot reach its neighbors either.
-        if let Message::RestartReply(reply) = &message
+        if let Message::StartupReply(reply) = &message
             && !self.grid.are_neighbors(to, self.config.own_id)
             && !self.list_common_neighbors(to).into_iter().any(&self.links.is_connected)
         {
-            let report = RestartReply { nonce: !reply.nonce, ..RestartReply::clone(reply) };
-            self.send_on_route(to, return_route.clone(), Message::RestartReply(report.into()));
+            let report = StartupReply { nonce: !reply.nonce, ..StartupReply::clone(reply) };
+            self.send_on_route(to, return_route.clone(), Message::StartupReply(report.into()));
         }
         self.send_on_route(to, return_route, message);
     }

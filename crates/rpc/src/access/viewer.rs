@@ -111,7 +111,7 @@ impl<'a> Viewer<'a> {
         }
     }
 
-    /// The payees of a batch are strangers to each other, so one that is no signer gets only its own part, without the bytes.
+    /// The payees of a batch must not see each other, so one that is no signer gets only its own part, without the bytes.
     fn hide_other_payments(&self, record: &mut TransactionRecord) {
         let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else { return };
         if !matches!(body.instruction, Instruction::TransferBatch { .. } | Instruction::AtomicBatch(_))

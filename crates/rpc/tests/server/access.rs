@@ -92,7 +92,7 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
     ]);
     fixture.confirm_empty_blocks(5);
     let (key, account) = (fixture.compute_key(&transfer), leg.from);
-    // The stranger pays the owner, so this receipt has the owner's balance.
+    // The other wallet pays the owner, so this receipt has the owner's balance.
     let leg = Leg { from: AccountId(2 * STRANGER + 1), to: account, amount: 1 };
     let probe =
         fixture.sign_instruction(STRANGER, 0, Instruction::Transfer { leg, reference: Reference::default() });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mesa_consensus::{Ack, BlockCertificate, Message, RangeReply, RestartReply, SignedHistory};
+use mesa_consensus::{Ack, BlockCertificate, Message, RangeReply, SignedHistory, StartupReply};
 use mesa_types::{BlockId, Slot};
 use rand::seq::IndexedRandom;
 
@@ -32,9 +32,9 @@ impl Behavior for FalseReplies {
                 tip_height: choose_false_value(context, reply.tip_height),
             }),
             // Hides all progress, and presents its own signature as the requester's.
-            Message::RestartReply(reply) => {
+            Message::StartupReply(reply) => {
                 let ack = Ack { slot: Slot(u64::MAX), block_id: BlockId::ZERO };
-                Message::RestartReply(Arc::new(RestartReply {
+                Message::StartupReply(Arc::new(StartupReply {
                     nonce: reply.nonce,
                     certificate: Arc::new(BlockCertificate::Genesis(BlockId::ZERO)),
                     timeout_certificate: None,

@@ -29,7 +29,7 @@ impl Behavior for RequestFlood {
         let requests = [
             Message::RangeRequest(RangeRequest { tip_id, first_height: 1, block_count: u64::MAX }),
             Message::BlockRequest(tip_id),
-            Message::RestartRequest { nonce: 0 },
+            Message::StartupRequest { nonce: 0 },
         ];
         let floods = self.timer.take_ticks(context).map(|(tick, delay)| {
             let flood = requests.iter().cycle().skip(tick as usize % requests.len());

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use mesa_consensus::window::{get_first_slot, get_window};
 use mesa_consensus::{
-    Config, Core, Faults, Input, Message, Output, RecoveryPhase, RestartReply, Restore, SafetyState,
-    SignedHistory,
+    Config, Core, Faults, Input, Message, Output, RecoveryPhase, Restore, SafetyState, SignedHistory,
+    StartupReply,
 };
 use mesa_types::{Slot, ValidatorId};
 use rustc_hash::FxHashMap;
@@ -159,7 +159,7 @@ impl<'a> StateTable<'a> {
             local.window = status.window;
             local.lacks_replies = status.recovery == RecoveryPhase::CollectingReplies;
             local.reply = None;
-            self.deliver_message(&mut local, Message::RestartRequest { nonce: NONCE });
+            self.deliver_message(&mut local, Message::StartupRequest { nonce: NONCE });
             self.locals.push(local);
         }
         id
@@ -232,7 +232,7 @@ impl<'a> StateTable<'a> {
         let replies =
             (1..).map(ValidatorId).zip(replies.into_iter().chain([Some((0, 0))])).filter(|_| !was_recovering);
         for (from, (block, window)) in replies.filter_map(|(from, reply)| Some((from, reply?))) {
-            let reply = RestartReply {
+            let reply = StartupReply {
                 nonce: NONCE,
                 certificate: Arc::new(self.universe.build_certificate(block)),
                 timeout_certificate: (window > 0)
@@ -241,7 +241,7 @@ impl<'a> StateTable<'a> {
             };
             self.apply_input(
                 local,
-                Input::Message { from, message: Message::RestartReply(Arc::new(reply)) },
+                Input::Message { from, message: Message::StartupReply(Arc::new(reply)) },
                 true,
             );
         }
@@ -264,7 +264,7 @@ impl<'a> StateTable<'a> {
                 Output::Broadcast(messages) => {
                     messages.iter().for_each(|message| self.record_signed(local, message))
                 }
-                Output::Send { message: Message::RestartReply(reply), .. } => {
+                Output::Send { message: Message::StartupReply(reply), .. } => {
                     let window = reply.timeout_certificate.as_ref().map_or(0, |proof| proof.window as u8);
                     local.reply = Some((self.universe.find_block(reply.certificate.get_block_id()), window));
                 }

@@ -5,7 +5,7 @@ use mesa_api::encoding::Decimal;
 use mesa_api::{MemberInfo, SetInfo, Validators};
 use mesa_types::{Hash, Slot, ValidatorId};
 
-use crate::user::format::{escape_for_terminal, format_table};
+use crate::wallet::format::{escape_for_terminal, format_table};
 
 /// A valid change that is not scheduled yet.
 #[derive(serde::Serialize)]

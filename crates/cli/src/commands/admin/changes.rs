@@ -22,9 +22,11 @@ use super::change_checks::{check_connectivity, check_dominant_stake, check_histo
 use super::change_file::{Approval, ChangeFile, FILE_VERSION, MemberEntry};
 use super::change_report::{ChangeReport, format_validators};
 use crate::output::OutputFormat;
-use crate::user::catalog::find_account;
-use crate::user::execution::{KeyArguments, Sender, get_outcome_name, parse_duration};
-use crate::user::network::NetworkArguments;
+use crate::wallet::arguments::parse_duration;
+use crate::wallet::catalog::find_account;
+use crate::wallet::execution_report::get_outcome_name;
+use crate::wallet::network::NetworkArguments;
+use crate::wallet::sender::{KeyArguments, Sender};
 
 #[derive(clap::Subcommand)]
 pub enum Operation {

@@ -8,10 +8,10 @@ use mesa_client::{ClientError, Cursor};
 use mesa_types::{BlockId, ChainId, MarketId};
 
 use crate::output::OutputFormat;
-use crate::user::catalog::Catalog;
-use crate::user::format::{escape_for_terminal, format_name};
-use crate::user::keys::OwnerArguments;
-use crate::user::network::CommitmentArgument;
+use crate::wallet::catalog::Catalog;
+use crate::wallet::format::{escape_for_terminal, format_name};
+use crate::wallet::keys::OwnerArguments;
+use crate::wallet::network::CommitmentArgument;
 
 /// After SIGINT or SIGTERM, the time to print the cursor. A full output pipe can prevent that.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -9,7 +9,7 @@ use mesa_client::{Client, ClientError};
 
 use super::Arguments;
 use super::period::find_period_heights;
-use crate::user::account_history::AccountHistory;
+use crate::wallet::account_history::AccountHistory;
 
 /// The part of the period on one chain.
 pub struct Segment {

@@ -11,8 +11,8 @@ use mesa_client::{Client, ClientError};
 use mesa_types::Slot;
 use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
 
-use crate::user::account_history::{AccountHistory, MAX_LAG_BLOCKS, find_any_height};
-use crate::user::format::format_time;
+use crate::wallet::account_history::{AccountHistory, MAX_LAG_BLOCKS, find_any_height};
+use crate::wallet::format::format_time;
 
 /// A smaller difference between a block's time and its leader's clock counts as clock error.
 const MIN_OUTAGE_MS: u64 = 10_000;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 
-use crate::user::amount::format_amount;
+use crate::wallet::amount::format_amount;
 
 /// Parses the output of [`format_amount`].
 fn parse_signed_amount(text: &str, decimals: u8) -> Option<i128> {

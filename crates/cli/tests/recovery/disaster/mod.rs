@@ -61,13 +61,13 @@ fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, expected: &str)
 }
 
 #[test]
-fn a_survivor_with_a_snapshot_above_its_log_keeps_its_earlier_records_and_the_later_payments() {
+fn a_surviving_validator_with_a_snapshot_above_its_log_keeps_its_earlier_records_and_the_later_payments() {
     let mut network = PaymentCluster::start(build_tuning());
     network.confirm_payments(0);
     network.wait_for_blocks(0, 1);
     network.cluster.kill_validator(0).unwrap();
     network.confirm_payments(1);
-    // No sidecar's headers reach the survivor's last block.
+    // No sidecar's headers reach the surviving validator's last block.
     (0..10).for_each(|_| network.wait_for_blocks(1, 180));
     network.cluster.kill_all().unwrap();
     // A state sync has installed a snapshot, and has fetched no block yet.

@@ -162,7 +162,7 @@ fn run_seed(seed: u64) {
 }
 
 #[test]
-fn no_block_that_a_survivor_holds_is_lost_in_random_disasters() {
+fn no_block_that_a_surviving_validator_holds_is_lost_in_random_disasters() {
     let seeds = std::env::var("MESA_DISASTER_SEEDS").unwrap_or("0,1".into());
     seeds.split(',').for_each(|seed| run_seed(seed.parse().unwrap()));
 }

@@ -23,7 +23,7 @@ fn resolve_key_path(name: &Path) -> PathBuf {
 /// Decides which wallets may be paid or trusted by their id, which has no checksum.
 pub struct IdPolicy {
     allows_all: bool,
-    /// Where the demo wallets' key files may be. Their holder is no stranger to these wallets.
+    /// Where the demo wallets' key files may be. Their holder controls these wallets.
     demo_directories: Vec<PathBuf>,
     demo_wallets: OnceCell<Vec<WalletId>>,
 }
@@ -45,7 +45,7 @@ impl IdPolicy {
         };
         ensure!(
             self.allows_all || self.demo_wallets.get_or_init(list_demo_wallets).contains(&wallet),
-            "wallet id {wallet} has no checksum, so a mistyped one names a stranger; ask its owner for the address, \
+            "wallet id {wallet} has no checksum, so a mistyped one names an unintended wallet; ask its owner for the address, \
              or pass --allow-wallet-ids"
         );
         Ok(())

@@ -39,7 +39,7 @@ pub struct NetworkArguments {
     /// Where transactions and payouts are journaled [default: ~/.local/state/mesa].
     #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
     state_directory: Option<PathBuf>,
-    /// Accept a wallet id as a payee, a guardian, an issuer, or a wallet to recover or freeze. Unlike an address, a mistyped id names a stranger.
+    /// Accept a wallet id as a payee, a guardian, an issuer, or a wallet to recover or freeze. Unlike an address, a mistyped id names an unintended wallet.
     #[arg(long, global = true, env = "MESA_ALLOW_WALLET_IDS", value_parser = clap::builder::BoolishValueParser::new())]
     pub allow_wallet_ids: bool,
     /// The program that signs for key files without a secret key, such as one that calls an HSM.

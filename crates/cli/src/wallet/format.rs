@@ -252,7 +252,7 @@ pub async fn format_events(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::user::account_history::parse_time;
+    use crate::wallet::account_history::parse_time;
 
     #[test]
     fn no_part_of_a_cell_is_a_formula() {

@@ -27,12 +27,12 @@ fn assert_error<T>(result: anyhow::Result<T>, expected: &str) {
 
 #[test]
 fn version_1_payout_is_imported_without_its_torn_last_line() {
-    let applied = Some(Ending::Applied { slot: Slot(1409) });
+    let applied = Some(FinalOutcome::Applied { slot: Slot(1409) });
     for (torn_byte_count, second_ending) in [(0, applied.clone()), (5, None)] {
         let root = tempfile::tempdir().unwrap();
         import_text(root.path(), &PAYOUT_V1[..PAYOUT_V1.len() - torn_byte_count], PAYER).unwrap();
         let journal = open_state(root.path()).open_payout(PAYER, "wages").unwrap();
-        let attempts = journal.contents.attempts.into_iter();
+        let attempts = journal.journal_state.attempts.into_iter();
         let rows: Vec<_> =
             attempts.map(|attempt| (attempt.row.unwrap().payment.amount, attempt.ending)).collect();
         assert_eq!(rows, [(125_050, applied.clone()), (725, second_ending)]);
@@ -49,7 +49,7 @@ fn version_1_transaction_record_becomes_an_interrupted_journal() {
     std::fs::write(directory.join("id.json"), record.to_string()).unwrap();
     for _ in 0..2 {
         let (_lock, journals) = open_state(root.path()).open_interrupted(PAYER).unwrap();
-        let transactions = journals.iter().flat_map(|journal| journal.contents.list_unresolved());
+        let transactions = journals.iter().flat_map(|journal| journal.journal_state.list_unresolved());
         assert_eq!(Vec::from_iter(transactions.map(|transaction| transaction.envelope.nonce)), [12]);
         assert!(!directory.join("id.json").exists());
     }
@@ -63,8 +63,8 @@ fn torn_last_line_is_overwritten() {
         let open_journal = || open_state(root.path()).open_payout(PAYER, "wages").unwrap();
         let decisions = Decisions { end_height: Some(7), ..Decisions::default() };
         open_journal().append_record(Record::Decisions(decisions)).unwrap();
-        let contents = open_journal().contents;
-        assert_eq!((contents.attempts.len(), contents.decisions.end_height), (2, Some(7)));
+        let journal_state = open_journal().journal_state;
+        assert_eq!((journal_state.attempts.len(), journal_state.decisions.end_height), (2, Some(7)));
     }
 }
 

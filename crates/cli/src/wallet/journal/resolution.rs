@@ -6,8 +6,8 @@ use mesa_api::{Commitment, ReadOptions};
 use mesa_client::{Client, Resolution, SignedTransaction, Wallet};
 use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
-use super::{Attempt, Contents, Ending, Journal, PENDING_EXTENSION, Record, StateDirectory};
-use crate::user::format::format_name;
+use super::{Attempt, FinalOutcome, Journal, JournalState, PENDING_EXTENSION, Record, StateDirectory};
+use crate::wallet::format::format_name;
 
 /// What to do with a transaction that can still apply.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -16,7 +16,7 @@ pub enum Action {
     Cancel,
 }
 
-impl From<Option<&Resolution>> for Ending {
+impl From<Option<&Resolution>> for FinalOutcome {
     fn from(resolution: Option<&Resolution>) -> Self {
         let cause = match resolution {
             Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => {
@@ -33,11 +33,11 @@ impl From<Option<&Resolution>> for Ending {
 
 impl Attempt {
     /// Returns how this attempt ended, given the `resolution` of its transaction.
-    pub(super) fn compute_ending(&self, resolution: Option<&Resolution>) -> anyhow::Result<Ending> {
+    pub(super) fn compute_ending(&self, resolution: Option<&Resolution>) -> anyhow::Result<FinalOutcome> {
         if let (Some(Resolution::Executed(proven)), Some(index)) = (resolution, self.payment_index) {
             let code = proven.value.get_payment_code(index.into())?;
             if code != Code::Applied {
-                return Ok(Ending::Unapplied { cause: describe_failure(code) });
+                return Ok(FinalOutcome::Unapplied { cause: describe_failure(code) });
             }
         }
         Ok(resolution.into())
@@ -63,7 +63,7 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
-impl Contents {
+impl JournalState {
     /// Lists the attempts that have `instruction`, whose generated fields are cleared.
     pub(super) fn list_equal_attempts(&self, instruction: &Instruction) -> anyhow::Result<Vec<&Attempt>> {
         let equal =
@@ -108,7 +108,7 @@ impl Journal {
         action: Action,
         commitment: Commitment,
     ) -> anyhow::Result<Vec<(TransactionId, Option<Resolution>)>> {
-        let transactions = self.contents.list_unresolved();
+        let transactions = self.journal_state.list_unresolved();
         let Some(first) = transactions.first() else { return Ok(Vec::new()) };
         let end_transactions = async |transactions: &[SignedTransaction]| match action {
             Action::Resend => wallet.resolve_transactions(transactions, commitment).await,
@@ -117,7 +117,7 @@ impl Journal {
         let (head, tail) =
             transactions.split_at(if first.get_reserved_count() > 0 { 1 } else { transactions.len() });
         let mut resolutions = end_transactions(head).await?;
-        if !tail.is_empty() && matches!(resolutions.first().into(), Ending::Applied { .. }) {
+        if !tail.is_empty() && matches!(resolutions.first().into(), FinalOutcome::Applied { .. }) {
             resolutions.extend(end_transactions(tail).await?);
         }
         let mut resolutions = resolutions.into_iter();
@@ -133,8 +133,8 @@ impl Journal {
     ) -> anyhow::Result<()> {
         let (mut endings, mut failures) = (Vec::new(), Vec::new());
         for (id, resolution) in results {
-            let ending = Ending::from(resolution.as_ref());
-            for attempt in self.contents.get_attempts_mut(*id)? {
+            let ending = FinalOutcome::from(resolution.as_ref());
+            for attempt in self.journal_state.get_attempts_mut(*id)? {
                 let own_ending = attempt.compute_ending(resolution.as_ref())?;
                 if let Some(index) = attempt.payment_index.filter(|_| own_ending != ending) {
                     failures.push((*id, index, own_ending));
@@ -150,11 +150,13 @@ impl Journal {
 
     /// Names the interrupted command and its remedy.
     pub fn describe_interruption(&self) -> String {
-        let remedy = match &self.contents.payout_id {
+        let remedy = match &self.journal_state.payout_id {
             Some(_) => "run it again, or end it with `mesa resolve`".to_owned(),
-            None => format!("`mesa resolve {}` shows how it ended", self.contents.attempts[0].transaction.id),
+            None => {
+                format!("`mesa resolve {}` shows how it ended", self.journal_state.attempts[0].transaction.id)
+            }
         };
-        format!("{} was interrupted; {remedy}", self.contents.describe_command())
+        format!("{} was interrupted; {remedy}", self.journal_state.describe_command())
     }
 }
 
@@ -185,8 +187,8 @@ impl StateDirectory {
         self.check_earlier_chains(client, wallet, &instruction).await?;
         let (_lock, journals) = self.open_interrupted(wallet)?;
         for journal in journals {
-            let is_replaceable = journal.contents.payout_id.is_none();
-            for attempt in journal.contents.list_equal_attempts(&instruction)? {
+            let is_replaceable = journal.journal_state.payout_id.is_none();
+            for attempt in journal.journal_state.list_equal_attempts(&instruction)? {
                 ensure!(
                     Some(attempt.transaction.id) == own_id
                         || !attempt.may_have_applied()
@@ -203,13 +205,15 @@ impl StateDirectory {
     /// nonce, at most one of them applies.
     pub(super) fn check_running(&self, body: &TransactionBody) -> anyhow::Result<()> {
         let instruction = clear_generated_fields(body.instruction.clone());
-        for (_, contents) in self.read_journals(&format!("{}.", body.envelope.wallet), PENDING_EXTENSION)? {
-            for attempt in contents.list_equal_attempts(&instruction)? {
+        for (_, journal_state) in
+            self.read_journals(&format!("{}.", body.envelope.wallet), PENDING_EXTENSION)?
+        {
+            for attempt in journal_state.list_equal_attempts(&instruction)? {
                 ensure!(
                     attempt.transaction.envelope.nonce == body.envelope.nonce || !attempt.may_have_applied(),
                     "nothing was sent, because this could pay twice: {} has not reported its outcome; wait for it, \
                      or end it and run `mesa resolve`",
-                    contents.describe_command()
+                    journal_state.describe_command()
                 );
             }
         }
@@ -231,7 +235,7 @@ impl StateDirectory {
                     && expiry_slot > state.context.slot
             };
             eprintln!("warning: {}", journal.describe_interruption());
-            if journal.contents.list_unresolved().iter().any(can_apply) {
+            if journal.journal_state.list_unresolved().iter().any(can_apply) {
                 let result =
                     journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
                 result.context("nothing new was sent, because an interrupted transaction can still apply")?;

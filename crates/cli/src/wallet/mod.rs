@@ -2,8 +2,9 @@
 
 pub mod account_history;
 pub mod amount;
+pub mod arguments;
 pub mod catalog;
-pub mod execution;
+pub mod execution_report;
 pub mod format;
 pub mod journal;
 pub mod keys;
@@ -12,6 +13,7 @@ pub mod network;
 pub mod pending_file;
 pub mod postings;
 pub mod predecessors;
+pub mod sender;
 pub mod stored_reads;
 pub mod terms;
 pub mod text_file;

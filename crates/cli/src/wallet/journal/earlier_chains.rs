@@ -10,19 +10,20 @@ use mesa_types::{ChainId, Instruction, Transaction, TransactionId, WalletId};
 use super::directory::lock_if_idle;
 use super::resolution::clear_generated_fields;
 use super::{
-    Attempt, Contents, Cutoff, Decisions, Ending, Entry, Journal, Record, StateDirectory, UNPROVEN_EXTENSION,
+    Attempt, Cutoff, Decisions, Entry, FinalOutcome, Journal, JournalState, Record, StateDirectory,
+    UNPROVEN_EXTENSION,
 };
-use crate::user::predecessors::find_generation;
+use crate::wallet::predecessors::find_generation;
 
 /// How a transaction ended on an earlier chain.
 pub struct ArchivedTransaction<'a> {
     pub id: TransactionId,
     pub resolution: Resolution,
     /// Its attempts, with their proven endings.
-    pub endings: Vec<(&'a Attempt, Ending)>,
+    pub endings: Vec<(&'a Attempt, FinalOutcome)>,
 }
 
-impl Contents {
+impl JournalState {
     /// Returns the current decisions, with those under which the rows were sent that `paid_entries` lacks. Each
     /// confirmation keeps its cutoff, so it covers no later payment.
     fn restore_decisions(&self, paid_entries: &[Entry]) -> Decisions {
@@ -86,30 +87,31 @@ impl Journal {
         state: &StateDirectory,
         payer: WalletId,
     ) -> anyhow::Result<()> {
-        let Some(id) = self.contents.payout_id.clone().filter(|_| !self.contents.has_begun()) else {
+        let Some(id) = self.journal_state.payout_id.clone().filter(|_| !self.journal_state.has_begun())
+        else {
             return Ok(());
         };
         for directory in &state.predecessors {
             let Some(earlier) = directory.open_begun_payout(payer, &id)? else { continue };
             let results =
-                earlier.resolve_on_archive(client, &earlier.contents.attempts).await.with_context(|| {
-                    format!("nothing was paid, because payout {id} began on chain {}", directory.chain_id)
-                })?;
+                earlier.resolve_on_archive(client, &earlier.journal_state.attempts).await.with_context(
+                    || format!("nothing was paid, because payout {id} began on chain {}", directory.chain_id),
+                )?;
             let inherited =
-                earlier.contents.attempts.iter().filter(|attempt| attempt.earlier_chain_id.is_some());
+                earlier.journal_state.attempts.iter().filter(|attempt| attempt.earlier_chain_id.is_some());
             let endings = (inherited.map(|attempt| (attempt, attempt.ending.clone()))).chain(
                 results
                     .into_iter()
                     .flat_map(|result| result.endings)
                     .map(|(attempt, ending)| (attempt, Some(ending))),
             );
-            let paid = endings.filter(|(_, ending)| matches!(ending, Some(Ending::Applied { .. })));
+            let paid = endings.filter(|(_, ending)| matches!(ending, Some(FinalOutcome::Applied { .. })));
             let entries = Entry::from_attempts(paid.map(|(attempt, ending)| Attempt {
                 ending,
                 earlier_chain_id: attempt.earlier_chain_id.or(Some(directory.chain_id)),
                 ..attempt.clone()
             }));
-            let mut decisions = earlier.contents.restore_decisions(&entries);
+            let mut decisions = earlier.journal_state.restore_decisions(&entries);
             let generation =
                 find_generation(&client.get_genesis().genesis, directory.chain_id).unwrap_or_default();
             for (_, cutoff) in &mut decisions.confirmations {
@@ -137,7 +139,7 @@ impl StateDirectory {
             if path.try_exists()? {
                 let file = lock_if_idle(&path)?.with_context(|| format!("payout {id} is already running"))?;
                 return Ok(Some(Journal::load(path, file, self.chain_id)?)
-                    .filter(|journal| journal.contents.has_begun()));
+                    .filter(|journal| journal.journal_state.has_begun()));
             }
         }
         Ok(None)
@@ -167,13 +169,13 @@ impl StateDirectory {
                     "nothing was sent, because this could pay twice: {}",
                     journal.describe_interruption()
                 );
-                let attempts = journal.contents.list_equal_attempts(instruction)?;
+                let attempts = journal.journal_state.list_equal_attempts(instruction)?;
                 let results = journal.resolve_on_archive(client, attempts.iter().copied());
                 let results = results.await.with_context(|| refusal.clone())?;
                 let applied = results
                     .iter()
                     .flat_map(|result| &result.endings)
-                    .filter(|(_, ending)| matches!(ending, Ending::Applied { .. }));
+                    .filter(|(_, ending)| matches!(ending, FinalOutcome::Applied { .. }));
                 let inherited = attempts.into_iter().filter(|attempt| attempt.earlier_chain_id.is_some());
                 if let Some(attempt) = applied.map(|(attempt, _)| *attempt).chain(inherited).next() {
                     bail!(
@@ -182,7 +184,7 @@ impl StateDirectory {
                         attempt.earlier_chain_id.unwrap_or(directory.chain_id)
                     );
                 }
-                if let ([result], None) = (&results[..], &journal.contents.payout_id) {
+                if let ([result], None) = (&results[..], &journal.journal_state.payout_id) {
                     eprintln!(
                         "Transaction {} did not apply on chain {}, and never will",
                         result.id, directory.chain_id

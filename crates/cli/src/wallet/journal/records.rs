@@ -28,8 +28,8 @@ pub enum Record {
     },
     Signed(Vec<Entry>),
     /// The transaction, the index and the ending of each failed payment of a batch. It precedes the batch's ending.
-    PaymentsFailed(Vec<(TransactionId, u8, Ending)>),
-    Ended(Vec<(TransactionId, Ending)>),
+    PaymentsFailed(Vec<(TransactionId, u8, FinalOutcome)>),
+    Ended(Vec<(TransactionId, FinalOutcome)>),
     Completed,
 }
 
@@ -43,7 +43,7 @@ pub struct Entry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payment_index: Option<u8>,
     pub row: Option<RowKey>,
-    pub ending: Option<Ending>,
+    pub ending: Option<FinalOutcome>,
     /// The ended chain on which it is proven to have applied.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_chain_id: Option<ChainId>,
@@ -76,7 +76,7 @@ pub struct RowKey {
 /// How a transaction ended. `Unapplied` needs a proof, since it permits another payment. The aliases are version 1's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ending {
+pub enum FinalOutcome {
     #[serde(alias = "paid")]
     Applied { slot: Slot },
     #[serde(alias = "unpaid")]

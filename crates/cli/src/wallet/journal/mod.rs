@@ -21,7 +21,7 @@ use anyhow::{Context, bail, ensure};
 pub use directory::StateDirectory;
 use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Instruction, Transaction, TransactionId};
-pub use records::{Cutoff, Decisions, Ending, Entry, Record, RowKey};
+pub use records::{Cutoff, Decisions, Entry, FinalOutcome, Record, RowKey};
 pub use resolution::Action;
 
 use super::terms::extract_transfer;
@@ -44,20 +44,20 @@ pub struct Attempt {
     pub payment_index: Option<u8>,
     pub row: Option<RowKey>,
     /// `None` while the outcome is unknown.
-    pub ending: Option<Ending>,
+    pub ending: Option<FinalOutcome>,
     /// The ended chain on which it is proven to have applied.
     pub earlier_chain_id: Option<ChainId>,
 }
 
 impl Attempt {
     pub fn may_have_applied(&self) -> bool {
-        !matches!(self.ending, Some(Ending::Unapplied { .. }))
+        !matches!(self.ending, Some(FinalOutcome::Unapplied { .. }))
     }
 }
 
 /// The result of replaying a journal.
 #[derive(Default)]
-pub struct Contents {
+pub struct JournalState {
     pub payout_id: Option<String>,
     pub decisions: Decisions,
     /// Those that a later run or a completion has replaced, oldest first. A recovery can lose the rows that they confirm.
@@ -74,9 +74,9 @@ pub struct Contents {
     byte_count: usize,
 }
 
-impl Contents {
+impl JournalState {
     fn parse(bytes: &[u8], chain_id: &ChainId) -> anyhow::Result<Self> {
-        let mut contents = Self::default();
+        let mut journal_state = Self::default();
         for (index, line) in iter_complete_lines(bytes).enumerate() {
             let mut replay_line = || {
                 let record = serde_json::from_slice(line)?;
@@ -84,12 +84,12 @@ impl Contents {
                     (index == 0) == matches!(record, Record::Header { .. }),
                     "expected a header record in line 1 and in no other line"
                 );
-                contents.byte_count += line.len();
-                contents.apply_record(record, chain_id)
+                journal_state.byte_count += line.len();
+                journal_state.apply_record(record, chain_id)
             };
             replay_line().with_context(|| format!("line {} is invalid", index + 1))?;
         }
-        Ok(contents)
+        Ok(journal_state)
     }
 
     fn apply_record(&mut self, record: Record, chain_id: &ChainId) -> anyhow::Result<()> {
@@ -243,39 +243,40 @@ pub struct Journal {
     path: PathBuf,
     file: File,
     chain_id: ChainId,
-    contents: Contents,
+    journal_state: JournalState,
 }
 
 impl Journal {
     /// Replays the locked `file`.
     fn load(path: PathBuf, mut file: File, chain_id: ChainId) -> anyhow::Result<Self> {
-        let mut read_contents = || {
+        let mut read_journal_state = || {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            let contents = Contents::parse(&bytes, &chain_id)?;
-            file.set_len(contents.byte_count as u64)?;
+            let journal_state = JournalState::parse(&bytes, &chain_id)?;
+            file.set_len(journal_state.byte_count as u64)?;
             // The writer may have died between its write and its sync.
             file.sync_all()?;
             mesa_files::sync_parent(&path)?;
-            anyhow::Ok(contents)
+            anyhow::Ok(journal_state)
         };
-        let contents = read_contents().with_context(|| format!("cannot use journal {}", path.display()))?;
-        Ok(Self { path, file, chain_id, contents })
+        let journal_state =
+            read_journal_state().with_context(|| format!("cannot use journal {}", path.display()))?;
+        Ok(Self { path, file, chain_id, journal_state })
     }
 
     pub fn get_path(&self) -> &Path {
         &self.path
     }
 
-    pub fn get_contents(&self) -> &Contents {
-        &self.contents
+    pub fn get_state(&self) -> &JournalState {
+        &self.journal_state
     }
 
     /// Makes `record` durable, wholly or not at all. Its transactions may be sent once this returns.
     pub fn append_record(&mut self, record: Record) -> anyhow::Result<()> {
-        let version = if self.contents.payout_id.is_some() { PAYOUT_VERSION } else { COMMAND_VERSION };
-        let header = (self.contents.byte_count == 0)
-            .then(|| Record::Header { version, payout_id: self.contents.payout_id.clone() });
+        let version = if self.journal_state.payout_id.is_some() { PAYOUT_VERSION } else { COMMAND_VERSION };
+        let header = (self.journal_state.byte_count == 0)
+            .then(|| Record::Header { version, payout_id: self.journal_state.payout_id.clone() });
         let mut bytes = Vec::new();
         for record in header.iter().chain([&record]) {
             serde_json::to_writer(&mut bytes, record)?;
@@ -283,8 +284,8 @@ impl Journal {
         }
         let result = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
         result.with_context(|| format!("cannot write {}", self.path.display()))?;
-        self.contents.byte_count += bytes.len();
-        self.contents.apply_record(record, &self.chain_id)
+        self.journal_state.byte_count += bytes.len();
+        self.journal_state.apply_record(record, &self.chain_id)
     }
 
     fn set_extension(&mut self, extension: &str, state: &StateDirectory) -> anyhow::Result<()> {
@@ -301,9 +302,9 @@ impl Journal {
 
     /// Records that the user has been told the outcomes. A failure costs only a `mesa resolve`.
     pub fn mark_reported(mut self, state: &StateDirectory) {
-        if self.contents.payout_id.is_none() || !self.contents.has_begun() {
+        if self.journal_state.payout_id.is_none() || !self.journal_state.has_begun() {
             std::fs::remove_file(&self.path).ok();
-        } else if self.contents.list_unresolved().is_empty() || self.chain_id != state.chain_id {
+        } else if self.journal_state.list_unresolved().is_empty() || self.chain_id != state.chain_id {
             self.set_extension(ENDED_EXTENSION, state).ok();
         }
     }

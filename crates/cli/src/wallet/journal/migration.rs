@@ -10,7 +10,7 @@ use mesa_types::{ChainId, WalletId};
 use serde::Deserialize;
 
 use super::directory::{allow_missing, lock_if_idle};
-use super::{Ending, Entry, Journal, Record, RowKey, StateDirectory, iter_complete_lines};
+use super::{Entry, FinalOutcome, Journal, Record, RowKey, StateDirectory, iter_complete_lines};
 
 #[derive(Deserialize)]
 struct TransactionRecordV1 {
@@ -23,7 +23,7 @@ struct TransactionRecordV1 {
 enum PayoutRecordV1 {
     Header { version: u32, chain_id: ChainId, payer: WalletId },
     Signed { row: RowKey, transaction: Base64 },
-    Ended { row: RowKey, ending: Ending },
+    Ended { row: RowKey, ending: FinalOutcome },
 }
 
 impl StateDirectory {

@@ -9,7 +9,7 @@ use mesa_client::SignedTransaction;
 use mesa_types::{ChainId, Hash, Slot, TransactionId, WalletId};
 
 use super::{
-    Attempt, Contents, ENDED_EXTENSION, Entry, Journal, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
+    Attempt, ENDED_EXTENSION, Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
 };
 
 /// One chain's part of the state directory.
@@ -102,7 +102,7 @@ impl StateDirectory {
     pub fn record_transaction(&self, transaction: &SignedTransaction) -> anyhow::Result<(Journal, bool)> {
         let name = format!("{}.{}.{PENDING_EXTENSION}", transaction.envelope.wallet, transaction.id);
         let mut journal = Journal::load(self.path.join(&name), self.lock_file(&name)?, self.chain_id)?;
-        let is_retry = !journal.contents.attempts.is_empty();
+        let is_retry = !journal.journal_state.attempts.is_empty();
         if !is_retry {
             let attempt = Attempt {
                 transaction: transaction.clone(),
@@ -130,7 +130,7 @@ impl StateDirectory {
         create_file(&path)?;
         let file = lock_if_idle(&path)?.with_context(|| format!("payout {id} is already running"))?;
         let mut journal = Journal::load(path, file, self.chain_id)?;
-        journal.contents.payout_id = Some(id.to_owned());
+        journal.journal_state.payout_id = Some(id.to_owned());
         Ok(journal)
     }
 
@@ -143,9 +143,10 @@ impl StateDirectory {
                 journals.push(Journal::load(path, file, self.chain_id)?);
             }
         }
-        journals.retain(|journal| !journal.contents.attempts.is_empty());
-        journals
-            .sort_by_cached_key(|journal| Some(journal.contents.list_unresolved().first()?.envelope.nonce));
+        journals.retain(|journal| !journal.journal_state.attempts.is_empty());
+        journals.sort_by_cached_key(|journal| {
+            Some(journal.journal_state.list_unresolved().first()?.envelope.nonce)
+        });
         Ok((lock, journals))
     }
 
@@ -154,12 +155,14 @@ impl StateDirectory {
         &self,
         prefix: &str,
         extension: &str,
-    ) -> anyhow::Result<Vec<(PathBuf, Contents)>> {
+    ) -> anyhow::Result<Vec<(PathBuf, JournalState)>> {
         let read_journal = |path: PathBuf| {
-            let read_contents =
-                || Contents::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id);
-            let contents = read_contents().with_context(|| format!("cannot read {}", path.display()))?;
-            Ok((path, contents))
+            let read_journal_state = || {
+                JournalState::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id)
+            };
+            let journal_state =
+                read_journal_state().with_context(|| format!("cannot read {}", path.display()))?;
+            Ok((path, journal_state))
         };
         self.list_files(prefix, extension)?.into_iter().map(read_journal).collect()
     }
@@ -171,19 +174,20 @@ impl StateDirectory {
         extension: &str,
     ) -> anyhow::Result<Vec<(PathBuf, SignedTransaction)>> {
         let mut transactions = Vec::new();
-        for (path, contents) in self.read_journals(prefix, extension)? {
-            transactions.extend(contents.list_unresolved().into_iter().map(|found| (path.clone(), found)));
+        for (path, journal_state) in self.read_journals(prefix, extension)? {
+            transactions
+                .extend(journal_state.list_unresolved().into_iter().map(|found| (path.clone(), found)));
         }
         Ok(transactions)
     }
 
     /// Fails if `wallet` has a pending journal besides `interrupted`, because its command is then running.
     pub fn check_idle(&self, wallet: WalletId, interrupted: &[Journal]) -> anyhow::Result<()> {
-        for (path, contents) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
+        for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
             ensure!(
-                contents.attempts.is_empty() || interrupted.iter().any(|journal| journal.path == path),
+                journal_state.attempts.is_empty() || interrupted.iter().any(|journal| journal.path == path),
                 "{} is still running; do not pay again, and wait for it, or end it and repeat this command",
-                contents.describe_command()
+                journal_state.describe_command()
             );
         }
         Ok(())
