@@ -30,7 +30,7 @@ Each cell has the payments' p99 in ms. No second gateway ran, so the direct clie
 | --- | --- | --- | --- |
 | None | | 37 to 41 | 34 to 39 |
 | `payment-flood` | None (c04b1145) | 588, 468, 557 | 495, 484, 507 |
-| | 40,000 tx/s, the default | **531, 199, 123** | **534, 232, 49** |
+| | 40,000 tx/s | **531, 199, 123** | **534, 232, 49** |
 | | 10,000 tx/s | 47, 52, 48 | 39, 45, 40 |
 | `many-wallets` | None (c04b1145) | 966, 1,044, 1,137 | 48, 51, 48 |
 | | 40,000 tx/s | **99, 167, 168** | 48, 43, 47 |
@@ -45,8 +45,8 @@ A gateway forwards over one connection per validator, so the validator's fair qu
 | A rate for the whole gateway | Not built. It must exceed the peak load, so a flood still fills the chain |
 | A window of unconfirmed transactions, sized by the lowest recent latency | Not built. A site's loss looks like congestion, and nonce gaps hold the window |
 
-**The default misses the isolation target, and 10,000 tx/s keeps a flooded gateway within 1.3 times.** The default was chosen before these runs, so that one load generator can send a site's 20,000 tx/s. A gateway cannot tell such a client from a flood.
-Gateways that serve only wallets should use 10,000. A client with many addresses or wallet tokens has as many limits. A flood of submissions on many connections has only unit tests.
+**40,000 tx/s misses the isolation target, and 10,000 keeps a flooded gateway within 1.3 times, so that is the default.** We had chosen 40,000 before these runs, so that one load generator can send a site's 20,000 tx/s. A gateway cannot tell such a client from a flood.
+`many-wallets` was not measured with 10,000. A client with many addresses or wallet tokens has as many limits. A flood of submissions on many connections has only unit tests.
 
 ## Failed measurements
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const DEFAULT_RETENTION_BLOCKS: u64 = 360_000;
 /// A gateway's defaults in `[tuning.rpc]`. Clients cannot delay a vote there, so its capacities exceed a validator's.
 const GATEWAY_RPC_DEFAULTS: [(&str, i64); 3] =
-    [("max_connections", 20_000), ("max_subscriptions", 100_000), ("max_client_transaction_rate", 40_000)];
+    [("max_connections", 20_000), ("max_subscriptions", 100_000), ("max_client_transaction_rate", 10_000)];
 
 /// What a node that does not vote is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
