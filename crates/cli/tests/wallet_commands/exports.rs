@@ -97,19 +97,30 @@ fn following_order_events_prints_its_cursor_after_a_signal() {
     }
 }
 
-/// The link has 256 kbit/s.
 #[test]
 fn long_statement_succeeds_on_a_slow_link() {
+    check_statement_on_slow_link(1000, "--single-transfers");
+}
+
+#[test]
+fn statement_of_batches_succeeds_after_two_timeouts() {
+    let requests = check_statement_on_slow_link(2000, "");
+    assert!(requests.iter().any(|request| request["limit"] == 4), "{requests:?}");
+}
+
+/// Reads the statement of a payout at 256 kbit/s, and returns the parameters of its `getHistory` requests.
+fn check_statement_on_slow_link(row_count: usize, payout_option: &str) -> Vec<Value> {
     let shell = Shell::start(1);
-    let rows = Vec::from_iter((0..1000).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
+    let rows = Vec::from_iter((0..row_count).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
     shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
-    shell.run_text("payout list.csv --key alice");
+    shell.run_text(&format!("payout list.csv --key alice {payout_option}"));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     let arguments = format!("statement alice --asset EUR --rpc {}", proxy.address);
     shell.run_text("transfer --key alice --to bob --amount 1 --asset EUR --commitment finalized");
     assert!(shell.run_text(&arguments).contains("INV-999"));
     proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 32_000, ..Faults::default() });
     assert!(shell.run_text(&arguments).contains("INV-999"));
+    proxy.list_parameters("getHistory")
 }
 
 /// The link has 512 kbit/s.
@@ -120,7 +131,8 @@ fn long_payout_succeeds_on_a_slow_link() {
     shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 64_000, ..Faults::default() });
-    let summary = shell.run_json(&format!("payout list.csv --key alice --rpc {}", proxy.address));
+    let summary =
+        shell.run_json(&format!("payout list.csv --key alice --single-transfers --rpc {}", proxy.address));
     assert_eq!(summary["paid"], 1000);
 }
 
