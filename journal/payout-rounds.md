@@ -34,6 +34,7 @@ A round is signed at once, with one expiry slot: 8 to 1,024 `noop`s, and then th
 
 Of two overlapping reservations, only the one with the lower nonce passes step 2, and a payout without `noop`s waits for both. So no other payout's row executes between a search and the rows that it checked.
 A payer that ignores reservations can still pay a row during a round, as it could before during a round's later rows, or just after the payout.
+That used to stop the run, but would now pass unnoticed. So a round that met another payer is followed by a search for its own rows, and a match fails the run.
 
 A first version missed one case, found by reading: a sponsored or free `noop` changes no balance of its sender, so the search for reservations, which read the accounts' histories, did not see it. That search now also looks up the recent nonces that no history lists.
 

@@ -29,6 +29,9 @@ pub struct ChainParameters {
     pub max_block_bytes: Option<u32>,
     pub min_fee: Option<u64>,
     pub block_cost_limit: Option<u64>,
+    /// Selects the genesis format of release ff3b092f, whose `name` states the rules version. Only tests can set it.
+    #[serde(skip)]
+    pub has_genesis_version_1: bool,
 }
 
 impl ChainParameters {
@@ -59,8 +62,10 @@ impl ChainParameters {
             .unwrap_or(FULL_MESH_SLOT_DURATION_MS);
         let epoch_length_windows = (ROTATIONS_PER_EPOCH * validators.len() as u64).max(MIN_EPOCH_WINDOWS);
         let genesis = Genesis {
-            version: GENESIS_VERSION,
-            rules_version: self.rules_version.or(Some(MAX_SUPPORTED_RULES_VERSION)),
+            version: if self.has_genesis_version_1 { 1 } else { GENESIS_VERSION },
+            rules_version: self
+                .rules_version
+                .or((!self.has_genesis_version_1).then_some(MAX_SUPPORTED_RULES_VERSION)),
             predecessor: None,
             name: self.name.clone().unwrap_or_else(|| "mesa".to_owned()),
             state_hash,

@@ -20,13 +20,14 @@ use crate::payout::later_payments::{Checkpoint, LaterPayments};
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
-    Summary, Totals, UnpaidRows, count_rows, format_summary, has_unresolved_row, write_results,
+    Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary, has_unresolved_row,
+    write_results,
 };
 use crate::payout::rounds::{Rounds, build_instruction, estimate_fees};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::account_history::parse_time;
 use crate::wallet::catalog::{describe_missing_account, verify_owners};
-use crate::wallet::journal::{Cutoff, Entry, FinalOutcome, Journal, JournalState, Record, RowKey};
+use crate::wallet::journal::{Cutoff, Entry, Journal, JournalState, Record, RowKey};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{KeyArguments, Sender};
@@ -62,6 +63,9 @@ pub struct Arguments {
     /// Pay each row with its own transaction, for payees whose software cannot read a batch. It costs more fees.
     #[arg(long)]
     single_transfers: bool,
+    /// On a network that an earlier release created, confirm that no such release makes this wallet's payouts. It enables batches and payment_id.
+    #[arg(long, env = "MESA_PAYERS_UPGRADED", value_parser = clap::builder::BoolishValueParser::new())]
+    payers_upgraded: bool,
     #[command(flatten)]
     file_arguments: FileArguments,
     #[command(flatten)]
@@ -84,6 +88,7 @@ struct Payout<'a> {
     id_lines: HashSet<u64>,
     node_cache: NodeCache,
     rules_version: u8,
+    uses_batches: bool,
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -153,6 +158,16 @@ fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
 impl<'a> Payout<'a> {
     async fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
         let rows = arguments.file_arguments.parse_rows(text, &sender.catalog, sender.wallet.get_id())?;
+        // Release ff3b092f matches neither a batch's references nor one with an id, so it would pay a copy of the file
+        // again. It cannot connect to a network with a later genesis version.
+        let are_payers_upgraded =
+            arguments.payers_upgraded || sender.get_client().get_genesis().genesis.version > 1;
+        ensure!(
+            are_payers_upgraded || rows.iter().all(|row| row.payment_id.is_none()),
+            "earlier releases of mesa can use this network, and would pay a row with a payment_id again; \
+             pass --ignore-column with that column's title to pay or resume the file as they do, \
+             or --payers-upgraded if none of them makes this wallet's payouts"
+        );
         let id_lines = rows.iter().filter(|row| !row.has_address).map(|row| row.line).collect();
         let mut counts: HashMap<Payment, u32> = HashMap::new();
         let identify_row = |Row { line, payment, payment_id, .. }| {
@@ -161,11 +176,17 @@ impl<'a> Payout<'a> {
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
         let rules_version = sender.get_client().call(&GetStatus {}).await?.value.rules_version;
-        Ok(Self { arguments, sender, rows, id_lines, node_cache: NodeCache::default(), rules_version })
-    }
-
-    fn uses_batches(&self) -> bool {
-        self.rules_version >= BATCH_RULES_VERSION && !self.arguments.single_transfers
+        let uses_batches =
+            rules_version >= BATCH_RULES_VERSION && are_payers_upgraded && !arguments.single_transfers;
+        Ok(Self {
+            arguments,
+            sender,
+            rows,
+            id_lines,
+            node_cache: NodeCache::default(),
+            rules_version,
+            uses_batches,
+        })
     }
 
     async fn open_journal(&self, path: &Path, result_path: &Path) -> anyhow::Result<Journal> {
@@ -322,7 +343,7 @@ impl<'a> Payout<'a> {
     /// Checks that the payer and the sponsor can afford `transfers`, and returns their totals.
     async fn check_funds(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<Totals> {
         let Sender { catalog, wallet, .. } = &self.sender;
-        let fees = estimate_fees(transfers, self.uses_batches(), wallet).await?;
+        let fees = estimate_fees(transfers, self.uses_batches, wallet).await?;
         let mut totals = Totals { fees, ..Totals::default() };
         for transfer in transfers {
             totals.add_row(transfer.row);
@@ -500,17 +521,13 @@ impl<'a> Payout<'a> {
             sender: &self.sender,
             journal,
             later_payments: LaterPayments::new(&self.sender, &self.node_cache, checkpoint),
-            uses_batches: self.uses_batches(),
+            uses_batches: self.uses_batches,
             summary,
             totals,
             progress: start_progress_bar("Paying", transfers.len()),
         };
         rounds.pay_transfers(transfers, checkpoint.nonce).await?;
-        let paid_slots = journal.get_state().attempts.iter().filter_map(|attempt| match attempt.ending {
-            Some(FinalOutcome::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
-            _ => None,
-        });
-        if let Some(slot) = paid_slots.max() {
+        if let Some(slot) = find_last_paid_slot(journal.get_state()) {
             state.write_last_slot(wallet.get_id(), slot);
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);
             wallet

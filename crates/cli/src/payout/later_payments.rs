@@ -7,8 +7,21 @@ use mesa_types::Slot;
 use super::duplicates::{describe_conflicts, format_conflicts};
 use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
 use super::own_transactions::{NonceBounds, RunningPayout};
+use super::results::find_last_paid_slot;
 use crate::wallet::journal::JournalState;
 use crate::wallet::sender::Sender;
+
+const SEARCH_ERROR: &str = "cannot search the payments of another payer";
+
+/// Lists the lines of the `transfers` that match one of `payments`, in order, each with a description of it.
+fn list_conflicts(transfers: &[Transfer<'_>], payments: &[EarlierPayment]) -> Vec<(u64, String)> {
+    let conflicts =
+        transfers.iter().zip(describe_conflicts(transfers, &vec![None; transfers.len()], payments));
+    let mut conflicts =
+        Vec::from_iter(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))));
+    conflicts.sort();
+    conflicts
+}
 
 /// A state of the payer at which a search ends.
 #[derive(Clone, Copy)]
@@ -86,6 +99,41 @@ impl<'a> LaterPayments<'a> {
         }
     }
 
+    /// Fails if another payer has also paid one of the `paid` rows of a round. Only payouts respect a reservation.
+    pub async fn check_paid_rows(
+        &self,
+        paid: &[Transfer<'_>],
+        journal_state: &JournalState,
+    ) -> anyhow::Result<()> {
+        let Some(slot) = find_last_paid_slot(journal_state).filter(|_| !paid.is_empty()) else {
+            return Ok(());
+        };
+        let search = self.build_search(paid, journal_state, slot);
+        let mut payments = search.list_unproven_payments().await.context(SEARCH_ERROR)?;
+        payments.retain(|payment| payment.height >= search.first_height);
+        let conflicts = list_conflicts(paid, &payments);
+        ensure!(
+            conflicts.is_empty(),
+            "{} rows that this run paid may be paid twice, because another payer made a matching payment meanwhile:{}",
+            conflicts.len(),
+            format_conflicts(&conflicts)
+        );
+        Ok(())
+    }
+
+    /// Builds the search from the checkpoint to at least `end_slot`.
+    fn build_search<'s>(
+        &'s self,
+        transfers: &'s [Transfer<'s>],
+        journal_state: &'s JournalState,
+        end_slot: Slot,
+    ) -> Search<'s> {
+        let Self { sender, node_cache, checkpoint: start, .. } = *self;
+        let (client, first_height) = (sender.get_client(), start.end_height);
+        let options = ReadOptions::CONFIRMED.with_min_slot(end_slot.max(start.slot));
+        Search { sender, client, node_cache, transfers, journal_state, first_height, since_ms: None, options }
+    }
+
     /// Returns the payments since the first search, of which none matches one of `transfers`.
     async fn check_transfers(
         &self,
@@ -93,30 +141,13 @@ impl<'a> LaterPayments<'a> {
         journal_state: &JournalState,
         end: Checkpoint,
     ) -> anyhow::Result<Vec<EarlierPayment>> {
-        let Self { sender, node_cache, checkpoint: start, .. } = *self;
-        let (client, first_height) = (sender.get_client(), start.end_height);
-        let options = ReadOptions::CONFIRMED.with_min_slot(end.slot.max(start.slot));
-        let search = Search {
-            sender,
-            client,
-            node_cache,
-            transfers,
-            journal_state,
-            first_height,
-            since_ms: None,
-            options,
-        };
+        let (start, search) = (self.checkpoint, self.build_search(transfers, journal_state, end.slot));
         let bounds =
             NonceBounds { first_nonce: start.nonce, end_nonce: end.nonce, slot: end.slot, is_exact: true };
-        let found =
-            search.list_all_payments(bounds).await.context("cannot search the payments of another payer")?;
-        let later = found.into_iter().filter(|payment| payment.height >= first_height);
+        let found = search.list_all_payments(bounds).await.context(SEARCH_ERROR)?;
+        let later = found.into_iter().filter(|payment| payment.height >= search.first_height);
         let payments = Vec::from_iter(self.payments.iter().cloned().chain(later));
-        let conflicts =
-            transfers.iter().zip(describe_conflicts(transfers, &vec![None; transfers.len()], &payments));
-        let mut conflicts =
-            Vec::from_iter(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))));
-        conflicts.sort();
+        let conflicts = list_conflicts(transfers, &payments);
         ensure!(
             conflicts.is_empty(),
             "another payer's payments during this run match {} of the {} unpaid rows:{}",

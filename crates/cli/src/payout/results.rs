@@ -10,7 +10,7 @@ use crate::wallet::PendingFile;
 use crate::wallet::amount::format_amount;
 use crate::wallet::catalog::Catalog;
 use crate::wallet::format::{BYTE_ORDER_MARK, escape_for_spreadsheet};
-use crate::wallet::journal::{Attempt, FinalOutcome, RowKey};
+use crate::wallet::journal::{Attempt, FinalOutcome, JournalState, RowKey};
 
 #[derive(Default, serde::Serialize)]
 pub struct Summary {
@@ -76,6 +76,15 @@ pub fn format_summary(summary: &Summary) -> String {
     );
     text.extend(result_file.iter().map(|path| format!("\nResults: {path}")));
     text
+}
+
+/// Returns the slot of the payout's latest payment on the current chain.
+pub fn find_last_paid_slot(journal_state: &JournalState) -> Option<Slot> {
+    let paid_slots = journal_state.attempts.iter().filter_map(|attempt| match attempt.ending {
+        Some(FinalOutcome::Applied { slot }) if attempt.earlier_chain_id.is_none() => Some(slot),
+        _ => None,
+    });
+    paid_slots.max()
 }
 
 /// What is known about the rows that the payout has not paid.

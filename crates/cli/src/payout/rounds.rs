@@ -144,10 +144,13 @@ impl Rounds<'_> {
             let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
             let first_attempt = self.journal.get_state().attempts.len();
             let result = self.pay_round(wallet, &unpaid, row_count, noop_count, next_nonce).await;
-            let paid_count = self.remove_paid(&mut unpaid, first_attempt);
+            let paid = self.remove_paid(&mut unpaid, first_attempt);
             let contention;
             (contention, next_nonce) = result?;
-            stalled_count = if paid_count == 0 { stalled_count + 1 } else { 0 };
+            if contention != Contention::None {
+                self.later_payments.check_paid_rows(&paid, self.journal.get_state()).await?;
+            }
+            stalled_count = if paid.is_empty() { stalled_count + 1 } else { 0 };
             noop_count = match (previous_contention, contention) {
                 // After one payment of another payer, a second attempt costs no fee.
                 (_, Contention::None) | (Contention::None, _) => 0,
@@ -162,24 +165,19 @@ impl Rounds<'_> {
         Ok(())
     }
 
-    /// Moves the rows that the attempts from `first_attempt` on have paid from `unpaid` to the totals, and counts them.
-    fn remove_paid(&mut self, unpaid: &mut Vec<Transfer<'_>>, first_attempt: usize) -> usize {
+    /// Moves the rows that the attempts from `first_attempt` on have paid from `unpaid` to the totals, and returns them.
+    fn remove_paid<'r>(&mut self, unpaid: &mut Vec<Transfer<'r>>, first_attempt: usize) -> Vec<Transfer<'r>> {
         // These attempts are those of the first rows, in order.
-        let (mut attempts, row_count) =
-            (self.journal.get_state().attempts[first_attempt..].iter(), unpaid.len());
-        unpaid.retain(|transfer| {
-            let is_paid = attempts
+        let mut attempts = self.journal.get_state().attempts[first_attempt..].iter();
+        let paid = Vec::from_iter(unpaid.extract_if(.., |_| {
+            attempts
                 .next()
-                .is_some_and(|attempt| matches!(attempt.ending, Some(FinalOutcome::Applied { .. })));
-            if is_paid {
-                self.totals.add_row(transfer.row);
-            }
-            !is_paid
-        });
-        let paid_count = row_count - unpaid.len();
-        self.summary.paid += paid_count;
-        self.progress.inc(paid_count as u64);
-        paid_count
+                .is_some_and(|attempt| matches!(attempt.ending, Some(FinalOutcome::Applied { .. })))
+        }));
+        paid.iter().for_each(|transfer| self.totals.add_row(transfer.row));
+        self.summary.paid += paid.len();
+        self.progress.inc(paid.len() as u64);
+        paid
     }
 
     /// Signs, journals and sends the first `row_count` of the `unpaid` rows. If this succeeds, each of them is proven to

@@ -128,6 +128,22 @@ fn payment_directly_before_the_reservation_stops_a_payout() {
 }
 
 #[test]
+fn payment_of_a_row_during_its_round_is_reported() {
+    // Nonce 3 makes the reservation, so nonce 4 follows the search.
+    let shell = Shell::start(1);
+    let (runtime, wallet) = open_wallet(&shell);
+    let instructions = [vec![Instruction::Noop; 4], vec![build_transfer(BOB_EUR, 300, "c")]].concat();
+    let mut transactions = runtime.block_on(wallet.sign_instructions(instructions)).unwrap();
+    transactions.remove(3);
+    let (summary, error, balance) = wait_for_payout(&shell, start_payout(&shell, &ROWS, &transactions));
+    assert_eq!((&summary[0], balance), (&json!(3), json!("1000621.00")));
+    assert!(
+        error.contains("1 rows that this run paid may be paid twice") && error.contains("line 4: paid at"),
+        "{error}"
+    );
+}
+
+#[test]
 fn reservation_inside_that_of_another_payout_pays_nothing() {
     let shell = Shell::start(1);
     let (runtime, wallet) = open_wallet(&shell);

@@ -54,6 +54,22 @@ fn list_that_gains_or_loses_its_ids_matches_its_payments() {
 }
 
 #[test]
+fn ids_and_batches_need_upgraded_payers_on_a_network_of_an_earlier_release() {
+    let mut network = mesa_testnet::TestNetwork::new_local(1);
+    network.parameters.name = Some("test under rules version 5".into());
+    (network.parameters.has_genesis_version_1, network.parameters.slot_duration_ms) = (true, Some(4));
+    let shell = Shell::start_network(network);
+    shell.write_file("pay.csv", "payment_id,to,amount,asset,ref\nA,2,1,EUR,a\nB,2,2,EUR,b\nC,2,4,EUR,c\n");
+    shell.assert_failure("payout pay.csv --key alice", "would pay a row with a payment_id again");
+    assert_eq!(shell.run_json("payout pay.csv --key alice --ignore-column payment_id")["paid"], 3);
+    assert!(shell.read_file("pay.result.csv").contains(",c,paid,"));
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 3);
+    let command = build_command(&shell, &["D,2,10,EUR,d", "E,2,20,EUR,e", "F,2,40,EUR,f"]);
+    assert_eq!(shell.run_json(&format!("{command} --payers-upgraded"))["paid"], 3);
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 5);
+}
+
+#[test]
 fn invalid_ids_are_refused_by_line() {
     let shell = Shell::start(1);
     for (payment_id, expected) in [
