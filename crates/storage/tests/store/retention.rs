@@ -283,6 +283,53 @@ fn known_issue_pruning_frees_nothing_of_the_last_log_segment() {
     assert!(count_log_bytes() < byte_count / 2, "pruning freed none of the log");
 }
 
+fn build_outage_config() -> StoreConfig {
+    StoreConfig { history_retention_blocks: Some(20), snapshot_interval_blocks: 30, ..build_config() }
+}
+
+/// Writes a directory with its own snapshot at height 30, blocks up to height 50, and a peer's snapshot at height 90.
+fn write_state_synced_directory(model: &ChainModel) -> tempfile::TempDir {
+    let (path, peer_path) = (tempfile::tempdir().unwrap(), write_directory(model));
+    let offer = DataDirectory::open(peer_path.path(), CHAIN_ID).unwrap().read_stored_snapshot(90).unwrap();
+    let mut node = Node::start(path.path(), model, build_outage_config());
+    node.advance_to_snapshot(model, 30);
+    node.advance_to(model, 50);
+    node.store.flush_below_snapshot(90).unwrap();
+    std::fs::copy(offer.path, node.directory.get_download_path()).unwrap();
+    node.directory.publish_snapshot(&node.directory.get_download_path(), offer.sidecar).unwrap();
+    path
+}
+
+/// Advances to height 100, where no snapshot is due, and prunes. Returns the heights up to 50 that are still stored.
+fn prune_after_state_sync(path: &Path, model: &ChainModel) -> Vec<u64> {
+    let mut node = Node::start(path, model, build_outage_config());
+    node.advance_to(model, 100);
+    node.store.flush().unwrap();
+    node.store.prune_history().unwrap();
+    assert_history_matches(&node.store, model, 91..=100);
+    (1..=50).filter(|height| matches!(node.store.read_block(*height), Ok(Some(_)))).collect()
+}
+
+/// The snapshot from before the outage limits pruning until a third full one is published, which a full disk prevents.
+#[test]
+#[should_panic(expected = "expired heights remain after the state sync")]
+fn known_issue_a_state_sync_keeps_expired_history_until_the_next_full_snapshot() {
+    let model = ChainModel::new(100, 1);
+    let path = write_state_synced_directory(&model);
+    let heights = prune_after_state_sync(path.path(), &model);
+    assert!(heights.is_empty(), "expired heights remain after the state sync: {heights:?}");
+}
+
+#[test]
+fn deleting_the_snapshot_below_a_downloaded_one_lets_pruning_continue() {
+    let model = ChainModel::new(100, 1);
+    let path = write_state_synced_directory(&model);
+    for extension in ["snapshot", "sidecar"] {
+        std::fs::remove_file(path.path().join(format!("snapshots/0000000000000030.{extension}"))).unwrap();
+    }
+    assert_eq!(prune_after_state_sync(path.path(), &model), Vec::<u64>::new());
+}
+
 #[test]
 fn pruning_keeps_a_segment_with_a_damaged_start_while_the_history_reads_its_payloads() {
     let model = ChainModel::new(100, 6);
