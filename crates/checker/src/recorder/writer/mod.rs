@@ -97,7 +97,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Resubmits until every transaction is final, and fills the nonce of an expired one with a `noop`.
-    /// Returns whether any has applied.
+    /// Returns whether any of the given transactions has applied.
     async fn resolve_transactions(
         &mut self,
         mut outstanding: Vec<SignedTransaction>,
@@ -105,6 +105,7 @@ impl<'a> Writer<'a> {
     ) -> bool {
         let (fee_account, mut has_applied) =
             (self.session.setup.wallets[self.wallet_index].accounts[0].id, false);
+        let given_ids = Vec::from_iter(outstanding.iter().map(|transaction| transaction.key.id));
         while !outstanding.is_empty() {
             let transport = &self.session.transport;
             let statuses = wait_for_final_status(transport, &mut self.rng, &outstanding, commitment).await;
@@ -116,7 +117,8 @@ impl<'a> Writer<'a> {
                         outstanding.push(self.sign_noop(envelope).await);
                     }
                     Some(TransactionStatus::Executed(record)) => {
-                        has_applied |= record.receipt.code == Code::Applied;
+                        has_applied |=
+                            record.receipt.code == Code::Applied && given_ids.contains(&transaction.key.id);
                         if let Some(EventInfo::Fee(fee)) = record.receipt.events.first()
                             && fee.account == fee_account
                         {

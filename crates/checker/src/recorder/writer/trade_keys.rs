@@ -11,8 +11,8 @@ impl Writer<'_> {
     /// On return, every signed trade nonce is consumed.
     pub(super) async fn run_trade_key_round(&mut self) {
         let key = self.session.setup.signer.trade_key.get_public_key();
-        let grant = self.sign_instructions([Instruction::GrantTradeKey { key }]).await;
-        if !self.resolve_transactions(grant, Commitment::Confirmed).await {
+        // The first grant usually expires, as any can during an outage.
+        if !self.grant_trade_key(0).await && !self.grant_trade_key(DEFAULT_EXPIRY_SLOT_COUNT).await {
             return;
         }
         let envelope = self.take_envelope(DEFAULT_EXPIRY_SLOT_COUNT);
@@ -32,6 +32,15 @@ impl Writer<'_> {
             let revocation = self.sign_with_trade_nonce(revocation).await;
             self.resolve_transactions(vec![revocation], Commitment::Confirmed).await;
         }
+    }
+
+    /// Returns whether the grant has applied.
+    async fn grant_trade_key(&mut self, expiry_slot_count: u64) -> bool {
+        let key = self.session.setup.signer.trade_key.get_public_key();
+        let envelope = self.take_envelope(expiry_slot_count);
+        let body = TransactionBody::new(envelope, ShortList::default(), Instruction::GrantTradeKey { key });
+        let grant = self.session.sign_transaction(&body, None).await;
+        self.resolve_transactions(vec![grant], Commitment::Confirmed).await
     }
 
     /// The transaction never expires, because a `noop` for its nonce may not be permitted.
