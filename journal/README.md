@@ -12,6 +12,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Measuring latency across sites](wide-area-measurement.md)
 - [Five sites on real machines](five-sites-on-real-machines.md)
 - [The final check in five sites](final-check-five-sites.md)
+- [The final check on one machine](final-check-local.md)
 - [One gateway's capacity](gateway-capacity.md)
 - [The load generator](load-generator.md)
 - [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
