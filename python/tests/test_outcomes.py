@@ -39,6 +39,20 @@ async def test_refusal_is_no_outcome_after_an_answer_that_may_follow_admission(
         require_applied(await wallet.execute_instruction(PAYMENT, "confirmed"))
 
 
+async def test_refusal_of_a_full_validator_is_followed_by_no_retry_delay(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("mesa_client.submission.RETRY_DELAY_SECONDS", 3600)
+    names = ["overloaded"]
+    async with open_wallet(cluster, 2) as (wallet, proxies), asyncio.timeout(60):
+        for proxy in proxies:
+            proxy.alterations["submitAndWait"] = lambda results: (
+                refuse_results(results, names.pop()) if names else None
+            )
+        require_applied(await wallet.execute_instruction(PAYMENT, "confirmed"))
+    assert not names
+
+
 async def test_refusal_of_a_lagging_validator_is_no_outcome(cluster: Cluster) -> None:
     def catch_up(request: dict[str, Any]) -> None:
         if request["method"] == "getSlot" and request["params"].get("commitment") != "confirmed":

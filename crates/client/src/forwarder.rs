@@ -429,9 +429,10 @@ mod tests {
 
     #[test]
     fn refusal_is_inconclusive_while_another_validator_may_hold_a_copy() {
-        for code in [ErrorCode::FeeTooLow, ErrorCode::InvalidSignature, ErrorCode::Overloaded] {
+        for code in [ErrorCode::FeeTooLow, ErrorCode::InvalidSignature] {
             assert_eq!(report_refusal(code, false), code);
             assert_eq!(report_refusal(code, true), ErrorCode::Overloaded);
         }
+        assert_eq!(report_refusal(ErrorCode::Overloaded, true), ErrorCode::Overloaded);
     }
 }

@@ -68,6 +68,16 @@ class Prober:
         """Avoids `index` for `duration`, although it answers probes."""
         self._suspension_ends[index] = max(self._suspension_ends.get(index, 0), time.monotonic() + duration)
 
+    async def wait_for_other_target(self, index: int, max_seconds: float) -> None:
+        """Waits up to `max_seconds` for the route to change, if `index` is its target."""
+        if self.target_index == index:
+            waiter = asyncio.get_running_loop().create_future()
+            self.waiters[waiter] = None
+            try:
+                await asyncio.wait([waiter], timeout=max_seconds)
+            finally:
+                self.waiters.pop(waiter, None)
+
     def close(self) -> None:
         self._hedge_delay = None
         if self._task:

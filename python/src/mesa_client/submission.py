@@ -33,6 +33,8 @@ from .verifier import Verifier
 Outcome = Executed | Superseded | Expired | Refused
 """How a transaction ended. `Superseded` and a failure code are proven, unlike `Expired` and `Refused`."""
 
+_MAX_IMMEDIATE_FAILOVER_COUNT = 3
+"""This many validators may refuse a call because of their own condition before it waits between attempts."""
 _MAX_BATCH_BYTES = (1 << 20) * 2 // 3
 _ATTEMPT_SECONDS = 2
 """How long a validator holds one request before it reports the pending transactions and their gaps."""
@@ -125,6 +127,8 @@ class Submission:
         self._last_status = "not sent"
         # The endpoints that have answered as an archive.
         self._archive_indexes: set[int] = set()
+        # The attempts that may still follow a refusal without `RETRY_DELAY_SECONDS`.
+        self._immediate_failover_count = min(_MAX_IMMEDIATE_FAILOVER_COUNT, endpoints.get_count() - 1)
         self.endpoint_index = -1
         """The node that answered the latest attempt."""
 
@@ -176,7 +180,14 @@ class Submission:
                 self._endpoints.fail_over(self.endpoint_index)
                 self._endpoints.retire_connection(self.endpoint_index)
                 self._progress_time = time.monotonic()
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            is_unavailable = any(
+                isinstance(status, Refused) and status.error.is_retryable for status in statuses
+            )
+            if is_unavailable and self._immediate_failover_count > 0:
+                self._immediate_failover_count -= 1
+                await self._endpoints.prober.wait_for_other_target(self.endpoint_index, RETRY_DELAY_SECONDS)
+            else:
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
         return gaps
 
     async def _race_batch(self, batch: Batch) -> tuple[int, list[TransactionStatus]]:

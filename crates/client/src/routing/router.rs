@@ -40,9 +40,20 @@ const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 const REFUSAL_SUSPENSION: Duration = Duration::from_millis(500);
 /// A refusal is reported, whatever its cause, once its sender has been on this many validators.
 const MAX_REFUSED_COPY_COUNT: u32 = 4;
+/// `overloaded` causes a hedge of a sender with at most this many pending transactions. A busier one has probably
+/// exceeded its own share of the mempool, and would do so on any validator.
+const MAX_LIGHT_SENDER_LENGTH: usize = 1_024;
 /// The suspension of a validator whose transactions are not confirmed. It doubles when that recurs.
 const MIN_STALL_SUSPENSION: Duration = Duration::from_secs(1);
 const MAX_STALL_SUSPENSION: Duration = Duration::from_secs(32);
+
+/// Whether `error` says that its validator will refuse every transaction for [`REFUSAL_SUSPENSION`]. A full disk is
+/// `overloaded` with a longer retry delay than any queue's.
+fn is_unavailability(error: &RpcError) -> bool {
+    use ErrorCode::{CatchingUp, ChainEnded, Halted, InternalError, MethodNotFound};
+    matches!(error.get_name(), CatchingUp | Halted | InternalError | MethodNotFound | ChainEnded)
+        || error.data.retry_after_ms.map(Duration::from_millis) >= Some(REFUSAL_SUSPENSION)
+}
 
 /// Identifies one submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -375,14 +386,15 @@ impl<P: Clone> Router<P> {
         error: &RpcError,
         now: Duration,
     ) -> RefusalAction {
-        use ErrorCode::{CatchingUp, ChainEnded, Halted, InternalError, MethodNotFound};
         let links = &mut self.links;
         let Some(sender) =
             self.senders.get_mut(&key.sequence).filter(|sender| sender.endpoint == Some(index))
         else {
             return RefusalAction::Ignore;
         };
-        if matches!(error.get_name(), CatchingUp | Halted | InternalError | MethodNotFound | ChainEnded) {
+        let is_validator_full =
+            error.get_name() == ErrorCode::Overloaded && sender.transactions.len() <= MAX_LIGHT_SENDER_LENGTH;
+        if is_unavailability(error) {
             if !links.selector.is_suspended(index, now) {
                 links.selector.suspend_endpoint(index, now, REFUSAL_SUSPENSION);
             }
@@ -394,7 +406,7 @@ impl<P: Clone> Router<P> {
                 links.fail_over(sender, target, now);
                 return RefusalAction::Ignore;
             }
-        } else if self.hedges_refusals
+        } else if (self.hedges_refusals || is_validator_full)
             && links.budget > MAX_BUDGET / 2
             && let Ok(position) =
                 sender.transactions.binary_search_by_key(&key, |transaction| transaction.key)

@@ -33,6 +33,8 @@ enum Behavior {
     /// It executes each block this many milliseconds late.
     Lagging(u64),
     Refusing(ErrorCode),
+    /// It refuses with `overloaded` and this `retry_after_ms`.
+    Full(u64),
     /// It answers probes and reports outcomes, but forwards no transaction.
     Censoring,
     /// It reports a height far above the chain's.
@@ -42,7 +44,7 @@ enum Behavior {
 #[derive(Clone, Copy)]
 enum Message {
     Transaction(TransactionKey, usize),
-    Refusal(TransactionKey, usize, ErrorCode),
+    Refusal(TransactionKey, usize, ErrorCode, Option<u64>),
     Probe(u64),
 }
 
@@ -118,8 +120,10 @@ fn simulate_router(hedges_refusals: bool, get_behavior: impl Fn(usize, u64) -> B
                         assert_eq!(router.handle_outcome(index, key, now), is_open);
                         record.outcome.get_or_insert((index, now_ms - record.submit_ms));
                     }
-                    Message::Refusal(key, tag, code) => {
-                        let action = router.handle_refusal(index, key, &RpcError::new(code, ""), now);
+                    Message::Refusal(key, tag, code, retry_after_ms) => {
+                        let mut error = RpcError::new(code, "");
+                        error.data.retry_after_ms = retry_after_ms;
+                        let action = router.handle_refusal(index, key, &error, now);
                         records[tag].is_refused |= action != RefusalAction::Ignore;
                     }
                 }
@@ -133,7 +137,11 @@ fn simulate_router(hedges_refusals: bool, get_behavior: impl Fn(usize, u64) -> B
             while let Some((_, message)) = validator.input.pop_front_if(|(time_ms, _)| *time_ms <= now_ms) {
                 match (message, behavior) {
                     (Message::Transaction(key, tag), Behavior::Refusing(code)) => {
-                        validator.output.push_back((arrival_ms, Message::Refusal(key, tag, code)))
+                        validator.output.push_back((arrival_ms, Message::Refusal(key, tag, code, None)))
+                    }
+                    (Message::Transaction(key, tag), Behavior::Full(retry_after_ms)) => {
+                        let refusal = Message::Refusal(key, tag, ErrorCode::Overloaded, Some(retry_after_ms));
+                        validator.output.push_back((arrival_ms, refusal))
                     }
                     (Message::Transaction(key, tag), _) => {
                         validator.watched.push((key, tag));
@@ -265,6 +273,22 @@ fn disconnection_or_unavailability_fails_over_at_once() {
     }
 }
 
+/// A full disk has a retry delay of 1,000 ms, and a full mempool of 100 ms.
+#[test]
+fn full_validator_costs_only_its_round_trip() {
+    for (retry_after_ms, indexes) in (OWN_SITE.map(|index| (100, index..index + 1))).chain([
+        (1_000, 8..9),
+        (1_000, 9..12),
+        (1_000, OWN_SITE),
+    ]) {
+        let max_delay_ms = if indexes == OWN_SITE { 16 } else { 2 * indexes.len() as u64 + 2 };
+        let run = simulate_fault(Behavior::Full(retry_after_ms), indexes.clone());
+        let latency_ms = run.find_max_latency(LOAD_MS);
+        assert!(latency_ms <= HEALTHY_MS + max_delay_ms, "{retry_after_ms} on {indexes:?}: {latency_ms} ms");
+        assert!(run.compute_share(indexes, 9_000..LOAD_MS.end) > 18.0);
+    }
+}
+
 #[test]
 fn validator_that_joins_later_gets_its_share() {
     let run = simulate_load(|index, now_ms| match index == 8 && now_ms < 2_000 {
@@ -296,7 +320,9 @@ fn outage_of_every_validator_loses_nothing_and_causes_no_storm() {
 
 #[test]
 fn refusal_is_reported_if_no_validator_can_help() {
-    for (code, indexes) in [(ErrorCode::Halted, ALL), (ErrorCode::Overloaded, OWN_SITE)] {
+    for (code, indexes) in
+        [(ErrorCode::Halted, ALL), (ErrorCode::Overloaded, ALL), (ErrorCode::FeeTooLow, OWN_SITE)]
+    {
         let run = simulate_load(|index, now_ms| match indexes.contains(&index) && now_ms >= 1_000 {
             true => Behavior::Refusing(code),
             false => Behavior::Healthy,

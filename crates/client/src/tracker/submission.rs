@@ -23,6 +23,8 @@ const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a validator gets no submission after it has held transactions without a gap or an outcome.
 const STALL_SUSPENSION: Duration = Duration::from_secs(30);
 const ARCHIVE_SUSPENSION: Duration = Duration::from_secs(3_600);
+/// This many validators may refuse a call because of their own condition before it waits between attempts.
+const MAX_IMMEDIATE_FAILOVER_COUNT: usize = 3;
 /// Leaves room for base64 and JSON framing in a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES * 2 / 3;
 
@@ -49,6 +51,8 @@ pub(super) struct Submission<'a> {
     last_status: String,
     /// The endpoints that have answered as an archive.
     archive_indexes: BTreeSet<usize>,
+    /// The attempts that may still follow a refusal without [`RETRY_DELAY`].
+    immediate_failover_count: usize,
     /// When a transaction last ended, or the validator last changed.
     progress_time: Instant,
 }
@@ -61,6 +65,8 @@ impl<'a> Submission<'a> {
             deadline: compute_deadline(client.get_options().outcome_timeout),
             last_status: String::new(),
             archive_indexes: BTreeSet::new(),
+            immediate_failover_count: MAX_IMMEDIATE_FAILOVER_COUNT
+                .min(client.get_endpoints().get_count() - 1),
             progress_time: Instant::now(),
         }
     }
@@ -136,6 +142,9 @@ impl<'a> Submission<'a> {
         let is_held = statuses
             .iter()
             .all(|status| status.is_final() || matches!(status, TransactionStatus::Pending { .. }));
+        let is_unavailable = statuses
+            .iter()
+            .any(|status| matches!(status, TransactionStatus::Refused { error } if error.is_retryable()));
         if statuses.iter().any(TransactionStatus::is_final) {
             endpoints.record_outcome(endpoint_index, height);
             self.progress_time = Instant::now();
@@ -164,7 +173,16 @@ impl<'a> Submission<'a> {
                 endpoints.retire_connection(endpoint_index);
                 self.progress_time = Instant::now();
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            if is_unavailable && self.immediate_failover_count > 0 {
+                self.immediate_failover_count -= 1;
+                if endpoints.prober.get_target_index().is_some() {
+                    let target =
+                        endpoints.prober.wait_for_target(|route| route.target_index != endpoint_index);
+                    tokio::time::timeout(RETRY_DELAY, target).await.ok();
+                }
+            } else {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
         }
         gaps
     }
