@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use mesa_types::{Block, BlockId, ExecutedBlock, Hash, Slot};
+use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock, Hash, Slot};
 
 use crate::interface::GuardEvent;
 
@@ -19,6 +19,8 @@ pub struct Comparison {
     pub auditor_result: Result<Hash, String>,
     /// The first difference, or `None` if the executors agree.
     pub difference: Option<String>,
+    /// Whether either verifier rejected a signature.
+    pub has_invalid_signature: bool,
 }
 
 /// The primary executor and the auditor, and the recipient of the guard's events.
@@ -36,6 +38,10 @@ pub trait ExecutorPair {
     fn drop_undo(&mut self, block_id: BlockId);
     /// Runs a child of the tip on both executors, from its bytes and without the scheduler.
     fn rerun_block(&mut self, block: &Block) -> Self::Outcome;
+    /// Like [`Self::rerun_block`], but treats every signature as valid, as the run that gave `executed` did.
+    fn replay_block(&mut self, executed: &ExecutedBlock) -> Self::Outcome;
+    /// Whether both verifiers accept every signature of `block`, without their caches.
+    fn verify_signatures(&mut self, block: &Block) -> bool;
     /// Compares the executors' results.
     fn compare_results(outcome: &Self::Outcome) -> Comparison;
     /// Whether the block is vetoed. Only fault injection overrides it.
@@ -58,10 +64,21 @@ pub trait ExecutorPair {
     fn emit_event(&mut self, event: GuardEvent);
 }
 
+/// What has been repeated of a block's first run.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RerunProgress {
+    None,
+    /// A serial re-run that treated every signature as valid has confirmed the result.
+    Replayed,
+    /// The signatures have been verified again too. That answers every dissenter.
+    Settled,
+}
+
+#[derive(Clone)]
 struct RetainedBlock {
     executed: Arc<ExecutedBlock>,
-    /// Whether a serial re-run has confirmed the result. One re-run answers every dissenter.
-    is_settled: bool,
+    progress: RerunProgress,
+    has_invalid_signature: bool,
 }
 
 /// Decides what the executors run, and which of their results are released.
@@ -134,44 +151,67 @@ impl<E: ExecutorPair> Arbiter<E> {
 
     /// Rule H2: re-runs a block without the scheduler because another validator dissents.
     pub fn recheck_block(&mut self, block_id: BlockId) -> Result<(), HaltReason> {
-        let Some(RetainedBlock { executed, is_settled }) = self.blocks.get(&block_id) else {
+        let Some(retained) = self.blocks.get(&block_id).cloned() else {
             self.runner.emit_event(GuardEvent::Discarded { block_id });
             return Ok(());
         };
-        let (executed, tip_id) = (executed.clone(), self.runner.get_tip_id());
+        let (block, tip_id) = (&retained.executed.block, self.runner.get_tip_id());
+        let is_settled = match retained.progress {
+            RerunProgress::None => false,
+            RerunProgress::Replayed => self.runner.verify_signatures(block),
+            RerunProgress::Settled => true,
+        };
         if !is_settled {
-            // Returning to the tip re-runs every descendant. Starting at the oldest unsettled ancestor therefore
-            // settles the whole chain, and no order of vetoes re-runs a block twice.
-            let get_parent =
-                |child: &&RetainedBlock| self.blocks.get(&child.executed.block.get_header().parent_id);
-            let ancestors = std::iter::successors(self.blocks.get(&block_id), get_parent);
-            let oldest =
-                ancestors.filter(|retained| !retained.is_settled).last().expect("the block is unsettled");
-            if !self.switch_to(oldest.executed.block.get_header().parent_id)? {
+            if !self.switch_to(self.find_rerun_base(block.get_header()))? {
                 self.runner.emit_event(GuardEvent::Discarded { block_id });
                 return Ok(());
             }
             self.runner.count_recheck();
-            self.switch_to(block_id)?;
+            self.switch_to(block.get_header().parent_id)?;
+            let outcome = self.runner.rerun_block(block);
+            self.resolve_outcome(outcome)?;
         }
-        self.runner
-            .emit_event(GuardEvent::RerunAgreed { block_id, result_hash: executed.result.compute_hash() });
+        self.blocks.entry(block_id).and_modify(|retained| retained.progress = RerunProgress::Settled);
+        let result_hash = retained.executed.result.compute_hash();
+        self.runner.emit_event(GuardEvent::RerunAgreed { block_id, result_hash });
         self.switch_to(tip_id).map(drop)
+    }
+
+    /// Returns the block after which the re-run of `header` starts.
+    ///
+    /// The difference may start in an ancestor for which the dissenter did not vote, but above `confirmed_id`: a
+    /// validator halts if its result differs from a confirmed one (H1). If a higher block has already run again, the
+    /// re-run covers all ancestors, so that a series of ever deeper vetoes does not repeat the descendants each time.
+    fn find_rerun_base(&self, header: &BlockHeader) -> BlockId {
+        let is_repeated = self.blocks.values().any(|retained| {
+            retained.progress != RerunProgress::None
+                && retained.executed.block.get_header().height > header.height
+        });
+        let mut base_id = header.parent_id;
+        while let Some(retained) = self.blocks.get(&base_id)
+            && (is_repeated || base_id != header.confirmed_id)
+        {
+            base_id = retained.executed.block.get_header().parent_id;
+        }
+        base_id
     }
 
     /// Makes `block_id` the tip of both executors. Returns false if it does not descend from the finalized block.
     fn switch_to(&mut self, block_id: BlockId) -> Result<bool, HaltReason> {
         let (mut ancestor_id, mut branch) = (block_id, Vec::new());
         while !self.runner.contains_block(ancestor_id) {
-            let Some(executed) = self.get_executed(ancestor_id) else { return Ok(false) };
-            ancestor_id = executed.block.get_header().parent_id;
-            branch.push(executed.block.clone());
+            let Some(retained) = self.blocks.get(&ancestor_id) else { return Ok(false) };
+            ancestor_id = retained.executed.block.get_header().parent_id;
+            branch.push((retained.executed.clone(), retained.has_invalid_signature));
         }
         if ancestor_id != self.runner.get_tip_id() {
             self.runner.roll_back_to(ancestor_id);
         }
-        for block in branch.iter().rev() {
-            let outcome = self.runner.rerun_block(block);
+        for (executed, has_invalid_signature) in branch.iter().rev() {
+            let outcome = match has_invalid_signature {
+                true => self.runner.rerun_block(&executed.block),
+                false => self.runner.replay_block(executed),
+            };
             self.resolve_outcome(outcome)?;
         }
         Ok(true)
@@ -182,24 +222,30 @@ impl<E: ExecutorPair> Arbiter<E> {
     pub fn resolve_outcome(&mut self, mut outcome: E::Outcome) -> Result<(), HaltReason> {
         let comparison = E::compare_results(&outcome);
         let (block_id, slot) = (comparison.block.get_id(), comparison.block.get_header().slot);
-        let is_vetoed = self.runner.is_vetoed(&comparison);
+        let (is_vetoed, has_invalid_signature) =
+            (self.runner.is_vetoed(&comparison), comparison.has_invalid_signature);
         if is_vetoed {
             outcome = self.break_tie(outcome, comparison)?;
         }
         let executed = Arc::new(self.runner.accept_outcome(outcome));
         let result_hash = executed.result.compute_hash();
         let is_new = !self.blocks.contains_key(&block_id);
-        let retained = self
-            .blocks
-            .entry(block_id)
-            .or_insert(RetainedBlock { executed: executed.clone(), is_settled: false });
+        let retained = self.blocks.entry(block_id).or_insert(RetainedBlock {
+            executed: executed.clone(),
+            progress: RerunProgress::None,
+            has_invalid_signature,
+        });
         let earlier_hash = retained.executed.result.compute_hash();
         if result_hash != earlier_hash {
             return Err(format!(
                 "re-running slot {slot} gave result_hash {result_hash}, expected {earlier_hash}"
             ));
         }
-        retained.is_settled |= is_vetoed || !is_new;
+        if is_vetoed || !is_new {
+            let is_verified = is_vetoed || has_invalid_signature;
+            let progress = if is_verified { RerunProgress::Settled } else { RerunProgress::Replayed };
+            retained.progress = retained.progress.max(progress);
+        }
         if is_vetoed {
             self.runner.emit_event(GuardEvent::RerunAgreed { block_id, result_hash });
         }

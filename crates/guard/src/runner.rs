@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::{Block, BlockId, ExecutedBlock, Slot};
@@ -12,7 +13,7 @@ use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunOptions, R
 use crate::incident::Incident;
 use crate::interface::GuardEvent;
 use crate::status::{GuardStatus, to_microseconds};
-use crate::verification::{Verification, Verifier, measure_duration};
+use crate::verification::{SignatureChecks, Verification, Verifier, measure_duration};
 
 pub(crate) struct Runner {
     pub(crate) incident_directory: PathBuf,
@@ -30,6 +31,13 @@ impl Runner {
         let is_serial = self.status.lock().is_serial;
         let options = self.build_options(&verification.block, is_serial);
         self.executors.start_block(verification, options, is_inline)
+    }
+
+    /// Runs a child of the tip without the scheduler, while no block is running.
+    fn run_serially(&mut self, verification: Verification) -> Outcome {
+        let options = self.build_options(&verification.block, true);
+        let is_inline = verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT;
+        self.executors.start_block(verification, options, is_inline).wait_for_outcome()
     }
 
     #[cfg(not(feature = "fault-injection"))]
@@ -88,13 +96,22 @@ impl ExecutorPair for Runner {
 
     fn rerun_block(&mut self, block: &Block) -> Outcome {
         let verification = self.verifier.verify_block(block.clone(), Strategy::Serial);
-        let options = self.build_options(block, true);
-        let running = self.executors.start_block(
-            verification,
-            options,
-            block.get_entry_count() < CONCURRENT_ENTRY_COUNT,
-        );
-        running.wait_for_outcome()
+        self.run_serially(verification)
+    }
+
+    fn replay_block(&mut self, ExecutedBlock { block, result, .. }: &ExecutedBlock) -> Outcome {
+        let checks = SignatureChecks::Omitted { logged_hash: result.compute_hash() };
+        let (request, verification) =
+            self.verifier.create_request(block.clone(), Strategy::Serial, checks, Instant::now());
+        self.verifier.run_request(request);
+        self.run_serially(verification)
+    }
+
+    fn verify_signatures(&mut self, block: &Block) -> bool {
+        let Verification { get_prepared, get_checked, .. } =
+            self.verifier.verify_block(block.clone(), Strategy::Serial);
+        !get_prepared().0.has_invalid_signature()
+            && get_checked().0.is_ok_and(|checked| checked.has_only_valid_signatures())
     }
 
     fn compare_results(outcome: &Outcome) -> Comparison {
@@ -103,6 +120,8 @@ impl ExecutorPair for Runner {
             block: outcome.primary.executed.block.clone(),
             auditor_result: audit.map(|_| outcome.get_auditor_hash()).map_err(String::clone),
             difference: outcome.verdict.clone().err(),
+            has_invalid_signature: outcome.audit.has_invalid_signature
+                || outcome.primary.prepared.has_invalid_signature(),
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Costs {
     pub payload: PayloadCosts,
     /// Running a block again, serially and without pipelining.
     pub rerun: Duration,
+    /// The same without its signature checks.
+    pub replay: Duration,
     /// Publishing a confirmed or a finalized block to the store and to clients.
     pub commit: Duration,
     /// How many processes share one core for all their threads. `None` gives each thread its own core.
@@ -76,6 +78,7 @@ impl Costs {
         max_fsync: Duration::from_millis(3),
         payload: PayloadCosts::with_weight(1),
         rerun: Duration::from_micros(6_400),
+        replay: Duration::from_micros(2_400),
         commit: Duration::from_micros(300),
         processes_per_core: None,
         speed_spread_percent: 0,
@@ -94,6 +97,7 @@ impl Costs {
         max_fsync: Duration::from_millis(3),
         payload: PayloadCosts { execution: Duration::from_nanos(55), ..PayloadCosts::with_weight(1) },
         rerun: Duration::from_micros(6_400),
+        replay: Duration::from_micros(2_400),
         commit: Duration::ZERO,
         processes_per_core: Some(3),
         speed_spread_percent: 70,
@@ -116,6 +120,7 @@ impl Costs {
                 execution: self.payload.execution.mul_f64(factor),
             },
             rerun: self.rerun.mul_f64(factor),
+            replay: self.replay.mul_f64(factor),
             commit: self.commit.mul_f64(factor),
             ..self
         }

@@ -2,10 +2,12 @@
 
 use mesa_differential::Signing;
 use mesa_guard::{CommandError, GuardEvent, StartError};
-use mesa_types::{AccountId, Code, Instruction};
+use mesa_types::{AccountId, Block, BlockHeader, Code, Instruction};
 
+use crate::division::append_noops;
 use crate::support::{
     TestGuard, append_block, append_failing_block, append_random_block, assert_same_result, build_genesis,
+    execute_child,
 };
 
 #[test]
@@ -79,8 +81,10 @@ fn one_recheck_settles_a_block_and_keeps_the_tip() {
 }
 
 #[test]
-fn vetoes_in_any_order_rerun_each_block_once() {
-    for order in [[5, 4, 3, 2, 1, 0], [0, 1, 2, 3, 4, 5], [3, 5, 0, 4, 1, 2]] {
+fn vetoes_in_any_order_rerun_each_block_at_most_twice() {
+    for (order, rerun_count) in
+        [([5, 4, 3, 2, 1, 0], 1 + 6), ([0, 1, 2, 3, 4, 5], 6), ([3, 5, 0, 4, 1, 2], 3 + 6)]
+    {
         let mut chain = build_genesis();
         let test = TestGuard::start(&chain);
         let blocks: Vec<_> = (0..6).map(|seed| append_random_block(&mut chain, seed)).collect();
@@ -89,7 +93,7 @@ fn vetoes_in_any_order_rerun_each_block_once() {
             test.guard.recheck_block(blocks[index].block.get_id()).unwrap();
             assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
         }
-        assert_eq!(test.guard.get_status().block_count, 12);
+        assert_eq!(test.guard.get_status().block_count, 6 + rerun_count, "{order:?}");
         test.assert_tip(&chain);
     }
 }
@@ -132,4 +136,47 @@ fn an_invalid_signature_is_rejected_in_blocks_of_every_size() {
         assert_eq!(expected.receipts.get(entry_count - 1).unwrap().get_code(), Code::InvalidSignature);
         test.assert_executes(&expected);
     }
+}
+
+/// Block 4 is disputed, and names block 1 as confirmed. Block 5 has a forged signature.
+#[test]
+fn a_recheck_starts_above_the_confirmed_ancestor_and_verifies_no_other_valid_block() {
+    let mut chain = build_genesis();
+    let test = TestGuard::start(&chain);
+    let mut blocks = Vec::from_iter((0..4).map(|_| append_noops(&mut chain, 100, false)));
+    let entries = chain.sign_all(Signing::Real, [(1, Instruction::Noop)]);
+    let block = chain.build_block(&entries);
+    let header = BlockHeader { confirmed_id: blocks[1].block.get_id(), ..*block.get_header() };
+    let block = Block::new(&chain.genesis.chain_id, header, block.get_payload().clone()).unwrap();
+    blocks.push(execute_child(&mut chain, block));
+    blocks.extend(
+        [(20, true), (100, false)].map(|(count, is_forged)| append_noops(&mut chain, count, is_forged)),
+    );
+    blocks.iter().for_each(|executed| test.assert_executes(executed));
+    let before = test.guard.get_status();
+    test.guard.recheck_block(blocks[4].block.get_id()).unwrap();
+    assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
+    let after = test.guard.get_status();
+    assert_eq!(after.block_count - before.block_count, 5);
+    assert_eq!(after.uncached_signature_count - before.uncached_signature_count, 1 + 20);
+    test.assert_tip(&chain);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn a_recheck_finds_a_forgery_in_a_block_that_an_earlier_recheck_replayed() {
+    let mut chain = build_genesis();
+    let test = crate::division::start_guard(&chain, &crate::division::find_config([true, false], 1));
+    let (kind, from_slot) = (mesa_guard::FaultKind::ForgedSignature, mesa_types::Slot(0));
+    test.guard
+        .inject_fault(mesa_guard::Fault { kind, from_slot, repeat_interval_transactions: None })
+        .unwrap();
+    let blocks = [false, true].map(|is_forged| append_noops(&mut chain, 100, is_forged));
+    for expected in &blocks {
+        assert!(matches!(test.execute_block(expected)[..], [GuardEvent::Executed(_)]));
+    }
+    test.guard.recheck_block(blocks[0].block.get_id()).unwrap();
+    assert!(matches!(test.take_events()[..], [GuardEvent::RerunAgreed { .. }]));
+    test.guard.recheck_block(blocks[1].block.get_id()).unwrap();
+    assert!(matches!(test.take_events()[..], [GuardEvent::Veto { .. }, GuardEvent::Halted(_)]));
 }

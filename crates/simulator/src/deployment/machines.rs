@@ -39,6 +39,15 @@ impl Processor {
             Self::Avx512 => 11,
         })
     }
+
+    /// Returns the time to run one transaction again, with its signature checks and without them.
+    pub(super) fn get_rerun_costs(self) -> (Duration, Duration) {
+        let rerun_cost = Duration::from_micros(match self {
+            Self::Avx2 => 18,
+            Self::Avx512 => 8,
+        });
+        (rerun_cost, Duration::from_micros(4))
+    }
 }
 
 /// One validator's virtual machine.

@@ -48,6 +48,8 @@ impl Scenario {
     pub fn new_deployment(seed: u64, sites: SiteMap, deployment: Deployment) -> Self {
         let (validator_count, weight) = (deployment.machines.len(), deployment.get_weight());
         let base = Self::new(seed, validator_count);
+        let (rerun_cost, replay_cost) = deployment.processor.get_rerun_costs();
+        let block_entry_count = deployment.rate / 100;
         Self {
             slot_duration: from_millis(10),
             epoch_length_windows: 320,
@@ -59,6 +61,8 @@ impl Scenario {
                     execution: deployment.processor.get_execution_cost_per_byte() * weight,
                 },
                 max_fsync: Duration::from_micros(1_300),
+                rerun: rerun_cost * block_entry_count,
+                replay: replay_cost * block_entry_count,
                 ..Costs::DEDICATED_MACHINE
             },
             dissemination: Default::default(),

@@ -39,8 +39,8 @@ fn get_limits(kind: BehaviorKind) -> (u64, u64) {
         | InvalidShardHeaders
         | CorruptedFrames
         | ForgingSigner => (100, 125),
-        // One re-run of every unfinalized block, at 6.4 ms each. The vetoer is then ignored for 100,000 windows.
-        DeepWrongVeto => (200, 225),
+        // One re-run of every unfinalized block, at 2.4 ms each. The vetoer is then ignored for 100,000 windows.
+        DeepWrongVeto => (125, 150),
         _ => panic!("{kind:?} has no latency limits"),
     }
 }

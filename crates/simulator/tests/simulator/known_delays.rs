@@ -54,8 +54,7 @@ fn a_marginal_leader_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong veto delays a confirmation by")]
-fn known_issue_a_wrong_veto_delays_confirmations_beyond_150_ms() {
+fn a_wrong_veto_delays_no_confirmation_beyond_150_ms() {
     let mut simulation = Simulation::new(Scenario::new_reference(1, vec![(7, BehaviorKind::DeepWrongVeto)]));
     let max = simulation.measure_latency(from_millis(RUN_DURATION_MS)).unwrap().max;
     assert!(max < from_millis(150), "a wrong veto delays a confirmation by {max:.0?}, expected under 150 ms");
