@@ -1,0 +1,212 @@
+// A wallet page. It reads `chainId` and `gateways` from `config.json` beside it, and never from its URL,
+// because it trusts those gateways.
+import {
+  Client,
+  formatAmount,
+  MesaError,
+  parseAmount,
+  SigningKey,
+  subscribeToAccounts,
+  Wallet,
+} from "mesa-client";
+import type { Asset, Cursor, Outcome, SignedTransaction } from "mesa-client";
+
+const HISTORY_LENGTH = 20;
+
+function getElement<T extends HTMLElement>(selector: string, type: new () => T): T {
+  const element = document.querySelector(selector);
+  if (!(element instanceof type)) throw new Error(`${selector} is not a ${type.name}`);
+  return element;
+}
+
+// References and symbols are other users' text, so the page sets only `textContent`.
+function createElement(tag: string, textContent: string): HTMLElement {
+  return Object.assign(document.createElement(tag), { textContent });
+}
+
+function setText(selector: string, text: string): void {
+  getElement(selector, HTMLElement).textContent = text;
+}
+
+function showError(error: unknown): void {
+  setText("#status", `Error: ${error instanceof Error ? error.message : String(error)}`);
+}
+
+function describeOutcome(outcome: Outcome): string {
+  switch (outcome.status) {
+    case "applied":
+      return `Paid. The transaction id is ${outcome.id}.`;
+    case "failed":
+      return `Not paid: ${outcome.record.code}.`;
+    case "refused":
+      return `Not paid: ${outcome.error.message}.`;
+    default:
+      return `Not paid: the transaction is ${outcome.status}.`;
+  }
+}
+
+class WalletPage {
+  readonly #storagePrefix: string;
+  /** This tab shows the outcome of its own payment even if another tab has resolved the stored copy. */
+  #ownTransaction?: SignedTransaction;
+
+  constructor(
+    private readonly wallet: Wallet,
+    private readonly assets: Asset[],
+  ) {
+    this.#storagePrefix = `mesa/${wallet.address}/`;
+  }
+
+  #getAsset(id: number): Asset {
+    const asset = this.assets.find((asset) => asset.id === id);
+    if (!asset) throw new Error(`asset ${id} is unknown; reload the page`);
+    return asset;
+  }
+
+  #formatFunds(amount: bigint | null, assetId: number): string {
+    const { decimals, symbol } = this.#getAsset(assetId);
+    return `${amount === null ? "hidden" : formatAmount(amount, decimals)} ${symbol}`;
+  }
+
+  #listOpenTransactions(): SignedTransaction[] {
+    if (this.#ownTransaction) return [this.#ownTransaction];
+    return Object.entries<string>(localStorage)
+      .filter(([name]) => name.startsWith(this.#storagePrefix))
+      .map(([, text]) => JSON.parse(text) as SignedTransaction);
+  }
+
+  #finishPayment(outcome: Outcome): void {
+    if (outcome.status === "applied") getElement("form", HTMLFormElement).reset();
+    setText("#status", describeOutcome(outcome));
+    localStorage.removeItem(this.#storagePrefix + outcome.id);
+    this.#ownTransaction = undefined;
+  }
+
+  /** Disables the form during `action`, and afterwards while any stored payment has no outcome. */
+  async #runAction(status: string, action: () => Promise<void>): Promise<void> {
+    const fields = getElement("fieldset", HTMLFieldSetElement);
+    const resolveButton = getElement("#resolve", HTMLButtonElement);
+    fields.disabled = resolveButton.hidden = true;
+    setText("#status", status);
+    await action().catch(showError);
+    fields.disabled = this.#listOpenTransactions().length > 0;
+    resolveButton.hidden = !fields.disabled;
+  }
+
+  resolveStoredPayments(): Promise<void> {
+    const stored = this.#listOpenTransactions();
+    return this.#runAction(stored.length > 0 ? "Checking an earlier payment…" : "Ready.", async () => {
+      for (const transaction of stored) this.#finishPayment(await this.wallet.resolvePayment(transaction));
+    });
+  }
+
+  sendPayment(): Promise<void> {
+    return this.#runAction("Sending…", async () => {
+      if (this.#listOpenTransactions().length > 0)
+        throw new Error("a payment of another tab has no outcome yet");
+      const getValue = (selector: string) => getElement(selector, HTMLInputElement).value;
+      const asset = this.#getAsset(Number(getElement("#asset", HTMLSelectElement).value));
+      const amount = parseAmount(getValue("#amount"), asset.decimals);
+      const payment = { to: getValue("#to"), asset: asset.id, amount, reference: getValue("#reference") };
+      const onSigned = (transaction: SignedTransaction) => {
+        localStorage.setItem(this.#storagePrefix + transaction.id, JSON.stringify(transaction));
+        this.#ownTransaction = transaction;
+      };
+      this.#finishPayment(await this.wallet.sendPayment(payment, { onSigned }));
+    });
+  }
+
+  async showAccounts(): Promise<{ accountIds: number[]; cursor: Cursor }> {
+    const { client, id } = this.wallet;
+    const { accounts, cursor } = await client.getWallet(id);
+    const postings = await Promise.all(
+      accounts.map(async ({ id, asset }) =>
+        (await client.getHistory(id, { limit: HISTORY_LENGTH })).records.flatMap((record) =>
+          record.events.flatMap((event) =>
+            event.type !== "other" && event.account === id ? { record, event, asset } : [],
+          ),
+        ),
+      ),
+    );
+    const newest = postings.flat().sort((first, second) => second.record.height - first.record.height);
+    const rows = newest.slice(0, HISTORY_LENGTH).map(({ record, event, asset }) => {
+      const amount = this.#formatFunds(event.type === "credit" ? event.amount : -event.amount, asset);
+      const cells = [new Date(record.timestampMs).toLocaleString(), event.type, amount, record.reference];
+      const row = document.createElement("tr");
+      row.append(...cells.map((text) => createElement("td", text)));
+      return row;
+    });
+    getElement("tbody", HTMLElement).replaceChildren(...rows);
+    const balances = accounts.map(({ balance, asset }) =>
+      createElement("li", this.#formatFunds(balance, asset)),
+    );
+    getElement("#balances", HTMLElement).replaceChildren(...balances);
+    const select = getElement("#asset", HTMLSelectElement);
+    if (select.length !== accounts.length) {
+      const selected = select.value;
+      const createOption = (asset: number) =>
+        new Option(this.#getAsset(asset).symbol, `${asset}`, false, `${asset}` === selected);
+      select.replaceChildren(...accounts.map(({ asset }) => createOption(asset)));
+    }
+    return { accountIds: accounts.map(({ id }) => id), cursor };
+  }
+
+  async followAccounts(): Promise<never> {
+    for (;;) {
+      try {
+        const { accountIds, cursor } = await this.showAccounts();
+        setText("#connection", "");
+        let shownHeight = cursor.height;
+        for await (const update of subscribeToAccounts(this.wallet.client, accountIds, cursor)) {
+          if (update.records.length > 0 && update.cursor.height > shownHeight) {
+            shownHeight = (await this.showAccounts()).cursor.height;
+          }
+        }
+      } catch (error) {
+        setText("#connection", `The balances may be outdated. ${String(error)}`);
+        if (!(error instanceof MesaError && error.isRetryable)) throw error;
+      }
+    }
+  }
+}
+
+async function openWallet(file: File): Promise<Wallet> {
+  const key = SigningKey.decodeKeyFile(await file.text());
+  const response = await fetch("config.json");
+  if (!response.ok) throw new Error(`config.json has HTTP status ${response.status}, expected 200`);
+  const { chainId, gateways } = (await response.json()) as { chainId: string; gateways: string[] };
+  const client = await Client.connect(gateways, { chainId, trustsNode: true });
+  return Wallet.open(client, key).catch((error: unknown) => {
+    client.close();
+    throw error;
+  });
+}
+
+async function showWallet(wallet: Wallet): Promise<void> {
+  const page = new WalletPage(wallet, await wallet.client.getAssets());
+  await page.showAccounts();
+  setText("#address", wallet.address);
+  getElement("#key-label", HTMLElement).remove();
+  getElement("main", HTMLElement).hidden = false;
+  getElement("#resolve", HTMLElement).onclick = () => page.resolveStoredPayments();
+  getElement("form", HTMLFormElement).onsubmit = (event) => {
+    event.preventDefault();
+    void page.sendPayment();
+  };
+  await Promise.all([page.resolveStoredPayments(), page.followAccounts()]);
+}
+
+const keyInput = getElement("#key", HTMLInputElement);
+keyInput.onchange = () => {
+  const file = keyInput.files?.[0];
+  if (!file) return;
+  keyInput.disabled = true;
+  setText("#status", "Connecting…");
+  openWallet(file)
+    .then(showWallet)
+    .catch((error: unknown) => {
+      showError(error);
+      keyInput.value = "";
+      keyInput.disabled = false;
+    });
+};

@@ -1,0 +1,193 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { parseAddress, type InheritedWallets } from "./addresses.js";
+import { decodeHex } from "./encoding.js";
+import { GatewayError, InputError } from "./errors.js";
+import { Gateways } from "./gateways.js";
+import type { Signer } from "./keys.js";
+import { decodeRecord, decodeValue, decodeWallet } from "./models.js";
+import type {
+  Asset,
+  Commitment,
+  Cursor,
+  GenesisInfo,
+  HistoryPage,
+  Response,
+  WalletInfo,
+  WireRecord,
+} from "./models.js";
+
+const MAX_ACCESS_KEYS = 256;
+const MAX_TIMEOUT_MS = 2 ** 30;
+
+export interface ClientOptions {
+  /** The client skips the gateways of any other chain. */
+  chainId: string;
+  /** The client checks no proofs, so a gateway could name a wrong payee's account or deny a payment. */
+  trustsNode: true;
+  /** Of reads, outcomes and subscriptions. The default is `finalized`. */
+  commitment?: Commitment;
+  /** The time after which a silent gateway is abandoned. The default is 5,000. */
+  requestTimeoutMs?: number;
+  /** The time for which a read or a subscription is retried. The default is 15,000. */
+  retryTimeoutMs?: number;
+  /** The time after which a payment fails with `OutcomeUnknownError`. The default is 120,000. */
+  outcomeTimeoutMs?: number;
+  /** The time after its signing at which a payment expires. The default is 30,000. */
+  transactionLifetimeMs?: number;
+}
+
+export interface HistoryOptions {
+  cursor?: string;
+  /** The default is 100, and the maximum is 1,000. */
+  limit?: number;
+}
+
+function parseUrl(text: string): string {
+  const url = text.trim().replace(/^http/i, "ws");
+  if (!/^wss?:\/\/[^#]+$/i.test(url) || !URL.canParse(url)) {
+    throw new InputError(
+      `a gateway's URL is ${JSON.stringify(text)}, expected one such as wss://rpc.bank.example`,
+    );
+  }
+  return url;
+}
+
+function completeOptions(options: ClientOptions): Required<ClientOptions> {
+  const { commitment = "finalized", requestTimeoutMs = 5000, retryTimeoutMs = 15_000 } = options;
+  const { outcomeTimeoutMs = 120_000, transactionLifetimeMs = 30_000 } = options;
+  const durations = { requestTimeoutMs, retryTimeoutMs, outcomeTimeoutMs, transactionLifetimeMs };
+  for (const [name, value] of Object.entries(durations)) {
+    if (!Number.isInteger(value) || value < 1 || value > MAX_TIMEOUT_MS) {
+      throw new InputError(`${name} is ${value}, expected an integer from 1 to ${MAX_TIMEOUT_MS}`);
+    }
+  }
+  if (!["confirmed", "finalized"].includes(commitment)) {
+    throw new InputError(`commitment is ${commitment}, expected confirmed or finalized`);
+  }
+  if ((options.trustsNode as unknown) !== true) {
+    throw new InputError(
+      "trustsNode is not true; this client checks no proofs, so list only gateways that you trust",
+    );
+  }
+  const chainId = bytesToHex(decodeHex("chainId", options.chainId, 32));
+  return { ...durations, chainId, commitment, trustsNode: true };
+}
+
+/** Reads from one chain through a list of gateways, and fails over between them. */
+export class Client {
+  readonly options: Readonly<Required<ClientOptions>>;
+  /** @internal */
+  readonly gateways: Gateways;
+  readonly #urls: string[];
+  readonly #accessKeys: { key: Signer; wallet: number }[] = [];
+  readonly #closure = new AbortController();
+  #inheritedWallets: InheritedWallets[] = [];
+  /** The highest slot of an outcome or a read, which every later `confirmed` read includes on any gateway. */
+  #minSlot = 0;
+
+  private constructor(urls: string[], options: ClientOptions) {
+    if (!Array.isArray(urls) || urls.length === 0)
+      throw new InputError("urls is not a list of at least one gateway");
+    this.#urls = urls.map(parseUrl);
+    this.options = Object.freeze(completeOptions(options));
+    this.gateways = this.createGateways();
+  }
+
+  /** Waits for the first gateway in `urls` that serves the chain. */
+  static async connect(urls: string[], options: ClientOptions): Promise<Client> {
+    const client = new Client(urls, options);
+    try {
+      client.#inheritedWallets = (await client.getGenesis()).genesis.predecessor?.inherited_wallets ?? [];
+      return client;
+    } catch (error) {
+      client.close();
+      throw error;
+    }
+  }
+
+  /** Ends every call and subscription. A payment in progress fails with `OutcomeUnknownError`. */
+  close(): void {
+    this.gateways.close();
+    this.#closure.abort();
+  }
+
+  /** Lets the client read what `key`, which controls `wallet`, may see. `Wallet.open` adds its own key. */
+  addAccessKey(key: Signer, wallet: number): void {
+    if (this.#accessKeys.some((added) => added.key.publicKey === key.publicKey)) return;
+    if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
+      throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
+    }
+    this.#accessKeys.push({ key, wallet });
+  }
+
+  /** Returns the wallet id in an address of this chain, or in one that it inherited from an ended chain. */
+  parseAddress(address: string): number {
+    return parseAddress(this.options.chainId, address, this.#inheritedWallets);
+  }
+
+  async getAssets(): Promise<Asset[]> {
+    const decodeAssets = (assets: Asset[]) =>
+      assets.map(({ id, symbol, decimals }) => ({ id, symbol, decimals }));
+    return (await this.readValue("getAssets", {}, decodeAssets)).value;
+  }
+
+  /** Returns a wallet's accounts and balances, and the cursor from which a subscription reports their changes. */
+  async getWallet(wallet: number): Promise<WalletInfo & { cursor: Cursor }> {
+    const { context, value } = await this.readValue("getWallet", { wallet }, decodeWallet);
+    return { ...value, cursor: { chainId: this.options.chainId, height: context.height } };
+  }
+
+  /** Returns a page of the records that changed the account's balance, newest first. */
+  async getHistory(account: number, { cursor, limit }: HistoryOptions = {}): Promise<HistoryPage> {
+    const decodePage = (page: { items: WireRecord[]; nextCursor?: string; previousChainId?: string }) => ({
+      records: page.items.map(decodeRecord),
+      nextCursor: page.nextCursor ?? null,
+      previousChainId: page.previousChainId ?? null,
+    });
+    return (await this.readValue("getHistory", { account, cursor, limit }, decodePage)).value;
+  }
+
+  /** @internal */
+  get closeSignal(): AbortSignal {
+    return this.#closure.signal;
+  }
+
+  /** @internal */
+  createGateways(): Gateways {
+    return new Gateways(this.#urls, { ...this.options, accessKeys: this.#accessKeys });
+  }
+
+  /** @internal */
+  raiseMinSlot(slot: number): void {
+    this.#minSlot = Math.max(this.#minSlot, slot);
+  }
+
+  /** @internal */
+  getGenesis(): Promise<GenesisInfo> {
+    return this.gateways.retryAttempt(
+      this.options.retryTimeoutMs,
+      async (connection) => (await connection.callMethod<GenesisInfo>("getGenesis", {})).value,
+    );
+  }
+
+  /** @internal */
+  readValue<T>(
+    method: string,
+    params: object,
+    decode: (value: never) => T,
+    commitment = this.options.commitment,
+  ): Promise<Response<T>> {
+    // A finalized read without `minContextSlot` already includes every finalized outcome.
+    const minContextSlot = commitment === "confirmed" ? this.#minSlot : undefined;
+    return this.gateways.retryAttempt(this.options.retryTimeoutMs, async (connection) => {
+      const { context, stale, value } = await connection.callMethod<never>(method, {
+        ...params,
+        commitment,
+        minContextSlot,
+      });
+      if (stale) throw new GatewayError(`${connection.url} is stale (${stale.cause})`);
+      this.raiseMinSlot(context.slot);
+      return { context, value: decodeValue(decode, value) };
+    });
+  }
+}

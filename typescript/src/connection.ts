@@ -1,0 +1,212 @@
+import { GatewayError, RpcError, type ErrorObject } from "./errors.js";
+import { signToken, type Signer } from "./keys.js";
+import type { GenesisInfo, Response } from "./models.js";
+
+/** The length of unread notifications, in characters, at which the connection closes. */
+const MAX_UNREAD_LENGTH = 4 << 20;
+const MAX_TOKEN_SECONDS = 24 * 3600;
+// Node 20 has no global WebSocket.
+const Socket =
+  "WebSocket" in globalThis ? WebSocket : ((await import("ws")).default as unknown as typeof WebSocket);
+
+export interface ConnectionOptions {
+  readonly chainId: string;
+  readonly requestTimeoutMs: number;
+  /** The keys that sign access tokens. The list may grow. */
+  readonly accessKeys: readonly { key: Signer; wallet: number }[];
+}
+
+interface Message {
+  id?: number;
+  result?: Partial<Response<unknown>>;
+  error?: ErrorObject;
+  method?: string;
+  params?: { error: ErrorObject };
+}
+
+/** One WebSocket to one gateway. It checks the chain id first, and presents and renews access tokens. */
+export class Connection {
+  readonly #socket: WebSocket & { terminate?: () => void };
+  readonly #options: ConnectionOptions;
+  readonly #handshake: Promise<void>;
+  /** The callbacks of `#waitUntil`, which run after each event of the socket. */
+  readonly #waiters = new Set<() => void>();
+  readonly #responses = new Map<number, Message | undefined>();
+  readonly #notifications: { params: unknown; length: number }[] = [];
+  #unreadLength = 0;
+  #nextId = 0;
+  #failure?: Error;
+  #authentication?: { keyCount: number; completion: Promise<void> };
+
+  constructor(
+    readonly url: string,
+    options: ConnectionOptions,
+  ) {
+    this.#options = options;
+    this.#socket = new Socket(url);
+    this.#socket.onopen = () => {
+      this.#wakeWaiters();
+    };
+    this.#socket.onmessage = (event: MessageEvent<string>) => {
+      try {
+        this.#handleMessage(event.data);
+      } catch (cause) {
+        this.close(new GatewayError(`${url} sent a malformed message`, { cause }));
+      }
+    };
+    this.#socket.onerror = this.#socket.onclose = () => {
+      // A browser does not disclose the HTTP status of a refused handshake.
+      const hint = "location" in globalThis ? `, or its allowed_origins lacks ${location.origin}` : "";
+      this.close(new GatewayError(`the connection to ${url} failed${hint}`));
+    };
+    this.#handshake = this.#closeOnFailure(this.#checkChain());
+    // The connection may be closed before any call awaits the handshake.
+    this.#handshake.catch(() => undefined);
+  }
+
+  get isClosed(): boolean {
+    return this.#failure !== undefined;
+  }
+
+  /** Fails every call with `failure`. */
+  close(failure: Error = new GatewayError(`the connection to ${this.url} is closed`)): void {
+    if (this.#failure) return;
+    this.#failure = failure;
+    // The `close` of the package `ws` would wait 30 s for a frozen gateway, and keep the process alive.
+    if (this.#socket.terminate) this.#socket.terminate();
+    else this.#socket.close();
+    this.#wakeWaiters();
+  }
+
+  /** `onSend` runs before the request can reach the gateway. */
+  async callMethod<T>(method: string, params: object, onSend?: () => void): Promise<Response<T>> {
+    await this.#handshake;
+    const keyCount = this.#options.accessKeys.length;
+    if (keyCount > (this.#authentication?.keyCount ?? 0)) this.#startAuthentication();
+    const authentication = this.#authentication;
+    await authentication?.completion;
+    onSend?.();
+    try {
+      return await this.#sendRequest<T>(method, params);
+    } catch (error) {
+      if (!(error instanceof RpcError && error.code === "unauthorized" && authentication)) throw error;
+    }
+    // Concurrent calls share one renewal.
+    if (this.#authentication === authentication) this.#startAuthentication();
+    await this.#authentication?.completion;
+    return this.#sendRequest<T>(method, params);
+  }
+
+  /** Returns the `params` of the next `subscription` notification. Those that preceded a failure come first. */
+  async receiveNotification(timeoutMs: number): Promise<unknown> {
+    const notification = await this.#waitUntil("a notification", timeoutMs, () =>
+      this.#notifications.shift(),
+    );
+    this.#unreadLength -= notification.length;
+    return notification.params;
+  }
+
+  async #checkChain(): Promise<void> {
+    const { chainId, requestTimeoutMs } = this.#options;
+    await this.#waitUntil(
+      "the handshake",
+      requestTimeoutMs,
+      () => this.#socket.readyState === Socket.OPEN || undefined,
+    );
+    const { value } = await this.#sendRequest<GenesisInfo | null>("getGenesis", {});
+    if (value?.chainId !== chainId) {
+      throw new GatewayError(`${this.url} serves chain ${String(value?.chainId)}, expected ${chainId}`);
+    }
+    if (value.end) {
+      throw new GatewayError(
+        `${this.url} reports that chain ${value.end.successorChainId} has replaced chain ${chainId}; confirm that id with the operators`,
+      );
+    }
+  }
+
+  #startAuthentication(): void {
+    const keyCount = this.#options.accessKeys.length;
+    this.#authentication = { keyCount, completion: this.#closeOnFailure(this.#presentTokens()) };
+  }
+
+  async #presentTokens(): Promise<void> {
+    const { chainId, accessKeys } = this.#options;
+    const { aud, exp } = (await this.#sendRequest<{ aud: string; exp: number }>("getChallenge", {})).value;
+    // A gateway could otherwise obtain a token for another chain, or for a time when it is no longer trusted.
+    const maxTime = Math.floor(Date.now() / 1000) + MAX_TOKEN_SECONDS;
+    if (aud !== chainId || !(exp <= maxTime)) {
+      throw new GatewayError(
+        `the challenge has aud ${aud} and exp ${exp}, expected ${chainId} and at most ${maxTime}`,
+      );
+    }
+    const tokens = await Promise.all(accessKeys.map(({ key, wallet }) => signToken(key, wallet, aud, exp)));
+    await this.#sendRequest("authenticate", { tokens });
+  }
+
+  async #closeOnFailure(step: Promise<void>): Promise<void> {
+    try {
+      await step;
+    } catch (error) {
+      this.close();
+      throw error;
+    }
+  }
+
+  async #sendRequest<T>(method: string, params: object): Promise<Response<T>> {
+    if (this.#failure) throw this.#failure;
+    const id = this.#nextId++;
+    this.#responses.set(id, undefined);
+    try {
+      this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
+      const { result, error } = await this.#waitUntil(method, this.#options.requestTimeoutMs, () =>
+        this.#responses.get(id),
+      );
+      if (error) throw new RpcError(error);
+      if (!Number.isSafeInteger(result?.context?.slot))
+        throw new GatewayError(`${this.url} sent a result without a context`);
+      return result as Response<T>;
+    } finally {
+      this.#responses.delete(id);
+    }
+  }
+
+  #handleMessage(text: string): void {
+    if (this.#failure) return;
+    const message = JSON.parse(text) as Message;
+    if (message.id !== undefined && this.#responses.has(message.id)) {
+      this.#responses.set(message.id, message);
+    } else if (message.method === "termination" && message.params) {
+      const error = new RpcError(message.params.error);
+      // A new connection has new tokens.
+      this.close(error.code === "unauthorized" ? new GatewayError(error.message) : error);
+    } else if (message.method === "subscription") {
+      this.#notifications.push({ params: message.params, length: text.length });
+      this.#unreadLength += text.length;
+      if (this.#unreadLength > MAX_UNREAD_LENGTH) this.close();
+    }
+    this.#wakeWaiters();
+  }
+
+  #wakeWaiters(): void {
+    for (const waiter of this.#waiters) waiter();
+  }
+
+  /** Waits for `poll` to return a value. A timeout closes the connection, because the gateway may be frozen. */
+  #waitUntil<T>(description: string, timeoutMs: number, poll: () => T | undefined): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        this.close(new GatewayError(`${description} timed out after ${timeoutMs} ms on ${this.url}`));
+      }, timeoutMs);
+      const waiter = () => {
+        const value = poll();
+        if (value !== undefined) resolve(value);
+        else if (this.#failure) reject(this.#failure);
+        else return;
+        clearTimeout(timer);
+        this.#waiters.delete(waiter);
+      };
+      this.#waiters.add(waiter);
+      waiter();
+    });
+  }
+}

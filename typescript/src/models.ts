@@ -1,0 +1,157 @@
+// The API's values (`docs/openrpc.json`), with amounts as `bigint`.
+import type { InheritedWallets } from "./addresses.js";
+import { GatewayError } from "./errors.js";
+
+export type Commitment = "confirmed" | "finalized";
+
+/** A position in a chain, after which a subscription resumes. It can be stored as JSON. */
+export interface Cursor {
+  chainId: string;
+  height: number;
+}
+
+export interface Response<T> {
+  context: { slot: number; height: number };
+  stale?: { cause: string };
+  value: T;
+}
+
+export interface GenesisInfo {
+  chainId: string;
+  minFee: string;
+  genesis: { slot_duration_ms: number; predecessor?: { inherited_wallets: InheritedWallets[] } };
+  end?: { successorChainId: string };
+}
+
+export interface Asset {
+  id: number;
+  symbol: string;
+  decimals: number;
+}
+
+export interface Account {
+  id: number;
+  asset: number;
+  /** Null if the client's keys may not see it. */
+  balance: bigint | null;
+  /** The part of `balance` that holds reserve. */
+  held: bigint | null;
+  isFrozen: boolean;
+}
+
+export interface WalletInfo {
+  id: number;
+  key: string;
+  tradeKey: string | null;
+  nonce: number;
+  accounts: Account[];
+}
+
+/** The only kind of event that changes a balance. */
+export interface BalanceEvent {
+  type: "fee" | "debit" | "credit";
+  account: number;
+  amount: bigint;
+  /** The balance afterwards, or null if the client's keys may not see it. */
+  balance: bigint | null;
+}
+
+/** Any other event, with its fields as the API sends them. */
+export interface OtherEvent {
+  type: "other";
+  fields: { type: string; [name: string]: unknown };
+}
+
+export interface TransactionRecord {
+  id: string;
+  /** `applied`, or the cause of the failure, such as `insufficient_funds`. */
+  code: string;
+  slot: number;
+  height: number;
+  timestampMs: number;
+  /** The sender, or null for a block's own receipt. */
+  wallet: number | null;
+  reference: string;
+  events: (BalanceEvent | OtherEvent)[];
+}
+
+export interface HistoryPage {
+  records: TransactionRecord[];
+  /** The `cursor` of the next page, or null after the last. */
+  nextCursor: string | null;
+  /** Names an ended chain whose archive has the account's earlier records. */
+  previousChainId: string | null;
+}
+
+export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey"> {
+  tradeKey?: string | null;
+  accounts: {
+    id: number;
+    asset: number;
+    balance: string;
+    held: string;
+    isFrozen?: boolean;
+    isHidden?: boolean;
+  }[];
+}
+
+export interface WireRecord extends Omit<TransactionRecord, "id" | "code" | "events"> {
+  receipt: { id: string; code: string; events: OtherEvent["fields"][] };
+}
+
+export function decodeAmount(text: unknown): bigint {
+  if (typeof text !== "string" || !/^\d{1,20}$/.test(text)) {
+    throw new GatewayError(`an amount in a response is ${JSON.stringify(text)}, expected a string of digits`);
+  }
+  return BigInt(text);
+}
+
+export function decodeWallet({ id, key, tradeKey, nonce, accounts }: WireWallet): WalletInfo {
+  return {
+    id,
+    key,
+    tradeKey: tradeKey ?? null,
+    nonce,
+    accounts: accounts.map(({ id, asset, balance, held, isFrozen = false, isHidden }) => ({
+      id,
+      asset,
+      balance: isHidden ? null : decodeAmount(balance),
+      held: isHidden ? null : decodeAmount(held),
+      isFrozen,
+    })),
+  };
+}
+
+function decodeEvent(fields: OtherEvent["fields"]): BalanceEvent | OtherEvent {
+  const { type, account, amount, balance, isHidden } = fields;
+  if (type !== "fee" && type !== "debit" && type !== "credit") return { type: "other", fields };
+  return {
+    type,
+    account: account as number,
+    amount: decodeAmount(amount),
+    balance: isHidden ? null : decodeAmount(balance),
+  };
+}
+
+export function decodeRecord({
+  slot,
+  height,
+  timestampMs,
+  wallet,
+  reference,
+  receipt,
+}: WireRecord): TransactionRecord {
+  const events = receipt.events.map(decodeEvent);
+  return { id: receipt.id, code: receipt.code, slot, height, timestampMs, wallet, reference, events };
+}
+
+/** Runs a decoder. A value that lacks a field is the gateway's fault, so the caller tries another one. */
+export function decodeValue<Wire, T>(decode: (value: Wire) => T, value: Wire): T {
+  try {
+    return decode(value);
+  } catch (cause) {
+    throw cause instanceof TypeError
+      ? new GatewayError(`a response is malformed: ${cause.message}`, { cause })
+      : cause;
+  }
+}

@@ -1,0 +1,91 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+import { EUR, getBalance, INITIAL_BALANCE, runProgram, startCluster, USD } from "./cluster.js";
+import { startProxy } from "./proxy.js";
+
+const MARKUP = '<img src=x onerror="document.title=1">';
+
+test("the example page pays once across a reload and a killed gateway", async (context) => {
+  const readExample = (name: string) =>
+    readFileSync(join(import.meta.dirname, "../examples/wallet", name), "utf8");
+  const files = new Map([
+    ["/", { type: "text/html", content: readExample("index.html") }],
+    ["/dist/main.js", { type: "text/javascript", content: readExample("dist/main.js") }],
+  ]);
+  const server = createServer((request, response) => {
+    const file = files.get(request.url ?? "");
+    response.writeHead(file ? 200 : 404, { "content-type": file?.type ?? "text/plain" }).end(file?.content);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const origin = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const cluster = await startCluster(context, `rpc.allowed_origins=["${origin}"]`);
+  const proxy = await startProxy(context, cluster.urls[0]);
+  const config = { chainId: cluster.chainId, gateways: [proxy.url, cluster.urls[1]] };
+  files.set("/config.json", { type: "application/json", content: JSON.stringify(config) });
+  const bob = await cluster.openWallet("bob");
+
+  const executablePath = (await runProgram("which", ["chromium"])).stdout.trim();
+  const browser = await chromium.launch({ executablePath });
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  const pageErrors: Error[] = [];
+  page.on("pageerror", (error) => pageErrors.push(error));
+  const waitForText = (selector: string, hasText: string | RegExp) =>
+    page.locator(selector, { hasText }).first().waitFor();
+  async function openWallet() {
+    await page.goto(origin);
+    await page.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+  }
+  async function submitPayment(to: string, amount: string) {
+    await page.getByLabel("Payee's address").fill(to);
+    await page.getByLabel("Asset").selectOption("EUR");
+    await page.getByLabel("Amount").fill(amount);
+    await page.getByLabel("Reference").fill("Café");
+    await page.getByRole("button", { name: "Pay", exact: true }).dblclick();
+  }
+
+  // The gateways do not list this origin. The page retries while the rest of the test runs.
+  const foreignPage = await browser.newPage();
+  await foreignPage.goto(origin.replace("127.0.0.1", "localhost"));
+  await foreignPage.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+
+  await openWallet();
+  await waitForText("#balances", "1000000.00 EUR");
+  await submitPayment(bob.address, "12,50");
+  await waitForText("#status", /^Error: amount is "12,50"/);
+  await submitPayment(MARKUP, "1");
+  await waitForText("#status", /^Error: address is "<img/);
+  await submitPayment(bob.address, "12.50");
+  await waitForText("#status", /^Paid/);
+  await waitForText("#balances", "999987.50 EUR");
+
+  await bob.sendPayment({ to: cluster.addresses.alice, asset: USD, amount: 300n, reference: MARKUP });
+  await waitForText("tbody tr", `credit3.00 USD${MARKUP}`);
+  assert.equal(await page.locator("img").count(), 0);
+
+  // The page is closed after its payment has applied, and before it learns that.
+  await new Promise<void>((resolve, reject) => {
+    proxy.filterReply = (_, method) => {
+      if (method === "submitAndWait") resolve();
+      return method !== "submitAndWait";
+    };
+    submitPayment(bob.address, "100").catch(reject);
+  });
+  await page.goto("about:blank");
+  cluster.killGateway(0);
+  await openWallet();
+  await waitForText("#status", /^Paid/);
+  await waitForText("#balances", "999887.50 EUR");
+  assert.equal(await page.evaluate(() => localStorage.length), 0);
+  assert.equal(await getBalance(bob, EUR), INITIAL_BALANCE + 11_250n);
+  assert.equal(await page.getByRole("button").count(), 1);
+  assert.deepEqual(pageErrors, []);
+  await foreignPage.getByText("allowed_origins lacks http://localhost:").waitFor();
+});
