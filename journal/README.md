@@ -118,6 +118,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The payment queue](payment-queue.md)
 - [Payouts beside other payers, in batches, and by id](payout-rounds.md)
 - [Clients select validators and hedge](validator-selection.md)
+- [The TypeScript client](typescript-client.md)
 - [External signers](signers.md)
 - [Sponsors outside the executors](sponsors-and-drafts.md)
 - [Wallet addresses](wallet-addresses.md)
