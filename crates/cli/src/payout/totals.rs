@@ -59,13 +59,14 @@ pub struct RowShape {
     amount: u128,
     has_address: bool,
     labels: Vec<Label>,
-    /// Covers the row's words, without its numbers.
+    /// Covers the row's words, without its numbers and addresses.
     text_hash: u64,
     filled_cell_count: usize,
 }
 
 impl RowShape {
     pub fn new(line: u64, record: &StringRecord, payment: &Payment, symbol: &str, has_address: bool) -> Self {
+        let words = record.iter().filter(|cell| parse_wallet_cell(cell).is_err()).flat_map(split_words);
         Self {
             line,
             wallet: payment.wallet,
@@ -73,8 +74,7 @@ impl RowShape {
             amount: payment.amount.into(),
             has_address,
             labels: record.iter().filter_map(|cell| Label::parse_cell(cell, symbol)).collect(),
-            text_hash: BuildHasherDefault::<DefaultHasher>::new()
-                .hash_one(Vec::from_iter(record.iter().flat_map(split_words))),
+            text_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(Vec::from_iter(words)),
             filled_cell_count: record.iter().filter(|cell| !cell.is_empty()).count(),
         }
     }
@@ -130,6 +130,34 @@ impl<'a> Totals<'a> {
     }
 }
 
+/// Whether the last of `rows` has the sum `preceding_sum` of the two or more others, and other words than its neighbor.
+fn ends_with_sum(rows: &[&RowShape], preceding_sum: u128) -> bool {
+    matches!(rows, [_, .., neighbor, last] if last.amount == preceding_sum && last.text_hash != neighbor.text_hash)
+}
+
+/// Lists the lines of `rows`, which have one asset, that may be totals under any label: a last row with the sum of
+/// the others, and the subtotals of the first groups. A single sum before further rows is taken as a coincidence.
+fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
+    let (mut lines, mut group_start, mut group_sum) = (Vec::new(), 0, 0);
+    for (index, row) in rows.iter().enumerate() {
+        if ends_with_sum(&rows[group_start..=index], group_sum) {
+            lines.push(row.line);
+            (group_start, group_sum) = (index + 1, 0);
+        } else {
+            group_sum += row.amount;
+        }
+    }
+    if lines.len() == 1 {
+        lines.clear();
+    }
+    if let [others @ .., last] = rows
+        && ends_with_sum(rows, others.iter().map(|row| row.amount).sum())
+    {
+        lines.push(last.line);
+    }
+    lines
+}
+
 /// Lists an error for each of `rows` that may be a total and is not in `confirmed_lines`, and for each confirmed line
 /// that needs no confirmation, so that a script cannot keep one for a later file.
 pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, String)> {
@@ -159,6 +187,13 @@ pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, 
         let mut totals = Totals::default();
         others.iter().rev().filter(|row| row.asset == first.asset).for_each(|row| totals.add_row(row));
         lines.extend(totals.is_total_row(first).then_some(first.line));
+    }
+    let mut asset_rows = HashMap::<_, Vec<_>>::new();
+    rows.iter().for_each(|row| asset_rows.entry(row.asset).or_default().push(row));
+    for mut rows in asset_rows.into_values() {
+        lines.extend(find_sum_lines(&rows));
+        rows.reverse();
+        lines.extend(find_sum_lines(&rows));
     }
     let describe_line = |line: &u64| match lines.contains(line) {
         true => format!("the row may be a total; remove it or, if it is a payment, pass --not-total={line}"),
@@ -216,6 +251,20 @@ mod tests {
     }
 
     #[test]
+    fn total_row_with_an_unknown_label_and_its_own_address_is_refused() {
+        for (rows, expected) in [
+            ("A,7,10;B,8,20;Razem,9,30", &[4][..]),
+            ("Razem,9,30;A,7,10;B,8,20", &[2]),
+            ("A,7,10;B,8,20;C,6,30;D,5,1;Yhteensä,9,61", &[6]),
+            ("A,7,10;B,8,20;Toplam,9,30;C,6,1;D,5,3;Toplam,9,4;E,4,2", &[4, 7]),
+            ("Toplam,9,30;A,7,10;B,8,20;Toplam,9,4;C,6,1;D,5,3", &[2, 5]),
+        ] {
+            assert_eq!(find_refused_lines(rows, &[]), expected, "{rows}");
+            assert_eq!(find_refused_lines(rows, expected), [0; 0], "{rows}");
+        }
+    }
+
+    #[test]
     fn label_word_or_sum_alone_is_a_payment() {
         for name in [
             "Soma Das",
@@ -231,8 +280,9 @@ mod tests {
             assert_eq!(find_refused_lines(&format!("A,7,10;B,8,20;{name},9,31"), &[]), [0; 0], "{name}");
         }
         for rows in [
-            "A,7,10;B,8,20;TotalEnergies,9,30",
-            "A,7,10;B,8,20;A,7,30",
+            "A,7,10;B,8,20;TotalEnergies,9,30;C,6,7",
+            "A,7,10;B,8,20;A,7,30;C,6,7",
+            "Invoice 1,7,10;Invoice 2,8,20;Invoice 3,9,30",
             "A,7,1;B 1,8,5;B 2,8,6",
             "Total,7,10;Total,8,10;Total,9,20",
         ] {

@@ -115,10 +115,10 @@ fn total_rows_are_refused_and_similar_payments_are_not() {
         ("A,7,10\nTotal,1,10", Some(3)),
         ("Total,2,30\nA,7,10\nB,9,20", Some(2)),
         ("A,7,1\nB,8,10\nC,9,20\nSubtotal,2,30\nD,6,5", Some(5)),
-        ("A,7,10\nB,9,20\nC,8,30", None),
+        ("A,7,10\nB,9,20\nC,8,30", Some(4)),
         ("A,2,10\nA,2,20\nA,2,30", None),
         ("A,7,10\nB,9,10", None),
-        ("A,7,10\nB,9,20\nC,ADDRESS,30", None),
+        ("A,7,10\nB,9,20\nC,ADDRESS,30\nD,8,7", None),
         ("A,7,10\nTotal SA,9,20", None),
         ("Invoice total,7,10\nInvoice total,1,10", None),
     ] {
