@@ -32,6 +32,7 @@ pub(crate) const SNAPSHOT_FILE: &str = "genesis.snapshot";
 pub(crate) const PEERS_FILE: &str = "peers.json";
 pub(crate) const PREDECESSOR_DIRECTORY: &str = "predecessor";
 pub(crate) const DATA_DIRECTORY: &str = "data";
+pub(crate) const ARCHIVE_CONFIG_FILE: &str = "archive.toml";
 const ARCHIVE_CONFIG: &str = r#"genesis_file = "genesis.json"
 genesis_snapshot_file = "genesis.snapshot"
 successor_genesis_file = "../genesis.json"
@@ -113,7 +114,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
     mesa_files::create_directory(&archive_directory)?;
     copy_file(&options.genesis_file, &archive_directory.join(GENESIS_FILE))?;
     copy_file(&genesis_snapshot_file, &archive_directory.join(SNAPSHOT_FILE))?;
-    mesa_files::replace_file(&archive_directory.join("archive.toml"), ARCHIVE_CONFIG.as_bytes())?;
+    mesa_files::replace_file(&archive_directory.join(ARCHIVE_CONFIG_FILE), ARCHIVE_CONFIG.as_bytes())?;
     let request = ChainRequest {
         genesis_snapshot_file: &genesis_snapshot_file,
         source_paths: &options.source_paths,

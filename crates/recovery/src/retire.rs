@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::KeyFile;
-use mesa_node::read_genesis;
+use mesa_node::{Access, read_genesis};
 use mesa_storage::DataDirectory;
 use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
@@ -15,7 +15,8 @@ use serde::Serialize;
 use crate::chain::{ChainRequest, RecoveredChain, recover_chain};
 use crate::index::Index;
 use crate::output::{
-    DATA_DIRECTORY, GENESIS_FILE, PEERS_FILE, PREDECESSOR_DIRECTORY, SNAPSHOT_FILE, create_work_directory,
+    ARCHIVE_CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, PEERS_FILE, PREDECESSOR_DIRECTORY, SNAPSHOT_FILE,
+    create_work_directory,
 };
 use crate::replay::Replayer;
 use crate::scan::scan_source;
@@ -35,6 +36,8 @@ pub struct RetirementOptions {
     pub discarded_height: Option<u64>,
     /// The validators of whose keys the operator knows that no copy exists.
     pub destroyed: Vec<ValidatorId>,
+    /// The successor's `participant_keys`. The default is the validator's, or none if the successor omits a validator.
+    pub participant_keys: Option<Vec<PublicKey>>,
 }
 
 /// What [`retire_predecessor`] has written.
@@ -46,6 +49,8 @@ pub struct RetirementReport {
     pub statement_file: Option<PathBuf>,
     /// The validator's configuration for the successor, if it is a member.
     pub config_file: Option<PathBuf>,
+    /// The validator's `participant_keys` that `config_file` omits.
+    pub removed_participant_keys: Vec<PublicKey>,
     /// What `--accept-height` or `--discard-height` has given up.
     pub losses: Vec<String>,
 }
@@ -91,8 +96,43 @@ pub fn retire_predecessor(
         }
         Err(error) => return Err(error),
     };
-    let config_file = write_config(config, &options.successor_directory, &successor, key.get_public_key())?;
-    Ok(RetirementReport { chain_id, statement_file, config_file, losses })
+    let mut new_config = config.clone();
+    // A lost site's gateways and archives have keys too, and nothing says which those are.
+    let default_keys = omits_validator(&successor, predecessor).then(Vec::new);
+    if let Some(keys) = options.participant_keys.clone().or(default_keys) {
+        new_config.tuning.rpc.participant_keys = keys;
+    }
+    write_archive_access(&new_config, &options.successor_directory)?;
+    let config_file =
+        write_config(&new_config, &options.successor_directory, &successor, key.get_public_key())?;
+    let mut removed_participant_keys = Vec::new();
+    if let Some(path) = &config_file {
+        let kept_keys = Config::load(path)?.tuning.rpc.participant_keys;
+        removed_participant_keys
+            .extend(config.tuning.rpc.participant_keys.iter().filter(|key| !kept_keys.contains(key)));
+    }
+    Ok(RetirementReport { chain_id, statement_file, config_file, removed_participant_keys, losses })
+}
+
+/// Whether `successor` lacks a validator of the predecessor's last set.
+fn omits_validator(successor: &Genesis, predecessor: &Predecessor) -> bool {
+    let mut members = predecessor.retirement_quorums.iter().take(1).flat_map(|quorum| &quorum.members);
+    members.any(|member| successor.validators.iter().all(|validator| validator.key != member.key))
+}
+
+/// Makes the predecessor's archive private if the validator with `config` is, unless `archive.toml` has its own tuning.
+fn write_archive_access(config: &Config, directory: &Path) -> Result<()> {
+    let path = directory.join(PREDECESSOR_DIRECTORY).join(ARCHIVE_CONFIG_FILE);
+    if config.tuning.rpc.access != Access::Private || !path.exists() {
+        return Ok(());
+    }
+    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    if !text.contains("tuning") {
+        let keys = serde_json::to_string(&config.tuning.rpc.participant_keys)?;
+        let text = format!("{text}\n[tuning.rpc]\naccess = \"private\"\nparticipant_keys = {keys}\n");
+        mesa_files::replace_file(&path, text.as_bytes())?;
+    }
+    Ok(())
 }
 
 /// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again. Returns

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use mesa_recovery::{Membership, RecoveryOptions, RecoveryReport, RetirementOptions, RetirementReport};
 use mesa_types::predecessor::StakedKey;
-use mesa_types::{BlockId, ValidatorId};
+use mesa_types::{BlockId, PublicKey, ValidatorId};
 use mesa_validator::{Config, clear_halt};
 
 use crate::output::OutputFormat;
@@ -34,6 +34,10 @@ enum Step {
         /// Confirms the successor's claim that no copy of these validators' keys exists.
         #[arg(long, value_name = "ID", value_delimiter = ',')]
         destroyed: Vec<ValidatorId>,
+        /// The public keys of the surviving gateways, archives and auditors. The default is the configuration's
+        /// participant_keys, or none if the successor omits a validator.
+        #[arg(long, value_name = "KEY", value_delimiter = ',')]
+        participant_keys: Option<Vec<PublicKey>>,
         /// The output directory of `mesa recover successor`.
         successor_directory: PathBuf,
     },
@@ -42,6 +46,12 @@ enum Step {
         /// The validator's TOML configuration.
         #[arg(long)]
         config: PathBuf,
+    },
+    /// The steps of release ff3b092f, which `successor` and `retire` replace.
+    #[command(hide = true, aliases = ["apply", "from-archive"])]
+    Export {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        _arguments: Vec<String>,
     },
 }
 
@@ -95,6 +105,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             let reason = clear_halt(&Config::load(&config)?)?;
             output.print_result(&serde_json::json!({ "cleared": reason }), || format!("cleared: {reason}"))
         }
+        Step::Export { .. } => anyhow::bail!(
+            "`mesa recover successor` and `mesa recover retire` replace export, apply and from-archive; follow docs/recovery.md"
+        ),
         Step::Successor(arguments) => {
             let options = RecoveryOptions {
                 genesis_file: arguments.genesis,
@@ -116,12 +129,20 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             let report = mesa_recovery::write_successor(&options, report_progress)?;
             output.print_result(&report, || describe_successor(&report))
         }
-        Step::Retire { config, accept_height, discard_height, destroyed, successor_directory } => {
+        Step::Retire {
+            config,
+            accept_height,
+            discard_height,
+            destroyed,
+            participant_keys,
+            successor_directory,
+        } => {
             let options = RetirementOptions {
                 successor_directory,
                 accepted_height: accept_height,
                 discarded_height: discard_height,
                 destroyed,
+                participant_keys,
             };
             let report =
                 mesa_recovery::retire_predecessor(&Config::load(&config)?, &options, report_progress)?;
@@ -165,10 +186,13 @@ fn describe_successor(report: &RecoveryReport) -> String {
 }
 
 fn describe_retirement(
-    RetirementReport { chain_id, statement_file, config_file, losses }: &RetirementReport,
+    RetirementReport { chain_id, statement_file, config_file, removed_participant_keys, losses }: &RetirementReport,
 ) -> String {
     let mut lines = vec![format!("this key has retired every chain that {chain_id} replaces")];
     lines.extend(losses.iter().map(|loss| format!("accepted: {loss}")));
+    lines.extend(removed_participant_keys.iter().map(|key| {
+        format!("the new configuration omits the participant key {key}; if its holder survived, add it to participant_keys")
+    }));
     lines.extend(statement_file.iter().map(|path| format!("send {} to the other operators", path.display())));
     lines.push(config_file.as_ref().map_or("it is not a validator of the successor".into(), |path| {
         format!(

@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use mesa_gateway::{GatewayConfig, Role};
+use mesa_node::Access;
 use mesa_recovery::{Membership, RecoveryOptions, RetirementOptions, RetirementReport, retire_predecessor};
 use mesa_testnet::NetworkDirectory;
 use mesa_types::predecessor::RetirementQuorum;
-use mesa_types::{Genesis, Hash, ValidatorId};
+use mesa_types::{Genesis, Hash, PublicKey, ValidatorId};
 use mesa_validator::{Config, initialize_data_directory};
 
 use crate::support::*;
@@ -82,6 +84,36 @@ fn two_partitions_cannot_both_start_a_successor() {
     // The losers can follow the winner, and then never start their own successor.
     assert_eq!(disaster.retire_validator(3, &left).unwrap().statement_file, None);
     assert_refused(disaster.retire_validator(3, &right), "has retired chain");
+}
+
+#[test]
+fn a_successor_without_a_site_keeps_only_the_named_participants_and_a_private_archive() {
+    let keys = [1, 2].map(|byte| PublicKey([byte; 32]));
+    let named_keys = || Some(keys[..1].to_vec());
+    for (dropped, destroyed, participant_keys, kept_count) in [
+        (&[][..], &[][..], None, 2),
+        (&[4], &[], None, 0),
+        (&[], &[4], None, 0),
+        (&[4], &[], named_keys(), 1),
+    ] {
+        let (disaster, destroyed) = (Disaster::new(), list_ids(destroyed));
+        let successor = disaster
+            .write_successor(dropped, |options| options.membership.destroyed = destroyed.clone())
+            .unwrap();
+        let mut config = disaster.load_config(0);
+        (config.tuning.rpc.access, config.tuning.rpc.participant_keys) = (Access::Private, keys.to_vec());
+        let options = RetirementOptions { destroyed, participant_keys, ..build_options(&successor) };
+        // The step can be repeated.
+        for _ in 0..2 {
+            let report = retire_predecessor(&config, &options, &|_| ()).unwrap();
+            assert_eq!(report.removed_participant_keys, keys[kept_count..]);
+        }
+        let archive =
+            GatewayConfig::load(&successor.join("predecessor/archive.toml"), Role::Archive).unwrap();
+        for rpc in [load_successor_config(&successor, 0).tuning.rpc, archive.tuning.rpc] {
+            assert_eq!((rpc.access, &rpc.participant_keys[..]), (Access::Private, &keys[..kept_count]));
+        }
+    }
 }
 
 #[test]

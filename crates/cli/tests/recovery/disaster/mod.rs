@@ -132,6 +132,9 @@ fn a_successor_keeps_every_payment_after_half_of_the_disks_are_lost() {
 
     let report = network.write_successor("next", &network.format_sources(0..4)).unwrap();
     assert_eq!(report.missing_heights, []);
+    for step in ["export --config c.toml 0.json", "apply --lost 1,2 0.json", "from-archive"] {
+        assert_refused(network.try_command(&format!("recover {step}")), "`mesa recover successor` and");
+    }
     let reordered = format!("--skip-history {}", network.format_sources([1, 0]));
     assert_eq!(network.write_successor("reordered", &reordered).unwrap().chain_id, report.chain_id);
     let config_path = std::path::Path::new("next/validator-0/config.toml");
