@@ -167,7 +167,7 @@ impl From<Unavailable> for RpcError {
             ),
             Unavailable::QuorumUnavailable => Self::new(
                 ErrorCode::QuorumUnavailable,
-                "no quorum reported its finalized slot; set minContextSlot to read this validator's state",
+                "the node has no report of the finalized slot from validators with over 2/3 of the stake, so its state may be outdated",
             ),
         }
     }

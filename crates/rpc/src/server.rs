@@ -53,8 +53,10 @@ impl RpcServer {
         tip: Option<BlockHeader>,
     ) -> Self {
         let block_cache = Arc::new(BlockCache::new());
+        // A chain with a version 1 genesis may have started under any rules version.
+        let initial_rules_version = genesis.rules_version.unwrap_or(FIRST_RULES_VERSION);
         let backend = Arc::new(Backend {
-            rules_version: tip.map_or(FIRST_RULES_VERSION, |tip| tip.rules_version).into(),
+            rules_version: tip.map_or(initial_rules_version, |tip| tip.rules_version).into(),
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(),
             admission_queue: AdmissionQueue::start(&node, config.submission_threads),

@@ -365,7 +365,7 @@ def test_failed_settlement_names_its_failing_leg(cluster: Cluster, page: Page) -
     settlement = cluster.submit_settlement(["1,2,100,USD", "2,3,2000000,USD", "3,1,30,EUR"])
     for kind, text, mark_count in [("transaction", settlement["id"], 2), ("reference", REFERENCE_UUID, 1)]:
         result = submit_lookup(page, kind, text)
-        expect(result).to_contain_text("failed: insufficient_funds in leg 2 of 3")
+        expect(result).to_contain_text("failed: insufficient_funds at index 1 (legs 0 to 2)")
         expected = ["2,000,000.00 USD (not moved, this leg failed)"] * mark_count
         expect(result.get_by_text("this leg failed")).to_have_text(expected)
 
@@ -378,7 +378,7 @@ def test_failed_settlement_names_its_failing_leg(cluster: Cluster, page: Page) -
         route.fulfill(json=body)
 
     page.route("**/lookup/getTransaction*", replace_receipt_fields)
-    for code, position, mark_count in [("frozen", " in leg 1 of 3", 2), ("insufficient_fee_funds", "", 0)]:
+    for code, position, mark_count in [("frozen", " at index 0 (legs 0 to 2)", 2), ("insufficient_fee_funds", "", 0)]:
         receipt_fields["code"] = code
         result = submit_lookup(page, "transaction", settlement["id"])
         expect(result.get_by_text("failed:")).to_have_text(f"failed: {code}{position}")

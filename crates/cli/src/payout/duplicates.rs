@@ -98,24 +98,27 @@ fn match_payments<'a>(
     transfers.iter().zip(matches).map(select_payment).collect()
 }
 
+fn index_payment_ids(payments: &[EarlierPayment]) -> HashMap<&str, &EarlierPayment> {
+    (payments.iter())
+        .filter_map(|earlier| Some((split_payment_id(&earlier.payment.reference)?.1, earlier)))
+        .collect()
+}
+
 /// Describes, for each of `transfers`, a payment that it matches and that its item of `cutoffs` does not cover.
 pub fn describe_conflicts(
     transfers: &[Transfer<'_>],
     cutoffs: &[Option<Cutoff>],
     payments: &[EarlierPayment],
 ) -> Vec<Option<String>> {
-    let id_payments = payments
-        .iter()
-        .filter_map(|earlier| Some((split_payment_id(&earlier.payment.reference)?.1, earlier)));
-    let id_payments = HashMap::<_, _>::from_iter(id_payments);
+    let id_payments = index_payment_ids(payments);
     let describe_conflict = |(index, found): (usize, Option<&EarlierPayment>)| {
         let (row, cutoff) = (transfers[index].row, cutoffs[index]);
         if let Some(earlier) = row.payment_id.as_deref().and_then(|id| id_payments.get(id)) {
             let is_changed = earlier.has_other_terms || earlier.payment != row.payment;
             let note = if is_changed {
-                ", which has its payment_id and other terms; restore them, or give a new payment a new id"
+                ", which has its payment_id and other terms; if the row is a new payment, give it a new payment_id"
             } else {
-                ""
+                ", which has its payment_id"
             };
             return Some(describe_payment(earlier, false) + note);
         }
@@ -270,7 +273,8 @@ impl<'a> Choices<'a> {
         };
         let (mut plan, mut conflicts) =
             (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
-        let mut envelopes = HashMap::new();
+        let (mut envelopes, id_payments) = (HashMap::new(), index_payment_ids(payments));
+        let mut has_overridable_conflict = false;
         for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
             let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
             if let Some(PaymentRecord { id, transaction, payment_index, slot, earlier_chain_id, .. }) =
@@ -291,7 +295,11 @@ impl<'a> Choices<'a> {
                 continue;
             }
             match conflict {
-                Some(description) => conflicts.push((line, description)),
+                Some(description) => {
+                    has_overridable_conflict |=
+                        row.payment_id.as_deref().is_none_or(|id| !id_payments.contains_key(id));
+                    conflicts.push((line, description));
+                }
                 None => plan.transfers.push(transfer),
             }
             plan.decisions.confirmations.extend(cutoff.map(|cutoff| (row.clone(), cutoff)));
@@ -301,11 +309,15 @@ impl<'a> Choices<'a> {
         } else {
             ""
         };
+        let remedy = if has_overridable_conflict {
+            "Pass --pay-again=LINE,... for those that are new payments (--pay-again for all), \
+             and --skip-paid to omit the others whose reference is equal too"
+        } else {
+            "No option pays a payment_id twice, so correct or remove these rows"
+        };
         ensure!(
             conflicts.is_empty(),
-            "the ledger already shows {} of the {} unpaid rows as paid, so this run stopped:{}\n\
-             Pass --pay-again=LINE,... for those that are new payments (--pay-again for all), \
-             and --skip-paid to omit the others whose reference is equal too{import_note}",
+            "the ledger already shows {} of the {} unpaid rows as paid, so this run stopped:{}\n{remedy}{import_note}",
             conflicts.len(),
             transfers.len(),
             format_conflicts(&conflicts)

@@ -257,8 +257,11 @@ impl ExecutionReport {
                     super::format::get_instruction_name(record),
                     "settle" | "replace_quotes" | "atomic_batch"
                 );
-                let position =
-                    if is_list { format!(" at index {}", record.receipt.index) } else { String::new() };
+                let position = if is_list {
+                    format!(" at index {} (the first is 0)", record.receipt.index)
+                } else {
+                    String::new()
+                };
                 bail!("transaction {}{position}{}", self.outcome, get_failure_hint(record.receipt.code))
             }
             None => bail!("transaction had no effect: {}", self.outcome),

@@ -201,7 +201,11 @@ pub async fn format_events(
             )
         }
         EventInfo::HoldClosed { from, hold_id, amount, reason, .. } => {
-            format!("{} hold {hold_id} of {}", format_name(&reason), format_funds(from, amount))
+            format!(
+                "closed hold {hold_id} ({}), which reserved {}",
+                format_name(&reason),
+                format_funds(from, amount)
+            )
         }
         EventInfo::SetScheduled { number, start_slot } => {
             format!("scheduled validator set {number} for slot {start_slot}")

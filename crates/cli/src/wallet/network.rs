@@ -89,6 +89,9 @@ pub fn get_option_hint(error: &anyhow::Error) -> &'static str {
         Some(error) if matches!(error.get_code(), Some(ErrorCode::Unauthorized | ErrorCode::Forbidden)) => {
             "; pass --access-key FILE"
         }
+        Some(error) if error.get_code() == Some(ErrorCode::QuorumUnavailable) => {
+            "; `mesa status` shows the cause"
+        }
         _ => "",
     }
 }
@@ -180,8 +183,13 @@ impl NetworkArguments {
             client.add_access_key(&mesa_crypto::SigningKey::generate(), None);
         }) {
             Err(error @ ClientError::Transport { .. }) => {
+                let hint = if self.rpc == [DEFAULT_RPC_ADDRESS] {
+                    "; start `mesa cluster` or set --rpc"
+                } else {
+                    ""
+                };
                 Err(anyhow::Error::new(error)
-                    .context("no validator answers; start `mesa cluster` or set --rpc"))
+                    .context(format!("no node answers at {}{hint}", self.rpc.join(", "))))
             }
             result => Ok(result?),
         }

@@ -54,7 +54,7 @@ fn payments_and_holds_are_printed_under_their_labels() {
     assert_output(
         &shell,
         "hold capture --key bob --from carol --id 1 --amount 7",
-        "captured hold 1 of 80.00 EUR
+        "closed hold 1 (captured), which reserved 80.00 EUR
          debit 7.00 EUR: wallet 3 now has 999980.50 EUR
          credit 7.00 EUR: wallet 2 now has 1000019.50 EUR",
     );

@@ -28,7 +28,7 @@ fn repeated_id_is_already_paid_and_changed_terms_are_refused() {
         for row in ["A-2,2,11,EUR,rent", "A-2,3,10,EUR,rent", "A-2,2,10,ACME,rent", "A-2,2,10,EUR,lease"] {
             shell.assert_failure(
                 &format!("{} {option}", build_command(&shell, &[row])),
-                "its payment_id and other terms",
+                "other terms; if the row is a new payment, give it a new payment_id\nNo option pays a payment_id twice",
             );
         }
     }

@@ -58,7 +58,7 @@ function createResult(record) {
   const [{ code }, failureCount] = [record.receipt, listEvents(record, "payment_failed").length];
   if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${failureCount + record.legs.length} payments failed`);
   const index = getFailedIndex(record.receipt);
-  const position = record.itemCount && index !== null ? ` in ${record.itemName} ${index + 1} of ${record.itemCount}` : "";
+  const position = record.itemCount && index !== null ? ` at index ${index} (${record.itemName}s 0 to ${record.itemCount - 1})` : "";
   return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}${position}`);
 }
 
