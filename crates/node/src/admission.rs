@@ -1,7 +1,7 @@
 //! Decides whether a transaction could apply to the confirmed state, before the mempool takes it.
 
 use bytes::Bytes;
-use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
+use mesa_crypto::{Committee, SignatureCheck};
 pub use mesa_mempool::SenderState;
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction};
 use mesa_rpc::{Admission, Refusal, Unavailable};
@@ -12,6 +12,8 @@ use mesa_types::{
     TransactionId,
 };
 use parking_lot::{Mutex, MutexGuard};
+
+use crate::verification::verify_in_parallel;
 
 /// About one leader window, after which a full mempool has room again.
 pub const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
@@ -165,7 +167,7 @@ pub fn validate_transactions<'a>(
             Ok((entry, transaction, id, first_check..checks.len()))
         })
         .collect();
-    let verdicts = verify_signatures(&checks);
+    let verdicts = verify_in_parallel(&checks);
     let state = store.read_state(ReadLevel::Confirmed);
     let results = decoded
         .into_iter()

@@ -18,6 +18,7 @@ pub mod store;
 pub mod threads;
 pub mod trusted_set;
 mod tuning;
+mod verification;
 
 pub use mesa_rpc::Access;
 pub use restart::RestartRequired;

@@ -16,7 +16,7 @@ use crate::client::{Charge, ClientConnection, Resource};
 use crate::fair_queue::{FairQueue, QueueId};
 use crate::{Admission, Node, Refusal, Unavailable};
 
-/// The transactions in a full batch. Larger batches verify no faster and delay the next one.
+/// The transactions in a full batch. The node verifies it on several threads, and a larger one delays the next.
 const BATCH_SIZE: usize = 256;
 /// How many transactions of a new connection fill a batch. Each valid one raises this by one, up to `BATCH_SIZE`.
 pub(crate) const INITIAL_SLICE_SIZE: usize = 32;
@@ -74,7 +74,7 @@ impl Drop for AdmissionQueue {
 
 impl AdmissionQueue {
     pub fn start(node: &Arc<dyn Node>, thread_count: usize) -> Self {
-        // One thread per connection keeps its transactions in order.
+        // One batch per connection at a time keeps its transactions in order.
         let (queue, counters) =
             (Arc::new(FairQueue::new(QueueId::Admission, 1)), Arc::<AdmissionCounters>::default());
         for index in 0..thread_count {
