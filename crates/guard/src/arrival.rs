@@ -14,7 +14,7 @@ use mesa_types::{Block, ChainId};
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 
-use crate::division::{ArrivalRate, DivisionConfig};
+use crate::division::{ArrivalRate, DivisionConfig, count_entry_signatures};
 use crate::status::GuardStatus;
 
 /// About 3,000 transfers. A larger group saves little per signature, and a block would wait longer for it.
@@ -97,8 +97,9 @@ impl ArrivalVerifier {
         let Some(first) = iterator.next() else { return true };
         let (entry_count, last) = iterator.fold((1, first), |(count, _), entry| (count + 1, entry));
         let fingerprints = [first, last].map(get_fingerprint);
+        let signature_count = Entries::new(&entries).map(count_entry_signatures).sum();
         let (queue, now) = (&mut *self.0.queue.lock(), Instant::now());
-        queue.rate.record_entries(entry_count, now);
+        queue.rate.record_signatures(signature_count, now);
         // At such rates CPU time is the limit, and verifying with the block takes a sixth less of it.
         if queue.division.as_ref().is_some_and(|division| division.applies_at(queue.rate, now)) {
             return false;

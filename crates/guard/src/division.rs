@@ -10,14 +10,13 @@ use mesa_auditor::{Governance, ValidatorSet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{Block, BlockId, Transaction};
 
-/// The reference load has about 800 signatures per 16 ms, and both verifiers check all of them.
-pub const DEFAULT_MIN_DIVIDED_SIGNATURES: usize = 2_000;
+/// The reference load has about 830 signatures per 16 ms, and both verifiers check all of them.
+pub const DEFAULT_MIN_DIVIDED_SIGNATURES: usize = 1_000;
 /// The arrival rate is measured over this many intervals of 16 ms.
 const INTERVALS_PER_WINDOW: usize = 16;
 const RATE_WINDOW: Duration = Duration::from_millis(16 * INTERVALS_PER_WINDOW as u64);
-
-/// A backlog is divided from this share of `min_signature_count`. The reference load has 40% of the default.
-const BACKLOG_RATE_PERCENT: usize = 60;
+/// Without arrivals, a block counts as this many intervals, because a leader handover delays it.
+const INTERVALS_PER_BLOCK: usize = 2;
 
 /// The most blocks between a block and the ancestor whose validator set divides its checks, by the specification.
 const MAX_ANCESTOR_DISTANCE: usize = 32;
@@ -29,8 +28,8 @@ pub struct DivisionConfig {
     pub stakes: Vec<u64>,
     /// This validator's id, which an earlier set may lack.
     pub validator_index: usize,
-    /// The checks are divided while this many transactions arrive per 16 ms. While none arrives, as in a replay,
-    /// they are divided in a block with this many signatures.
+    /// The checks are divided while this many signatures arrive per 16 ms. While none arrives, as in a replay,
+    /// they are divided in a block with twice as many.
     pub min_signature_count: usize,
     /// A block that this validator vetoed before its restart. It is verified completely, so that the halt ends only
     /// if both verifiers now agree on it.
@@ -39,26 +38,38 @@ pub struct DivisionConfig {
 
 impl DivisionConfig {
     pub(crate) fn applies_at(&self, rate: ArrivalRate, now: Instant) -> bool {
-        let entry_count = rate.entry_count.max(rate.previous_entry_count);
-        !rate.is_idle(now) && entry_count.div_ceil(INTERVALS_PER_WINDOW) >= self.min_signature_count
+        let signature_count = rate.signature_count.max(rate.previous_signature_count);
+        !rate.is_idle(now) && signature_count.div_ceil(INTERVALS_PER_WINDOW) >= self.min_signature_count
     }
 }
 
-/// Counts the entries that arrived in the current window and in the one before it.
+pub(crate) fn count_signatures(block: &Block) -> usize {
+    block.iter_entries().map(count_entry_signatures).sum()
+}
+
+/// A malformed entry counts as one signature.
+pub(crate) fn count_entry_signatures(entry: &[u8]) -> usize {
+    if entry.len() < 2 * size_of::<Authorization>() {
+        return 1;
+    }
+    Transaction::decode(entry).map_or(1, |transaction| transaction.authorizations.len())
+}
+
+/// Counts the signatures that arrived in the current window and in the one before it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ArrivalRate {
     window_start_time: Option<Instant>,
-    entry_count: usize,
-    previous_entry_count: usize,
+    signature_count: usize,
+    previous_signature_count: usize,
 }
 
 impl ArrivalRate {
-    pub(crate) fn record_entries(&mut self, entry_count: usize, now: Instant) {
+    pub(crate) fn record_signatures(&mut self, signature_count: usize, now: Instant) {
         if self.window_start_time.is_none_or(|time| now >= time + RATE_WINDOW) {
-            let previous_entry_count = if self.is_idle(now) { 0 } else { self.entry_count };
-            *self = Self { window_start_time: Some(now), entry_count: 0, previous_entry_count };
+            let previous_signature_count = if self.is_idle(now) { 0 } else { self.signature_count };
+            *self = Self { window_start_time: Some(now), signature_count: 0, previous_signature_count };
         }
-        self.entry_count += entry_count;
+        self.signature_count += signature_count;
     }
 
     pub(crate) fn is_idle(&self, now: Instant) -> bool {
@@ -70,22 +81,22 @@ impl ArrivalRate {
 #[derive(Default)]
 pub(crate) struct ChainRate {
     window_start_ms: u64,
-    entry_count: usize,
-    /// The entries per 16 ms of the last complete window.
-    interval_entry_count: usize,
+    signature_count: usize,
+    /// The signatures per 16 ms of the last complete window.
+    interval_signature_count: usize,
 }
 
 impl ChainRate {
     pub(crate) fn record_block(&mut self, block: &Block) {
-        self.record_entries(block.get_entry_count(), block.get_header().timestamp_ms);
+        self.record_signatures(count_signatures(block), block.get_header().timestamp_ms);
     }
 
-    fn record_entries(&mut self, entry_count: usize, timestamp_ms: u64) {
-        self.entry_count += entry_count;
+    fn record_signatures(&mut self, signature_count: usize, timestamp_ms: u64) {
+        self.signature_count += signature_count;
         let elapsed_ms = timestamp_ms.abs_diff(self.window_start_ms);
         if Duration::from_millis(elapsed_ms) >= RATE_WINDOW {
-            let interval_entry_count = self.entry_count * 16 / elapsed_ms as usize;
-            *self = Self { window_start_ms: timestamp_ms, entry_count: 0, interval_entry_count };
+            let interval_signature_count = self.signature_count * 16 / elapsed_ms as usize;
+            *self = Self { window_start_ms: timestamp_ms, signature_count: 0, interval_signature_count };
         }
     }
 }
@@ -158,28 +169,21 @@ impl Division {
     }
 
     pub(crate) fn applies_to_backlog(&self, rate: &ChainRate) -> bool {
-        rate.interval_entry_count * 100 / BACKLOG_RATE_PERCENT >= self.config.min_signature_count
+        rate.interval_signature_count >= self.config.min_signature_count
     }
 
     pub(crate) fn applies_to(&self, block: &Block, rate: ArrivalRate, now: Instant) -> bool {
-        if !rate.is_idle(now) {
-            return self.config.applies_at(rate, now);
+        match rate.is_idle(now) {
+            true => count_signatures(block).div_ceil(INTERVALS_PER_BLOCK) >= self.config.min_signature_count,
+            false => self.config.applies_at(rate, now),
         }
-        let count_signatures = || {
-            let transactions = block.iter_entries().filter_map(|entry| Transaction::decode(entry).ok());
-            transactions.map(|transaction| transaction.authorizations.len()).sum::<usize>()
-        };
-        // The bounds avoid decoding, except for few entries with many signers.
-        let max_signature_count = block.get_payload().len() / size_of::<Authorization>();
-        max_signature_count >= self.config.min_signature_count
-            && (block.get_entry_count() >= self.config.min_signature_count
-                || count_signatures() >= self.config.min_signature_count)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use mesa_differential::Chain;
+    use mesa_types::*;
 
     use super::*;
 
@@ -193,12 +197,24 @@ mod tests {
         };
         let division = Division::new(Arc::new(config), None).unwrap();
         let (mut rate, mut timestamp_ms) = (ChainRate::default(), 0);
-        for (entries_per_ms, is_divided) in [(50, false), (70, false), (80, true), (100, true), (50, false)] {
+        for (entries_per_ms, is_divided) in [(50, false), (60, false), (65, true), (100, true), (50, false)] {
             for _ in 0..60 {
                 timestamp_ms += 10;
-                rate.record_entries(10 * entries_per_ms, timestamp_ms);
+                rate.record_signatures(10 * entries_per_ms, timestamp_ms);
             }
             assert_eq!(division.applies_to_backlog(&rate), is_divided, "{entries_per_ms} entries per ms");
+        }
+    }
+
+    #[test]
+    fn each_signer_of_an_entry_counts() {
+        let envelope = Envelope::peek(&[1; 64]).unwrap();
+        let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
+        for cosigner_count in [0, 1, 16] {
+            let cosigners = ShortList::try_from_iter((0..cosigner_count).map(WalletId)).unwrap();
+            let body = TransactionBody::new(envelope, cosigners, Instruction::Noop);
+            let (_, entry) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
+            assert_eq!(count_entry_signatures(&entry), 1 + cosigner_count as usize);
         }
     }
 
@@ -213,11 +229,10 @@ mod tests {
         let division = Division::new(config, None).unwrap();
         let blocks = [100, 5_000].map(|count| Chain::new(1, |_| {}).build_block(&vec![vec![0; 150]; count]));
         let (mut rate, mut now) = (ArrivalRate::default(), Instant::now());
-        for (entries_per_ms, is_divided) in [(50, false), (120, false), (130, true), (500, true), (50, false)]
-        {
+        for (entries_per_ms, is_divided) in [(50, false), (60, false), (65, true), (500, true), (50, false)] {
             for elapsed_ms in 0..1_000 {
                 now += Duration::from_millis(1);
-                rate.record_entries(entries_per_ms, now);
+                rate.record_signatures(entries_per_ms, now);
                 let actual = blocks.each_ref().map(|block| division.applies_to(block, rate, now));
                 assert!(elapsed_ms < 512 || actual == [is_divided; 2], "{entries_per_ms} entries per ms");
             }

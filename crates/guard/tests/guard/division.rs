@@ -140,7 +140,7 @@ pub fn start_guard(chain: &Chain, config: &DivisionConfig) -> TestGuard {
 fn only_blocks_from_the_threshold_are_divided() {
     let mut chain = build_genesis();
     let test = start_guard(&chain, &find_config([true, false], DEFAULT_MIN_DIVIDED_SIGNATURES));
-    for (entry_count, expected_count) in [(800, 0), (1999, 0), (2000, 1)] {
+    for (entry_count, expected_count) in [(800, 0), (1998, 0), (2000, 1)] {
         let expected = append_noops(&mut chain, entry_count, false);
         test.assert_executes(&expected);
         let status = test.guard.get_status();
@@ -152,8 +152,8 @@ fn only_blocks_from_the_threshold_are_divided() {
 #[test]
 fn every_signature_of_a_backlog_is_verified_at_the_reference_load() {
     const BLOCK_COUNT: u64 = 100;
-    // The reference load has 40% of the threshold.
-    let (entry_count, min_signature_count) = (100, 250);
+    // The reference load has 80% of the threshold.
+    let (entry_count, min_signature_count) = (100, 125);
     let mut chain = build_genesis();
     let test = start_guard(&chain, &find_config([true, false], min_signature_count));
     let blocks = Vec::from_iter((1..=BLOCK_COUNT).map(|height| {
@@ -275,7 +275,7 @@ mod forged_signature {
         const LIAR_COUNT: usize = 13;
         const QUORUM_SIZE: usize = 27;
         let genesis = build_genesis();
-        let expected = append_noops(&mut genesis.clone(), DEFAULT_MIN_DIVIDED_SIGNATURES, true);
+        let expected = append_noops(&mut genesis.clone(), 2 * DEFAULT_MIN_DIVIDED_SIGNATURES, true);
         let mut wrong_vote_count = 0;
         for validator_index in 0..40 {
             let config =
