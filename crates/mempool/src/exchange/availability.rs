@@ -20,7 +20,7 @@ use mesa_types::{Slot, ValidatorId};
 use super::wire::{Batch, BatchId};
 use super::{MIN_RELAY_COUNT, MIN_RELAYED_BYTES};
 use crate::BATCH_LIFETIME_SLOTS;
-use crate::pool::Pool;
+use crate::pool::{Pool, RECENT_BLOCK_COUNT};
 
 /// Each window with a withheld batch extends the record of its lane by this many slots plus one per byte, so an origin
 /// that causes more upload can do so less often.
@@ -32,8 +32,8 @@ const MAX_QUERIED_BATCHES: usize = 64;
 const BURST_BLOCK_COUNT: usize = 20;
 /// A shorter recent block counts as this long, because the upload of less takes under a slot.
 const MIN_BURST_BLOCK_BYTES: usize = 128 << 10;
-/// A burst also exceeds this multiple of its lane's mean length per block. A steady lane's batches of several intervals
-/// arrive within one slot when a leader handover delays a block.
+/// A burst also exceeds this multiple of the busiest lane's mean length per block, because that load may move to any lane.
+/// A steady lane's batches of several intervals arrive within one slot when a leader handover delays a block.
 const SUSTAINED_PEAK_FACTOR: usize = 4;
 /// That mean counts up to a full block divided by this, about 110,000 tx/s.
 const SUSTAINED_BLOCK_DIVISOR: usize = 12;
@@ -97,13 +97,11 @@ impl Availability {
     }
 
     pub fn find_bursts(&mut self, pool: &Pool, next_slot: Slot, full_block_bytes: usize) {
-        let max_bytes = self.compute_burst_bytes(pool);
+        let sustained_bytes = (pool.compute_max_recent_bytes() / RECENT_BLOCK_COUNT)
+            .min(full_block_bytes / SUSTAINED_BLOCK_DIVISOR);
+        let max_bytes = self.compute_burst_bytes(pool).max(SUSTAINED_PEAK_FACTOR * sustained_bytes);
         let has_relays = self.committee.get_validator_count() / MIN_RELAY_COUNT > 1;
-        let lanes = pool.iter_lanes().filter(|(origin, lane)| {
-            let sustained_bytes =
-                pool.get_mean_lane_bytes(*origin).min(full_block_bytes / SUSTAINED_BLOCK_DIVISOR);
-            has_relays && lane.compute_peak_bytes() > max_bytes.max(SUSTAINED_PEAK_FACTOR * sustained_bytes)
-        });
+        let lanes = pool.iter_lanes().filter(|(_, lane)| has_relays && lane.compute_peak_bytes() > max_bytes);
         let batches = lanes.flat_map(|(_, lane)| lane.iter_batches()).filter(|batch| {
             batch.frames.len() >= MIN_RELAYED_BYTES && batch.arrival_slot.0 + Slot::PER_WINDOW > next_slot.0
         });
