@@ -8,9 +8,11 @@
 //!   `maker_priority` orders the cancels and quotes of a block before its takers.
 //! - `prediction` keeps each wallet's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
 //!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
+//! - `credit` lets a sender exceed the unconfirmed entries that it has paid for, while no entries go unpaid.
 //! - `omission` detects the leaders that leave most lanes out of their blocks.
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
+mod credit;
 mod exchange;
 mod interface;
 mod maker_priority;

@@ -14,6 +14,7 @@ use mesa_types::{
 };
 
 use crate::ENTRIES_PER_PAID_FEE;
+use crate::credit::Credit;
 
 /// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
 const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
@@ -83,6 +84,7 @@ pub struct WalletTable {
     rekeyed_wallets: Vec<WalletId>,
     /// The sequences that consumed a nonce without a fee in the last confirmed block.
     unpaid_sequences: HashSet<SequenceId>,
+    credit: Credit,
 }
 
 fn saturate_count(count: u64) -> u32 {
@@ -164,9 +166,11 @@ impl WalletTable {
             self.recovery_heights
                 .retain(|_, recovery_height| *recovery_height + RECOVERY_RETENTION_BLOCKS >= height);
         }
+        let mut unpaid_count = 0;
         for (index, receipt) in executed.receipts.iter().enumerate() {
             let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
             let is_unpaid = self.is_unpaid(receipt);
+            unpaid_count += u32::from(is_unpaid || receipt.get_code().is_rejection());
             if (is_unpaid
                 || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(get_entry()))
                 && let Some(envelope) = Envelope::peek(get_entry())
@@ -183,6 +187,7 @@ impl WalletTable {
                 self.recovery_heights.insert(wallet, height);
             }
         }
+        self.credit.record_block(unpaid_count);
         self.min_fee = executed.delta.min_fee.unwrap_or(self.min_fee);
     }
 
@@ -253,8 +258,10 @@ impl WalletTable {
 
     /// Returns the lowest nonce of `sequence` that must wait for further confirmations.
     pub(crate) fn get_nonce_limit(&self, sequence: SequenceId) -> u64 {
-        self.get_progress(sequence)
-            .map_or(0, |progress| progress.nonce.saturating_add(progress.allowance.max(1).into()))
+        self.get_progress(sequence).map_or(0, |Progress { nonce, allowance, .. }| {
+            let entry_count = if allowance == 0 { 1 } else { allowance.max(self.credit.get_entry_count()) };
+            nonce.saturating_add(entry_count.into())
+        })
     }
 
     /// Returns the next nonce of `sequence` in the confirmed state.

@@ -25,7 +25,7 @@ fn measure_seed(seed: u64, count_per_ms: usize, contention: f64) -> anyhow::Resu
         outbox_capacity: 1 << 17,
         ..Scenario::new_deployment(seed, sites, deployment)
     });
-    simulation.run_for(from_millis(500))?;
+    simulation.run_for(from_millis(1_600))?;
     let (mut sender, [mut start, mut moves, mut steady]) = (BusySender::default(), [const { Vec::new() }; 3]);
     for (index, origin) in ORIGINS.into_iter().enumerate() {
         let latencies = if index == 0 { &mut start } else { &mut moves };
@@ -39,7 +39,7 @@ fn measure_seed(seed: u64, count_per_ms: usize, contention: f64) -> anyhow::Resu
     }
     let request_count = simulation
         .sum_lane_counter(|counters| counters.requested_batch_count + counters.site_requested_batch_count);
-    let others = simulation.collect_prediction(from_millis(500)..from_millis(1_800)).latencies.concat();
+    let others = simulation.collect_prediction(from_millis(1_600)..from_millis(2_900)).latencies.concat();
     let [start, moves, steady, others] = [start, moves, steady, others].map(format_percentiles);
     Ok(format!(
         "seed {seed}: first second {start}, after a move {moves}, steady {steady}, other clients {others}, \
