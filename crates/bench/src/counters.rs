@@ -1,5 +1,5 @@
 //! Reads the validators' metrics before and after the load, and summarizes where the time went.
-#![allow(missing_docs, reason = "docs/benchmarking.md defines each field under the same name")]
+#![allow(missing_docs, reason = "a field has a comment only where its name and type do not define it")]
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -1,4 +1,7 @@
-//! The record of what the clients sent and received. `docs/benchmarking.md` defines the file format.
+//! The record of what the clients sent and received.
+//!
+//! The file is JSON Lines: a [`HistoryHeader`], and then one [`HistoryRecord`] per transaction. Times are microseconds
+//! since the start of the run, and what the client never saw is null.
 
 use std::path::Path;
 

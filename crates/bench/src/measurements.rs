@@ -15,12 +15,12 @@ use crate::operation::Class;
 const SECOND_US: u64 = 1_000_000;
 
 macro_rules! define_counts {
-    ($($field:ident),* $(,)?) => {
-        /// The counters of a report. `docs/benchmarking.md` defines them.
+    ($($(#[$attribute:meta])* $field:ident),* $(,)?) => {
+        /// The counters of a report.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         #[serde(default)]
         pub struct Counts {
-            $(pub $field: u64,)*
+            $($(#[$attribute])* pub $field: u64,)*
         }
 
         impl Counts {
@@ -32,18 +32,31 @@ macro_rules! define_counts {
 }
 
 define_counts!(
+    /// `confirmed + refused + timed_out`.
     submitted,
+    /// Confirmed within the timeout.
     confirmed,
+    /// Finalized within the timeout.
     finalized,
+    /// Confirmed with a failure code.
     failed,
+    /// Misses that were refused, or waited behind a refusal.
     refused,
+    /// The other misses.
     timed_out,
+    /// Confirmed after a retry.
     confirmed_after_refusal,
+    /// Misses that were confirmed late.
     confirmed_after_timeout,
+    /// Duplicate answers.
     repeated_outcomes,
+    /// Copies that went to a second validator, because the first was late or no longer preferred.
     hedged,
+    /// Failures of a validator in use.
     failovers,
+    /// Sent again after such a failure.
     resubmitted_after_failover,
+    /// Sent again after half the timeout.
     resubmitted_after_timeout,
 );
 

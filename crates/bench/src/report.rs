@@ -1,5 +1,5 @@
-//! The result of a run, as JSON and as text. `docs/benchmarking.md` defines the fields.
-#![allow(missing_docs, reason = "docs/benchmarking.md defines each field under the same name")]
+//! The result of a run, as JSON and as text.
+#![allow(missing_docs, reason = "a field has a comment only where its name and type do not define it")]
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,10 +22,14 @@ pub struct Report {
     pub report_version: u32,
     pub workload: String,
     pub seconds: f64,
+    /// Left out of the percentiles and `reads`, but not of the counts, the timeline or the check.
     pub warmup_seconds: u64,
     #[serde(flatten)]
     pub counts: Counts,
+    /// `confirmed` over the time until the schedule ends or the last one arrives, whichever is later.
     pub confirmed_per_second: f64,
+    /// The payments of the confirmed `transfer_batch`es. A batch with a failed payment counts none. Every other field
+    /// counts a batch as one transaction.
     #[serde(default)]
     pub batch_payments: u64,
     #[serde(default)]
@@ -33,31 +37,45 @@ pub struct Report {
     #[serde(flatten)]
     pub latency: LatencyReport,
     pub by_class: ClassReport,
+    /// The latencies of the operations that the workload marks as `unaffected`.
     pub unaffected: Option<LatencyReport>,
+    /// By the validator that reported first.
     pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
+    /// By the client's site, with `--sites`.
     #[serde(default)]
     pub confirm_ms_by_site: BTreeMap<String, Percentiles>,
+    /// The errors of the delays that `--sites` emulates.
     pub emulation_lag_ms: Option<Percentiles>,
+    /// The latency by stage, or `None` without the validators' metrics.
     pub breakdown: Option<Breakdown>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heavy_client: Option<HeavyClientReport>,
     #[serde(flatten)]
     pub notifications: Option<crate::NotificationReport>,
+    /// The wallet that sent the most transactions.
     pub busiest_wallet: Option<WalletReport>,
+    /// The latency of refused first submissions.
     pub refusal_ms: Option<Percentiles>,
+    /// The highest p99 of a scheduled second.
     pub worst_second_p99_ms: f64,
     pub longest_confirmation_gap_ms: f64,
     pub scheduling_lag_ms: Percentiles,
+    /// The result of `--read-rate`.
     pub reads: Option<ReadReport>,
+    /// Refusal replies by error name.
     pub refusals_by_reason: BTreeMap<String, u64>,
+    /// A validator's mean CPU time per confirmed transaction.
     pub cpu_us_per_transaction: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_cpu_us_per_transaction: Option<f64>,
+    /// The number of slots that any validator vetoed.
     pub vetoes: usize,
     pub faults: Vec<FaultReport>,
     /// `None` if the history check was skipped.
     pub check: Option<CheckReport>,
+    /// Up to five `detail`s per `kind`.
     pub violations: Vec<Violation>,
+    /// Each validator's resource use, skipped slots and halt reason.
     pub validators: Vec<ValidatorUsage>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<ValidatorUsage>,
@@ -108,14 +126,18 @@ pub struct FaultReport {
     pub effect: String,
     pub injected_at_ms: f64,
     pub ended_at_ms: Option<f64>,
+    /// The longest time without a confirmation after the fault, or `None` if nothing resumed.
     pub resume_ms: Option<f64>,
+    /// The time from a restart until its validators were ready.
     pub ready_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SecondReport {
+    /// The transactions that were scheduled in this second, to which `missed` and the latencies refer.
     pub submitted: u64,
     pub missed: u64,
+    /// The confirmations that arrived in this second.
     pub arrived: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -124,6 +146,7 @@ pub struct SecondReport {
     pub market_p99_ms: f64,
     #[serde(default)]
     pub finalize_p99_ms: f64,
+    /// The longest time between two of the confirmations that `arrived`.
     #[serde(default)]
     pub longest_gap_ms: f64,
     pub max_memory_bytes: u64,

@@ -41,9 +41,10 @@ pub struct SubscriptionSettings {
 
 /// What the subscriptions received.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "docs/benchmarking.md defines each field under the same name")]
 pub struct NotificationReport {
+    /// The number of notified records.
     pub notified: u64,
+    /// The delay of a record's notification after the confirmation at its sender.
     pub notification_ms: Percentiles,
 }
 

@@ -65,7 +65,7 @@ pub enum HeavyClient {
 
 /// What a heavy client achieved during the timed phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "docs/benchmarking.md defines each field under the same name")]
+#[allow(missing_docs, reason = "a field has a comment only where its name and type do not define it")]
 pub struct HeavyClientReport {
     pub name: HeavyClient,
     pub requests: u64,

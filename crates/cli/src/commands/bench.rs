@@ -123,12 +123,38 @@ pub struct Arguments {
     /// Saves the validators' logs in this directory.
     #[arg(long = "log-dir", value_name = "DIR", conflicts_with = "rpc")]
     log_directory: Option<PathBuf>,
-    /// Injects a fault: scheduler-race, program-bug, stall:MS, kill:COUNT, restart:COUNT, wipe:COUNT, pause:MS,
-    /// power-loss, equivocate:COUNT, wrong-hash:COUNT, slow-leader:MS, deep-veto:COUNT, invalid-proofs:COUNT,
-    /// withhold-lane:COUNT, equivocate-lane:COUNT, flood-lane:COUNT, replace-validator:COUNT, starve:COUNT,
-    /// slow-fsync:MS, or with --sites, site-loss:INDEX and packet-loss:PERCENT. May be repeated.
+    /// Injects a fault. SPEC@COUNT sets the number of validators. May be repeated.
+    ///
+    /// Machines and links:
+    ///   kill:COUNT                  Kills validators, and restarts them after the load
+    ///   restart:COUNT, wipe:COUNT   Kills them, and restarts them at once with or without their data
+    ///   power-loss                  Kills and restarts all validators. The page cache survives
+    ///   pause:MS                    Stops all validators with SIGSTOP
+    ///   starve:COUNT                Stops evenly spaced validators for 30% of the time, 15 ms at a time on average
+    ///   slow-fsync:MS               Adds this time to each fsync of every validator's block log
+    ///   site-loss:INDEX             With --sites, stops a site's validators (from 0) without closing a connection,
+    ///                               and kills and restarts them when the fault ends
+    ///   packet-loss:PERCENT         With --sites, delays every connection as if it lost this share of its packets
+    ///   replace-validator:COUNT     Replaces validators from the start of the run, under a third at a time, and then
+    ///                               verifies a balance from the genesis. A change takes 10 to 20 s, plus 4 s per
+    ///                               million accounts, and replacing all validators takes at least 4 changes
+    ///
+    /// Validators that lie, each followed by :COUNT:
+    ///   equivocate, wrong-hash      Propose conflicting blocks, or vote for wrong results
+    ///   false-veto, deep-veto       Veto correct results, or every unfinalized block
+    ///   invalid-proofs              Flood proposals with invalid proofs
+    ///   censor, withhold-blocks     Send empty blocks, or none. slow-leader:MS sends late ones
+    ///   split-last-block            Send another last block to the next leader
+    ///   withhold-lane               Send batches to the next two leaders only
+    ///   equivocate-lane             Send another version of a batch to each peer
+    ///   flood-lane, duplicate-lane  Send 512 KiB of useless entries per slot, or all other lanes' entries
+    ///   forge-lane                  Broadcast invalid signatures. forge-forwarded-lane forwards them to leaders
+    ///   crash-lane                  Exit during a broadcast, which the report lists as a violation
+    ///
+    /// Bugs that every validator gets at the same slot: scheduler-race, program-bug, stall:MS and the others of
+    /// docs/guard.md.
     #[cfg(feature = "fault-injection")]
-    #[arg(long, value_name = "SPEC", conflicts_with = "rpc")]
+    #[arg(long, value_name = "SPEC", conflicts_with = "rpc", verbatim_doc_comment)]
     fault: Vec<mesa_bench::faults::Fault>,
     /// When the faults other than replace-validator start [default: the middle of the run].
     #[cfg(feature = "fault-injection")]

@@ -66,7 +66,11 @@ define_labels! {
 }
 
 define_labels! {
-    /// Why the stage that most exceeded its median did so. `docs/benchmarking.md` lists the evidence for each.
+    /// Why the stage that most exceeded its median did so. It is `origin_pause` if the consensus thread woke late for
+    /// over half of that excess, and otherwise the first cause of that stage that applies.
+    ///
+    /// Causes are inferred from what the origin sees, so `late_acks` and `late_votes` do not name the slow peer, and a
+    /// leader's pause or slow fsync appears as `late_inclusion` or `late_block`. Packet loss has no cause of its own.
     LatencyCause {
         /// The origin's consensus thread did not run when it was due.
         OriginPause => "origin_pause",
