@@ -1,4 +1,7 @@
 //! The receiver's side: authenticates shards, and decides what to relay and when to decode.
+//!
+//! It keeps only the shards of scheduled leaders within 16 windows of our own, and relays one shard per slot. A shard's
+//! length is bounded by `max_block_bytes`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,6 @@
 //! The channels that share a connection.
+//!
+//! A socket write costs more than its bytes, so heartbeats and rebroadcasts share the write of the lane's next batch.
 
 use mesa_types::block::MAX_BLOCK_BYTES;
 

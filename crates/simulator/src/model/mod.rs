@@ -6,6 +6,8 @@
 //! core once. Steps that sign nothing are folded into the next one that does (see `observation`).
 //!
 //! With [`Bounds::set_change`], four other validators form a second set, which acts once the first has finalized it.
+//!
+//! Local states are identified by 64-bit hashes. `tests/simulator/model.rs` runs the search under every rules version.
 
 mod blocks;
 mod observation;

@@ -1,4 +1,8 @@
 //! Exchanges set proofs with peers whose keys need not be known, because the proofs verify from the genesis.
+//!
+//! A validator asks for set proofs at a start without stake or with an empty disk, and after 5 window timeouts without
+//! a confirmed block. It also asks the members that have announced their port to it, which they do every 5 s while it
+//! is unconnected.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};

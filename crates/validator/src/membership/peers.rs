@@ -1,4 +1,10 @@
 //! Derives the transport's peers from the validator sets.
+//!
+//! The peers are the members of the latest known set, and of the previous one until 512 slots of the latest are
+//! finalized. While a validator lacks history, it also accepts removed validators that still have their id.
+//!
+//! A dial tries the peer's latest address and then the one before, each on all addresses of its name, 100 ms apart. A
+//! malformed address on the ledger is skipped.
 
 use mesa_crypto::{Committee, SetHistory};
 use mesa_network::{PeerEntry, PeerRole, PeerTable};
