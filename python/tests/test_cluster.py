@@ -271,21 +271,21 @@ async def test_errors_name_their_cause(cluster: Cluster, client: Client) -> None
         await Client.connect(cluster.addresses)
 
 
-def read_manual_script(cluster: Cluster, index: int) -> str:
+def read_manual_script(cluster: Cluster) -> str:
     page = (REPOSITORY / "docs/python.md").read_text()
-    script: str = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[index]
+    script: str = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[0]
     script = script.replace('"127.0.0.1:8900", "127.0.0.1:8901"', repr(cluster.addresses[0]))
     assert "127.0.0.1:8900" not in script
     return script
 
 
 def test_manual_runs(cluster: Cluster) -> None:
-    script = read_manual_script(cluster, 0)
+    script = read_manual_script(cluster)
     output = subprocess.check_output([sys.executable, "-c", script], cwd=cluster.directory.parent, text=True)
     assert "bob has 100001250 cents" in output
 
 
-async def test_bot_of_the_manual_requotes_and_leaves_no_order(
+async def test_example_bot_requotes_and_leaves_no_order(
     cluster: Cluster, client: Client, bob: Wallet
 ) -> None:
     async def wait_for_asks(prices: list[int]) -> None:
@@ -293,8 +293,10 @@ async def test_bot_of_the_manual_requotes_and_leaves_no_order(
             while [level.price for level in (await client.get_book(0)).value.asks] != prices:  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
 
-    script = read_manual_script(cluster, 2)
-    bot = await asyncio.create_subprocess_exec(sys.executable, "-c", script, cwd=cluster.directory.parent)
+    script = REPOSITORY / "python/examples/market_maker.py"
+    bot = await asyncio.create_subprocess_exec(
+        sys.executable, script, cluster.addresses[0], cwd=cluster.directory.parent
+    )
     try:
         await wait_for_asks([10_025])
         purchase = instructions.place_order(0, Quote(1, "buy", 10_025, 2), "ioc", funding=(BOB_ACME, BOB_USD))

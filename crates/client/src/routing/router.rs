@@ -4,6 +4,9 @@
 //! (`docs/lanes.md`). So a sender has one validator at a time, and a **move** sends all of its pending transactions to
 //! another one in nonce order. The earlier copies stay valid, and the first outcome wins. A move away from a validator
 //! that has not failed is a **hedge**, and needs budget.
+//!
+//! After a burst of 8,192, hedged copies are limited to 5% of the submissions plus 50 a second. A full budget moves a
+//! sender of any size. A sender leaves a late validator only if it gains over 8 µs for each pending transaction.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;

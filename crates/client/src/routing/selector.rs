@@ -3,6 +3,14 @@
 //! The shortest reply time is a validator's **round trip**. The rest of a reply's time, plus the time for which a higher
 //! block than the reply's had been known, is its **delay**. Delays are compared with the median validator's, so a stall
 //! or an overload of the whole network changes no selection.
+//!
+//! | A validator is | When | Effect |
+//! | --- | --- | --- |
+//! | Late | Its delay exceeds `hedge_delay` (10 ms) plus three times the median | Its senders move |
+//! | Unhealthy | Its mean delay over a second exceeds twice the median plus a quarter of `hedge_delay` | It is used only while it is still the fastest |
+//! | Failed | Its connection ended, or it is silent for eight times the limit for being late | It must keep up for a few seconds before it is used again |
+//! | Suspended | It refuses transactions because of its own condition, such as a full disk or mempool, or confirms nothing | It is avoided for 0.5 to 32 s, and an archive for an hour |
+//! | Preferred | None of these holds, and its round trip is within 5 ms of the shortest | It gets a share of the senders |
 
 use std::collections::VecDeque;
 use std::time::Duration;
