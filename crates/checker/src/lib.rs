@@ -6,6 +6,15 @@
 //!
 //! The clients open their own wallets, assets and market, so the history holds every transaction that can
 //! change them, whatever other load the network carries. The crate uses no validator, executor or client code.
+//!
+//! The checker has these gaps:
+//!
+//! - Its model omits the registry, minting, table and hold limits, evictions, block costs, a change of the minimum fee,
+//!   and policies with several guardians.
+//! - It samples rules versions and heartbeats. Above 64 validators, only four reads a second take a quorum round.
+//! - It compares block times with its own clock, which must be within 250 ms of the validators', and does not recompute
+//!   those before rules version 5.
+//! - It misses a finality depth that is a few blocks off, and cannot tell a missing stream report from a late one.
 
 mod checks;
 mod faults;

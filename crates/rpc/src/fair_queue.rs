@@ -2,6 +2,9 @@
 //!
 //! Every address and connection has a virtual time, which its jobs' costs advance, and the lowest one is served next.
 //! One that has used less than its share starts a little below the busy ones, so a light client passes their backlog.
+//!
+//! A connection's priority falls with over 32 KiB of requests in progress, a large response, or a batch of over 16
+//! calls. One with over 2 KiB in progress counts the others of its address too. `streamTransactions` does not count.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
