@@ -4,10 +4,12 @@ use std::time::Duration;
 
 /// The minimum time over which the speed of replay is measured.
 pub const REPLAY_SAMPLE_DURATION: Duration = Duration::from_secs(1);
-/// A snapshot at most this far ahead needs a sample of [`NEAR_SAMPLE_DURATION`].
+/// A snapshot at most this far ahead needs a sample of [`LONG_SAMPLE_DURATION`].
 const MAX_NEAR_BLOCKS: u64 = 500;
+/// So does a larger one. Replay starts slowly, and a needless download loads this validator and its peers for long.
+const MAX_SMALL_BYTES: u64 = 200_000_000;
 /// Outlasts a short stall of this validator or of its peers, during which any download seems faster than replay.
-const NEAR_SAMPLE_DURATION: Duration = Duration::from_secs(5);
+const LONG_SAMPLE_DURATION: Duration = Duration::from_secs(5);
 /// The estimated time to download, verify and load a snapshot is a fixed part plus a part per byte.
 const RESTART_SECONDS: f64 = 3.0;
 const INSTALL_BYTES_PER_SECOND: f64 = 50e6;
@@ -24,9 +26,10 @@ pub struct ReplaySample {
 }
 
 impl ReplaySample {
-    /// Whether replay has been measured for long enough to compare it with the snapshot at `snapshot_height`.
-    pub fn is_conclusive(&self, snapshot_height: u64) -> bool {
-        snapshot_height.saturating_sub(self.height) > MAX_NEAR_BLOCKS || self.elapsed >= NEAR_SAMPLE_DURATION
+    /// Whether replay has been measured for long enough to compare it with a snapshot of `byte_count` bytes.
+    pub fn is_conclusive(&self, snapshot_height: u64, byte_count: u64) -> bool {
+        (snapshot_height.saturating_sub(self.height) > MAX_NEAR_BLOCKS && byte_count <= MAX_SMALL_BYTES)
+            || self.elapsed >= LONG_SAMPLE_DURATION
     }
 
     /// Whether downloading and loading a snapshot of `byte_count` bytes reaches `snapshot_height` before replay does.
@@ -69,11 +72,20 @@ mod tests {
     fn short_stall_is_no_reason_to_install_a_near_snapshot() {
         let is_installed = |height, seconds, snapshot_height| {
             let sample = ReplaySample { start_height: 1_000, height, elapsed: Duration::from_secs(seconds) };
-            sample.is_conclusive(snapshot_height) && sample.is_download_faster(snapshot_height, 1)
+            sample.is_conclusive(snapshot_height, 1) && sample.is_download_faster(snapshot_height, 1)
         };
         assert!((1..5).all(|seconds| !is_installed(1_000, seconds, 1_200)));
         assert!(!is_installed(1_190, 5, 1_200));
         assert!(is_installed(1_000, 5, 1_200) && is_installed(1_000, 1, 1_501));
+    }
+
+    #[test]
+    fn large_snapshot_is_not_downloaded_for_the_first_second_of_replay() {
+        let is_conclusive = |seconds| {
+            let sample = ReplaySample { start_height: 0, height: 50, elapsed: Duration::from_secs(seconds) };
+            sample.is_conclusive(4_000, 880_000_000)
+        };
+        assert_eq!([1, 4, 5].map(is_conclusive), [false, false, true]);
     }
 
     #[test]

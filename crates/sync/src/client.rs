@@ -162,7 +162,7 @@ impl<H: SyncHost> Client<'_, H> {
             if offers.is_empty() {
                 return Ok(None);
             }
-            if offers.keys().any(|offer| sample.is_conclusive(offer.height)) {
+            if offers.keys().any(|offer| sample.is_conclusive(offer.height, offer.length)) {
                 break offers;
             }
         };
