@@ -13,11 +13,15 @@ import urllib.request
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("program", type=os.path.abspath)
 parser.add_argument("--validators", type=int, default=4)
+parser.add_argument("--stakes", help="with 1000,9000 and two validators, the other one is a quorum alone")
 parser.add_argument("--accounts", default="20000000")
 parser.add_argument("--rate", default="100000")
 parser.add_argument("--base-port", type=int, default=8900)
 parser.add_argument("--freeze-at-s", type=int, default=25)
 parser.add_argument("--outage-s", type=int, default=15)
+parser.add_argument("--recovery-s", type=int, default=25, help="how long the load continues after the outage")
+parser.add_argument("--resume", action="store_true", help="resume the frozen process instead of restarting it")
+parser.add_argument("--without-avx512", action="store_true", help="applies to the returning validator only")
 parser.add_argument("--cores", default="0-7", help="the cores of the returning validator")
 parser.add_argument("--other-cores", default="8-31")
 parser.add_argument(
@@ -30,9 +34,9 @@ children: list[subprocess.Popen[bytes]] = []
 def start_process(
     cores: str, *command: str, stdout: int = subprocess.DEVNULL, stderr: int | None = subprocess.DEVNULL
 ) -> subprocess.Popen[bytes]:
-    children.append(
-        subprocess.Popen(["taskset", "-c", cores, arguments.program, *command], stdout=stdout, stderr=stderr)
-    )
+    variables = ["MESA_DISABLE_AVX512=1"] if arguments.without_avx512 and cores == arguments.cores else []
+    prefix = ["env", *variables, "taskset", "-c", cores, arguments.program]
+    children.append(subprocess.Popen([*prefix, *command], stdout=stdout, stderr=stderr))
     return children[-1]
 
 
@@ -76,6 +80,7 @@ def run_scenario() -> None:
         str(arguments.base_port),
         "--tuning",
         "core_count=8",
+        *(["--stakes", arguments.stakes] if arguments.stakes else []),
     ]
     assert start_process(arguments.other_cores, "genesis", *genesis, *state).wait() == 0
     validators = [start_validator(index) for index in range(arguments.validators)]
@@ -89,7 +94,7 @@ def run_scenario() -> None:
         "--rate",
         arguments.rate,
         "--seconds",
-        str(arguments.freeze_at_s + arguments.outage_s + 25),
+        str(arguments.freeze_at_s + arguments.outage_s + arguments.recovery_s),
         "--check",
         "skip",
     ]
@@ -112,12 +117,19 @@ def run_scenario() -> None:
         validator.send_signal(signal.SIGSTOP)
     time.sleep(arguments.outage_s)
     for validator in stopped:
-        validator.kill()
-        validator.wait()
+        if arguments.resume:
+            validator.send_signal(signal.SIGCONT)
+        else:
+            validator.kill()
+            validator.wait()
     start_time = time.monotonic()
-    for index in range(1, len(stopped)):
-        start_validator(index)
-    print("restarted as process", start_validator(0, stderr=None).pid, flush=True)
+    if not arguments.resume:
+        validators[: len(stopped)] = [
+            start_validator(index, subprocess.DEVNULL if index else None) for index in range(len(stopped))
+        ]
+    print("returned as process", validators[0].pid, flush=True)
+    # A resumed validator notices its lag only after the next certificate.
+    time.sleep(1)
     while not read_page(0, "/health/ready"):
         time.sleep(0.5)
         if slot := read_metric(0, 'mesa_slot{level="confirmed"}'):
