@@ -12,7 +12,7 @@ use mesa_types::{AccountId, Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use crate::comparison::{Audit, compare_outputs};
-use crate::interface::{AuditObserver, BaseState, StartError};
+use crate::interface::{AuditObserver, BaseState, ConfirmedResult, StartError};
 use crate::verification::{Verification, has_invalid_signature, measure_duration};
 
 /// The number of blocks that are in verification or execution at once.
@@ -62,6 +62,12 @@ pub(crate) struct AuditOutcome {
     pub(crate) execute_duration: Duration,
 }
 
+impl AuditOutcome {
+    fn get_result_hash(&self) -> Option<Hash> {
+        self.result.as_ref().ok().map(|audit| Hash(audit.result.result_hash))
+    }
+}
+
 /// What both executors computed for one block.
 pub(crate) struct Outcome {
     pub(crate) primary: PrimaryOutcome,
@@ -82,7 +88,7 @@ impl Outcome {
 
     /// Returns the auditor's result hash, or `ZERO` if it refused the block.
     pub(crate) fn get_auditor_hash(&self) -> Hash {
-        self.audit.result.as_ref().map_or(Hash::ZERO, |audit| Hash(audit.result.result_hash))
+        self.audit.get_result_hash().unwrap_or(Hash::ZERO)
     }
 
     pub(crate) fn is_agreed(&self) -> bool {
@@ -93,30 +99,45 @@ impl Outcome {
 /// A block that is queued on both executors.
 pub(crate) struct RunningBlock {
     pub(crate) block: Block,
-    pub(crate) logged_hash: Option<Hash>,
+    /// See [`Verification::confirmed`].
+    pub(crate) confirmed: Option<ConfirmedResult>,
     submit_time: Instant,
     primary: Receiver<PrimaryOutcome>,
     audit: Receiver<AuditOutcome>,
+    received_audit: Option<AuditOutcome>,
 }
 
 impl RunningBlock {
     pub(crate) fn is_finished(&self) -> bool {
-        !self.audit.is_empty() && !self.primary.is_empty()
+        self.is_audited() && !self.primary.is_empty()
+    }
+
+    fn is_audited(&self) -> bool {
+        self.received_audit.is_some() || !self.audit.is_empty()
+    }
+
+    /// Returns the auditor's result hash, or `None` if it refused the block.
+    pub(crate) fn wait_for_auditor_hash(&mut self) -> Option<Hash> {
+        self.received_audit.get_or_insert_with(|| receive_audit(&self.audit)).get_result_hash()
     }
 
     /// Makes `select` ready when the next executor finishes, or at once if both have.
     pub(crate) fn register_wait<'a>(&'a self, select: &mut Select<'a>) {
-        match self.audit.is_empty() {
-            true => select.recv(&self.audit),
-            false => select.recv(&self.primary),
+        match self.is_audited() {
+            false => select.recv(&self.audit),
+            true => select.recv(&self.primary),
         };
     }
 
     pub(crate) fn wait_for_outcome(self) -> Outcome {
-        let audit = self.audit.recv().expect("the auditor runs every queued block");
+        let audit = self.received_audit.unwrap_or_else(|| receive_audit(&self.audit));
         let primary = self.primary.recv().expect("the primary runs every queued block");
         Outcome::new(primary, audit, self.submit_time)
     }
+}
+
+fn receive_audit(audit: &Receiver<AuditOutcome>) -> AuditOutcome {
+    audit.recv().expect("the auditor runs every queued block")
 }
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -183,7 +204,7 @@ impl Executors {
         options: RunOptions,
         is_inline: bool,
     ) -> RunningBlock {
-        let Verification { block, submit_time, logged_hash, get_prepared, get_checked } = verification;
+        let Verification { block, submit_time, confirmed, get_prepared, get_checked } = verification;
         let finalized_id = self.finalized_id.take();
         let (primary_sender, primary) = bounded(1);
         let executor = self.primary.clone();
@@ -231,7 +252,7 @@ impl Executors {
             self.auditor_jobs.send(Box::new(run_auditor)).expect("the auditor's thread outlives its queue");
             self.primary_jobs.send(Box::new(run_primary)).expect("the primary's thread outlives its queue");
         }
-        RunningBlock { block, logged_hash, submit_time, primary, audit }
+        RunningBlock { block, confirmed, submit_time, primary, audit, received_audit: None }
     }
 
     /// Queues a proof against the last queued block.

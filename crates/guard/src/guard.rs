@@ -8,14 +8,16 @@ use std::time::Instant;
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, ChainId, Hash, Slot};
+use mesa_types::{AccountId, Block, BlockId, ChainId, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
 use crate::division::{DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
-use crate::interface::{AuditObserver, BaseState, CommandError, GuardConfig, GuardEvent, StartError};
+use crate::interface::{
+    AuditObserver, BaseState, CommandError, ConfirmedResult, GuardConfig, GuardEvent, StartError,
+};
 use crate::pipeline::{Command, Control, Pipeline, ProofRequest, SubmittedBlock};
 use crate::status::GuardStatus;
 use crate::verification::{VERIFIER_THREAD_COUNT, Verifier};
@@ -94,18 +96,14 @@ impl Guard {
         self.submit_block(block, None)
     }
 
-    /// Like [`Self::execute_block`], for a block whose result this node has computed and logged before its restart.
-    /// Its signatures are verified again only if treating them as valid does not yield `logged_hash`.
-    pub fn replay_block(&self, block: Block, logged_hash: Hash) -> Result<(), CommandError> {
-        self.submit_block(block, Some(logged_hash))
+    /// Like [`Self::execute_block`], for the block of `confirmed` or an ancestor of it. If the result is logged or the
+    /// chain's load is high, the signatures are verified only if treating them as valid does not yield `confirmed`.
+    pub fn replay_block(&self, block: Block, confirmed: ConfirmedResult) -> Result<(), CommandError> {
+        self.submit_block(block, Some(confirmed))
     }
 
-    fn submit_block(&self, block: Block, logged_hash: Option<Hash>) -> Result<(), CommandError> {
-        self.send_command(Command::Execute(SubmittedBlock {
-            block,
-            submit_time: Instant::now(),
-            logged_hash,
-        }))
+    fn submit_block(&self, block: Block, confirmed: Option<ConfirmedResult>) -> Result<(), CommandError> {
+        self.send_command(Command::Execute(SubmittedBlock { block, submit_time: Instant::now(), confirmed }))
     }
 
     /// Returns the highest slot whose signature checks were divided. It takes no lock that a low-priority worker may hold.

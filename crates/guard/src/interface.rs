@@ -53,6 +53,19 @@ pub fn load_auditor(path: &Path, open_diff: DiffOpener) -> Result<Auditor, mesa_
     }
 }
 
+/// A result that a quorum has confirmed. It commits to the results of the block's ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConfirmedResult {
+    /// The confirmed block.
+    pub block_id: BlockId,
+    /// Its height.
+    pub height: u64,
+    /// The `result_hash` of the confirmation.
+    pub result_hash: Hash,
+    /// Whether this node computed and logged the result before its restart.
+    pub is_logged: bool,
+}
+
 /// What the guard reports, in the order of the commands.
 #[derive(Clone, Debug)]
 pub enum GuardEvent {

@@ -11,18 +11,20 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
 use mesa_executor::Strategy;
 use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, Hash};
+use mesa_types::{AccountId, Block, BlockId};
 
 use crate::division::{ChainRate, DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{
     CONCURRENT_ENTRY_COUNT, MAX_BLOCKS_IN_PIPELINE, MAX_PROOFS_IN_PIPELINE, Outcome, RunningBlock,
 };
-use crate::interface::AuditObserver;
+use crate::interface::{AuditObserver, ConfirmedResult};
 use crate::verification::{SignatureChecks, Verification, VerificationRequest, Verifier};
 
 /// The number of commands that are taken from the queue before they can start.
 const MAX_WAITING_COMMANDS: usize = 64;
+/// A block waits in the pipeline for the confirmed result of a descendant at most this far above it.
+const MAX_CONFIRMED_DISTANCE: u64 = MAX_BLOCKS_IN_PIPELINE as u64 - 3;
 
 pub(crate) struct ProofRequest {
     pub(crate) account_id: AccountId,
@@ -62,13 +64,13 @@ pub(crate) struct SubmittedBlock {
     pub(crate) block: Block,
     pub(crate) submit_time: Instant,
     /// See [`crate::Guard::replay_block`].
-    pub(crate) logged_hash: Option<Hash>,
+    pub(crate) confirmed: Option<ConfirmedResult>,
 }
 
 impl From<Outcome> for SubmittedBlock {
     /// The block's signatures are verified when it runs again.
     fn from(outcome: Outcome) -> Self {
-        Self { block: outcome.primary.executed.block, submit_time: outcome.submit_time, logged_hash: None }
+        Self { block: outcome.primary.executed.block, submit_time: outcome.submit_time, confirmed: None }
     }
 }
 
@@ -119,14 +121,13 @@ impl Pipeline {
     /// Runs commands until `is_stopping` is set or `commands` is disconnected.
     pub(crate) fn run_commands(mut self, commands: &Receiver<Command>, is_stopping: &AtomicBool) {
         while !is_stopping.load(Ordering::Relaxed) {
-            if let Some(running) = self.running.pop_front_if(|stage| stage.running.is_finished()) {
-                self.finish_block(running);
+            if self.can_finish_block(commands) {
+                self.finish_block();
             } else if self.try_start_command() {
                 continue;
             } else if !self.has_capacity() {
                 self.verifier.arrival.set_paused(true);
-                let running = self.running.pop_front().expect("commands wait only for a running block");
-                self.finish_block(running);
+                self.finish_block();
             } else {
                 match commands.try_recv() {
                     Ok(command) => self.accept_command(command),
@@ -144,6 +145,19 @@ impl Pipeline {
         self.running.drain(..).for_each(|running| drop(running.wait_for_outcome()));
     }
 
+    /// Returns the index of the running block whose result decides on the oldest one. That is the oldest itself, unless a
+    /// descendant's confirmed result replaces its signature checks.
+    fn find_deciding_index(&self) -> Option<usize> {
+        let Some(confirmed) = self.running.front()?.running.confirmed else { return Some(0) };
+        self.running.iter().position(|stage| stage.running.block.get_id() == confirmed.block_id)
+    }
+
+    /// The oldest block waits for a deciding block that has not started only while `commands` may hold it.
+    fn can_finish_block(&self, commands: &Receiver<Command>) -> bool {
+        let index = self.find_deciding_index().or_else(|| commands.is_empty().then_some(0));
+        index.and_then(|index| self.running.get(index)).is_some_and(|stage| stage.running.is_finished())
+    }
+
     fn has_capacity(&self) -> bool {
         let block_count =
             self.waiting.iter().filter(|command| matches!(command, Command::Execute(_))).count();
@@ -153,7 +167,9 @@ impl Pipeline {
     fn wait_for_input(&self, commands: &Receiver<Command>) {
         let mut select = Select::new();
         select.recv(commands);
-        self.running.front().into_iter().for_each(|stage| stage.running.register_wait(&mut select));
+        if let Some(stage) = self.running.get(self.find_deciding_index().unwrap_or(0)) {
+            stage.running.register_wait(&mut select);
+        }
         select.ready();
     }
 
@@ -169,7 +185,7 @@ impl Pipeline {
     }
 
     fn start_verification(&mut self, submitted: SubmittedBlock) -> Verification {
-        let SubmittedBlock { block, submit_time, logged_hash } = submitted;
+        let SubmittedBlock { block, submit_time, confirmed } = submitted;
         let mut pending_blocks = Vec::from_iter(self.running.iter().map(|stage| &stage.running.block));
         pending_blocks.extend(self.waiting.iter().filter_map(|command| match command {
             Command::Execute(verification) => Some(&verification.block),
@@ -179,27 +195,35 @@ impl Pipeline {
         let is_idle = pending_blocks.is_empty();
         self.chain_rate.record_block(&block);
         self.has_backlog |= self.verifier.is_saturated();
+        // Up to the reference load, a validator verifies every signature itself.
+        let is_load_high =
+            division.as_ref().is_some_and(|division| division.applies_to_backlog(&self.chain_rate));
+        let confirmed = confirmed.filter(|confirmed| {
+            (confirmed.is_logged || is_load_high)
+                && confirmed.height <= block.get_header().height + MAX_CONFIRMED_DISTANCE
+        });
         let division = division.filter(|division| {
             division.is_vetoed(&block)
                 || division.applies_to(&block, self.verifier.arrival.get_rate(), Instant::now())
-                || (self.has_backlog && division.applies_to_backlog(&self.chain_rate))
+                || (self.has_backlog && is_load_high)
         });
-        let checks = match (logged_hash, division) {
+        let checks = match (confirmed, division) {
             (_, Some(division)) if division.is_vetoed(&block) => SignatureChecks::Uncached,
-            (Some(logged_hash), _) => SignatureChecks::Omitted { logged_hash },
+            (Some(_), _) => SignatureChecks::Omitted,
             (None, Some(division)) => SignatureChecks::Divided(division),
             (None, None) if is_idle => {
                 return self.verifier.defer_verification(block, self.strategy, submit_time);
             }
             (None, None) => SignatureChecks::Complete,
         };
+        let confirmed = confirmed.filter(|_| matches!(checks, SignatureChecks::Omitted));
         let (request, verification) = self.verifier.create_request(block, self.strategy, checks, submit_time);
         if verification.block.get_entry_count() < CONCURRENT_ENTRY_COUNT {
             self.verifier.run_request(request);
         } else {
             self.verification_requests.send(request).expect("the verification threads outlive their queue");
         }
-        verification
+        Verification { confirmed, ..verification }
     }
 
     /// Starts the first waiting command. Returns false if there is none, or if it must wait for a running block.
@@ -253,13 +277,27 @@ impl Pipeline {
         true
     }
 
+    /// Whether the auditor reaches the confirmed result that replaces the oldest block's signature checks. That hash
+    /// covers the auditor's result for the oldest block, because the running blocks are a chain.
+    fn reaches_confirmed_result(&mut self, confirmed: ConfirmedResult) -> bool {
+        self.find_deciding_index().is_some_and(|index| {
+            self.running[index].running.wait_for_auditor_hash() == Some(confirmed.result_hash)
+        })
+    }
+
     /// Compares the results of the oldest block. If they differ, its descendants are undone, and they and all proofs
-    /// wait again. A replayed block that lacks its logged result is undone too, and waits again with its signature checks.
-    fn finish_block(&mut self, stage: Stage) {
-        let (block_id, logged_hash) = (stage.running.block.get_id(), stage.running.logged_hash);
-        let (outcome, mut proofs) = stage.wait_for_outcome();
-        // Executors that differ need no such check, because a tie-break verifies every signature.
-        if outcome.is_agreed() && logged_hash.is_some_and(|hash| hash != outcome.get_auditor_hash()) {
+    /// wait again. Omitted signature checks are made now, unless both executors reach the confirmed result. If they
+    /// fail, the block is undone too, and waits again.
+    fn finish_block(&mut self) {
+        let oldest = &self.running.front().expect("commands wait only for a running block").running;
+        let (block_id, confirmed) = (oldest.block.get_id(), oldest.confirmed);
+        let is_reached = confirmed.is_some_and(|confirmed| self.reaches_confirmed_result(confirmed));
+        let (outcome, mut proofs) =
+            self.running.pop_front().expect("the oldest block is running").wait_for_outcome();
+        if is_reached && outcome.is_agreed() {
+            self.verifier.count_replayed_block();
+        } else if confirmed.is_some() && !self.verifier.are_signatures_valid(&outcome.primary.executed.block)
+        {
             let submitted = SubmittedBlock::from(outcome);
             self.requeue_running_blocks();
             self.engine.undo_descendants(submitted.block.get_header().parent_id);

@@ -99,19 +99,19 @@ impl ExecutorPair for Runner {
         self.run_serially(verification)
     }
 
-    fn replay_block(&mut self, ExecutedBlock { block, result, .. }: &ExecutedBlock) -> Outcome {
-        let checks = SignatureChecks::Omitted { logged_hash: result.compute_hash() };
-        let (request, verification) =
-            self.verifier.create_request(block.clone(), Strategy::Serial, checks, Instant::now());
+    fn replay_block(&mut self, ExecutedBlock { block, .. }: &ExecutedBlock) -> Outcome {
+        let (request, verification) = self.verifier.create_request(
+            block.clone(),
+            Strategy::Serial,
+            SignatureChecks::Omitted,
+            Instant::now(),
+        );
         self.verifier.run_request(request);
         self.run_serially(verification)
     }
 
     fn verify_signatures(&mut self, block: &Block) -> bool {
-        let Verification { get_prepared, get_checked, .. } =
-            self.verifier.verify_block(block.clone(), Strategy::Serial);
-        !get_prepared().0.has_invalid_signature()
-            && get_checked().0.is_ok_and(|checked| checked.has_only_valid_signatures())
+        self.verifier.are_signatures_valid(block)
     }
 
     fn compare_results(outcome: &Outcome) -> Comparison {

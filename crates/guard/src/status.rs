@@ -22,6 +22,8 @@ pub struct GuardStatus {
     pub transaction_count: u64,
     /// Blocks of which each verifier verified only its assigned signatures.
     pub divided_block_count: u64,
+    /// Blocks whose signatures were not verified, because both executors reached a confirmed result without that.
+    pub replayed_block_count: u64,
     /// Signatures of blocks that the primary had verified on arrival.
     pub cached_signature_count: u64,
     /// Signatures that the primary verified with their block.

@@ -13,11 +13,12 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use mesa_auditor::{BlockChecker, BlockError, CheckedBlock};
 use mesa_executor::{PreparedBlock, SignatureFilter, Strategy};
-use mesa_types::{Block, ChainId, Hash};
+use mesa_types::{Block, ChainId};
 use parking_lot::Mutex;
 
 use crate::arrival::{ArrivalVerifier, Batch, VerdictCaches};
 use crate::division::Division;
+use crate::interface::ConfirmedResult;
 use crate::status::GuardStatus;
 
 /// The number of blocks that are verified at once.
@@ -39,8 +40,8 @@ type Checked = (Result<CheckedBlock, BlockError>, Duration);
 pub(crate) struct Verification {
     pub(crate) block: Block,
     pub(crate) submit_time: Instant,
-    /// If the signature checks are omitted, the only result that may be accepted.
-    pub(crate) logged_hash: Option<Hash>,
+    /// If the signature checks are omitted, the result that replaces them.
+    pub(crate) confirmed: Option<ConfirmedResult>,
     pub(crate) get_prepared: StageResult<Prepared>,
     pub(crate) get_checked: StageResult<Checked>,
 }
@@ -66,8 +67,8 @@ pub(crate) enum SignatureChecks {
     Uncached,
     /// Its assigned ones.
     Divided(Arc<Division>),
-    /// None, because an earlier process verified them when it computed `logged_hash`.
-    Omitted { logged_hash: Hash },
+    /// None. The caller compares the result with one for which they were verified.
+    Omitted,
 }
 
 /// The work that completes a [`Verification`].
@@ -129,10 +130,6 @@ impl Verifier {
         let (prepared_sender, prepared) = bounded(1);
         let (checked_sender, checked) = bounded(1);
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        let logged_hash = match checks {
-            SignatureChecks::Omitted { logged_hash } => Some(logged_hash),
-            _ => None,
-        };
         (
             VerificationRequest {
                 block: block.clone(),
@@ -144,7 +141,7 @@ impl Verifier {
             Verification {
                 block,
                 submit_time,
-                logged_hash,
+                confirmed: None,
                 get_prepared: wait_for_stage(prepared),
                 get_checked: wait_for_stage(checked),
             },
@@ -182,7 +179,7 @@ impl Verifier {
         Verification {
             block,
             submit_time,
-            logged_hash: None,
+            confirmed: None,
             get_prepared: Box::new(|| measure_duration(prepare_block)),
             get_checked: Box::new(|| measure_duration(check_block)),
         }
@@ -194,6 +191,18 @@ impl Verifier {
             self.create_request(block, strategy, SignatureChecks::Uncached, Instant::now());
         self.run_request(request);
         verification
+    }
+
+    /// Whether both verifiers accept every signature of `block`, without their caches.
+    pub(crate) fn are_signatures_valid(&self, block: &Block) -> bool {
+        let Verification { get_prepared, get_checked, .. } =
+            self.verify_block(block.clone(), Strategy::Serial);
+        !get_prepared().0.has_invalid_signature()
+            && get_checked().0.is_ok_and(|checked| checked.has_only_valid_signatures())
+    }
+
+    pub(crate) fn count_replayed_block(&self) {
+        self.status.lock().replayed_block_count += 1;
     }
 
     /// Whether the auditor's verifier rejects any signature of `block`, assigned or not.
@@ -227,7 +236,7 @@ impl Verifier {
                 self.status.lock().divided_block_count += 1;
                 self.divided_slot.fetch_max(block.get_header().slot.0, Ordering::Relaxed);
             }),
-            SignatureChecks::Omitted { .. } => Some(self.decode_block(block, strategy)),
+            SignatureChecks::Omitted => Some(self.decode_block(block, strategy)),
         };
         match results {
             Some((prepared, checked)) => {

@@ -114,7 +114,7 @@ impl Replica {
             Some(LogEntry::Confirmation { height, confirmation }) => {
                 // The cause of a halt may be a verifier, which this build has corrected.
                 if !self.core.is_halted() {
-                    self.results.record_logged_result(height, &confirmation.vote);
+                    self.results.record_confirmation(height, &confirmation.vote, true);
                 }
                 Input::StoredConfirmation(confirmation)
             }
@@ -174,8 +174,8 @@ impl Replica {
                 self.log_batch.sequence = Some(sequence);
                 return Ok(());
             }
-            Output::Execute(block) => match self.results.take_logged_hash(&block) {
-                Some(logged_hash) => Effect::Replay { block, logged_hash },
+            Output::Execute(block) => match self.results.find_confirmed_result(&block) {
+                Some(confirmed) => Effect::Replay { block, confirmed },
                 None => Effect::Execute(block),
             },
             Output::Recheck(block_id) => {
@@ -183,6 +183,9 @@ impl Replica {
                 Effect::Recheck(block_id)
             }
             Output::ConfirmedAhead { block, confirmation } => {
+                if confirmation.vote.block_id == block.get_id() {
+                    self.results.record_confirmation(block.get_header().height, &confirmation.vote, false);
+                }
                 Effect::NotifyReceipts(ReceiptEvent::ConfirmedAhead(block, confirmation))
             }
             Output::Confirmed(decided) => Effect::Commit(self.confirm_block(decided)?),
@@ -211,6 +214,7 @@ impl Replica {
             Output::NeedSnapshot => Effect::CompareSnapshots,
             Output::Halted(reason) => {
                 tracing::error!(%reason, "halted");
+                self.results.clear_confirmations();
                 Effect::HaltChanged(Some(reason))
             }
             Output::Resumed => {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, PeerStatus, ReadTiming};
-use mesa_guard::GuardEvent;
-use mesa_types::{Block, BlockId, Hash, SetProof, ValidatorId};
+use mesa_guard::{ConfirmedResult, GuardEvent};
+use mesa_types::{Block, BlockId, SetProof, ValidatorId};
 
 use crate::{Commit, Evidence, LogBatch, Outbound, ReceiptEvent};
 
@@ -42,8 +42,8 @@ pub enum Effect {
     AppendLog(LogBatch),
     /// Have the guard run a block.
     Execute(Block),
-    /// The same for a block whose result an earlier process of this validator computed and logged.
-    Replay { block: Block, logged_hash: Hash },
+    /// The same for a block that a quorum has already confirmed, itself or through a descendant.
+    Replay { block: Block, confirmed: ConfirmedResult },
     /// Have the guard re-run a disputed block (H2).
     Recheck(BlockId),
     /// Have the guard drop the undo data of a finalized block.

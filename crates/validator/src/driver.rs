@@ -244,9 +244,9 @@ impl Driver {
                 self.feed.publish_block(&block);
                 self.execution.guard.execute_block(block)?
             }
-            Effect::Replay { block, logged_hash } => {
+            Effect::Replay { block, confirmed } => {
                 self.feed.publish_block(&block);
-                self.execution.guard.replay_block(block, logged_hash)?
+                self.execution.guard.replay_block(block, confirmed)?
             }
             Effect::Recheck(block_id) => self.execution.guard.recheck_block(block_id)?,
             Effect::DropUndo(block_id) => self.execution.guard.finalize_block(block_id)?,

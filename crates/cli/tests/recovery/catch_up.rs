@@ -232,3 +232,19 @@ fn a_restart_omits_the_signature_checks_of_logged_results_only() {
     (0..3).for_each(|_| network.confirm_payments(0));
     assert!(restart_and_count_checks(&mut network) >= payment_count);
 }
+
+#[test]
+fn a_catch_up_omits_the_signature_checks_of_confirmed_blocks_only_under_a_high_load() {
+    for (min_divided_signatures, is_omitted) in [(0, true), (1_000_000, false)] {
+        let tuning = Tuning { core_count: Some(1), min_divided_signatures, ..Tuning::default() };
+        let mut network = PaymentCluster::start(tuning);
+        network.cluster.wipe_validator(3).unwrap();
+        network.confirm_payments(0);
+        network.wait_for_blocks(0, 40);
+        network.cluster.restart_validator(3).unwrap();
+        network.cluster.wait_until_ready().unwrap();
+        network.assert_has_payments(3);
+        let address = network.cluster.get_config(3).monitoring_listen.unwrap();
+        assert_eq!(fetch_series(address, "mesa_replayed_blocks_total") > 0, is_omitted);
+    }
+}

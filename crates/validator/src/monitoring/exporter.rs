@@ -150,6 +150,11 @@ fn collect_guard(monitor: &Monitor, scrape: &mut Scrape) {
         ("parallel_blocks", "Those of them that ran through the scheduler", status.parallel_block_count),
         ("divided_blocks", "Blocks whose signature checks were divided", status.divided_block_count),
         (
+            "replayed_blocks",
+            "Blocks whose signature checks a confirmed result replaced",
+            status.replayed_block_count,
+        ),
+        (
             "cached_signatures",
             "Signatures of blocks that were verified on arrival",
             status.cached_signature_count,
