@@ -15,7 +15,7 @@ use crate::pool::{MIN_ENTRY_BYTES, Pool, PooledBatch, PooledEntry};
 use crate::wallet_table::Validity;
 use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
 
-/// The cost that one lane adds before the next lane is served.
+/// The cost that one lane adds before the next lane is served, unless that exceeds its share of the block.
 const QUANTUM_COST: u64 = 20_000;
 
 /// The block to pack, and how full it may be.
@@ -82,13 +82,16 @@ pub(crate) fn select_entries(
         VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
     // A hash, because the slot's remainder would favor the same lane in every window of this leader.
     lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
+    // A round must fit into the block, or the lanes that follow the busy ones would starve.
+    let quantum_cost = (request.cost_target / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
+    let quantum_bytes = (request.max_byte_count / lanes.len().max(1)).max(1);
     let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
     let mut packer =
         Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
     while !packer.is_full
         && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
     {
-        let end_cost = packer.cost + QUANTUM_COST;
+        let (end_cost, end_bytes) = (packer.cost + quantum_cost, packer.byte_count + quantum_bytes);
         let has_more = candidates.any(|candidate| {
             if candidate.2.range.start == 0 {
                 candidate.1.preload_wallets(packer.wallets);
@@ -96,7 +99,10 @@ pub(crate) fn select_entries(
             if !packer.offer_entry(candidate) {
                 skippable_count = skippable_count.saturating_sub(1);
             }
-            packer.is_full || skippable_count == 0 || packer.cost >= end_cost
+            packer.is_full
+                || skippable_count == 0
+                || packer.cost >= end_cost
+                || packer.byte_count >= end_bytes
         });
         if has_more && skippable_count > 0 {
             lanes.push_back((origin, first_slot, candidates, skippable_count));
