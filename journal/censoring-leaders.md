@@ -60,6 +60,30 @@ Of 11 runs that add 13 censors, one had reports of an honest leader: two, with 1
 Eight wallets use at most eight lanes. No threshold can report that, because eight faulty origins could have withheld them from the leader. Its test keeps the limit of 200 ms.
 Not built: skipping a leader for entries that consume no nonce. Honest leaders pack those after a forgery, and the attacker could fill its blocks with paid transactions instead.
 
+## One window suffices for a substitute
+
+On real machines in five sites, 13 censors gave a p99 of 169 ms. W7 needs two adjacent censors, and a replaced one is adjacent to nobody, so several always remained.
+
+One window was rejected above because it demoted slow honest leaders through TIMEOUTs. Substitute leaders came later, and cost no TIMEOUT. A leader that packs nothing delays clients equally whatever its reason, so S6 now suspects it too.
+That reason ranks below every other fault, so slow leaders cannot displace a proven censor. The model checker is unaffected, since no safety step depends on who leads.
+
+| Rule | One site, 2,500 tx/s: p99 after the first rotation, five seeds | Five sites, 100,000 tx/s, seed 1: p99 in seconds 0-2 and 2-4 (87 without faults) |
+| --- | --- | --- |
+| W7 alone | 118 to 145 ms, and censors lead 3 to 10 of 40 windows | 212 and 219 ms |
+| Sampled at the predecessor's last block | 112 and 120 ms (two seeds): too few lanes have an entry then | 182 and 139 ms |
+| **Sampled at the window's first block** | 45 to 98 ms, and censors lead none | 177 and 137 ms |
+
+Every censor still leads one window, at first and after each penalty. In five sites that is 13 windows in the first 1.5 s. Two distant censors led later, once the suspects had filled half of the stake.
+The penalties of consecutive windows differ by hundreds of windows, so that the censors do not return in a row.
+Not built: reporting a leader that omits its own lane. It has no false positive, but a censor evades it for free.
+
+## Flooding censors
+
+The p99 of 1 s had nothing to do with censorship: 13 origins that only sent 2,500 paid transactions a second each gave 800 ms. It had two causes.
+
+- One lane's turn was 20,000 cost units, which is most of a block of 16 KiB, so a block served two lanes. A turn is now at most the lane's share of the block. With every third validator flooding and censoring, that took the p99 from 611 to 67 ms. Default blocks hold 200 turns, and are unchanged.
+- If the last 13 validators are faulty, the simulator gives their clients to validator 0. Its lane then needs 8.8 entries per block, and its equal share of the full blocks is about 7.4. That case stays at 772 ms, since the simulated clients do not select validators.
+
 ## Left open
 
 These were reasoned, not run:
@@ -68,5 +92,4 @@ These were reasoned, not run:
 - Faulty origins with 1/3 of stake and one slow validator can get an honest leader reported after a censor: they withhold their lanes from it, and request 8 to 13 honest lanes' batches.
 
 Measured: if the 13 censors also withhold their batches, p99 over the first 9.6 s is 180 to 217 ms (211 without W7).
-If they flood, equivocate or forward forgeries it is 1 to 2 s. The flood gives 1 s without W7 too. The cause was not investigated; each such origin also submits 2,500 transactions a second to blocks of 16 KiB.
-With 10 validators, three censors that also flood were not skipped twice in six rotations, so the smaller tests use 13.
+If they flood, equivocate or forward forgeries it is 1 to 2 s. The flood gives 1 s without W7 too. The previous section has its causes.

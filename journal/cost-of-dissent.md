@@ -22,6 +22,13 @@ Other blocks' signatures need no second check, because a verifier that differs c
 A block that an earlier re-run has replayed needs only its signature check. A second re-run below a replayed block covers all unfinalized blocks, so ever deeper vetoes do not cost quadratic time.
 The price is that a block can now run three times in all instead of twice.
 
+| `mesa bench --local 4 --rate 40000 --seconds 8 --wallets 100000 --fault wrong-hash:1 --check skip`, 8 shared cores, alternated twice | p99 | Longest gap |
+| --- | --- | --- |
+| Before | 239 and 259 ms | 274 and 308 ms |
+| After | 23 and 57 ms | 14 and 22 ms |
+
+In the simulator's five sites, 13 wrong voters now give a p99 of 105 ms, against 88 without faults.
+
 A veto of the oldest unfinalized block still stops the votes for the replay of 33 blocks, once per faulty validator and 100,000 windows.
 
 ## A validator that refuses

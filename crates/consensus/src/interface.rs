@@ -30,8 +30,9 @@ pub enum Input {
     Tick,
     /// Answers [`Output::BuildPayload`] with [`BlockTemplate::build_block`].
     PayloadReady(Block),
-    /// The window that ends with this block omitted overdue entries of most lanes (W7).
-    Omission { block_id: BlockId },
+    /// The window that ends with this block omitted entries of most lanes (S6). If `is_overdue`, they are so old
+    /// that no slow leader explains it (W7).
+    Omission { block_id: BlockId, is_overdue: bool },
     /// Every log write up to the [`Output::Persist`] with this `sequence` is on disk.
     Durable { sequence: u64 },
     /// Answers [`Output::Execute`]: both executors computed `result_hash`.

@@ -409,7 +409,7 @@ fn w7_skips_at_most_one_third_of_stake_for_1024_windows() {
     for proposal in &proposals {
         harness.receive_message(1, Message::Certificate(harness.build_certificate(proposal)));
         harness.receive_proposal(proposal);
-        harness.handle_input(Input::Omission { block_id: proposal.block.get_id() });
+        harness.handle_input(Input::Omission { block_id: proposal.block.get_id(), is_overdue: true });
     }
     assert_eq!(harness.core.get_status().usage.block_count, 2);
     for (window, expected_skips) in [(1_000, [true, false]), (1_032, [false, false])] {

@@ -117,8 +117,8 @@ pub enum Action {
     Deliver { leader: ValidatorId, proposal: Bytes },
     /// Verify the signatures of the framed `entries` ahead of their block. It may be dropped.
     Verify { origin: ValidatorId, entries: Bytes },
-    /// Pass [`Input::Omission`](mesa_consensus::Input::Omission) with this block to consensus.
-    ReportOmission(BlockId),
+    /// Pass [`Input::Omission`](mesa_consensus::Input::Omission) with these fields to consensus.
+    ReportOmission { block_id: BlockId, is_overdue: bool },
 }
 
 impl Action {

@@ -12,12 +12,19 @@ use crate::exchange::Exchange;
 use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
 use crate::pool::Pool;
 use crate::wallet_table::Validity;
-use crate::{MempoolConfig, WalletTable};
+use crate::{Action, MempoolConfig, WalletTable};
 
-/// An entry is overdue after this many blocks. With fewer, a leader that receives batches 60 ms late is reported.
-const OVERDUE_BLOCK_COUNT: usize = 7;
-/// It must be this old too, because a faulty predecessor can send its blocks early.
-const OVERDUE_AGE: Duration = Duration::from_millis(65);
+/// For how long an entry has been packable. The time counts too, because a faulty leader can send its blocks early.
+#[derive(Clone, Copy)]
+struct Age {
+    block_count: usize,
+    duration: Duration,
+}
+
+/// A leader has deferred an entry that was packable from its first block to its last. It censors, or receives batches late.
+const DEFERRED_AGE: Age = Age { block_count: 3, duration: Duration::from_millis(25) };
+/// No leader that receives batches at most 60 ms late omits an entry of this age.
+const OVERDUE_AGE: Age = Age { block_count: 7, duration: Duration::from_millis(65) };
 /// Below the 32 unconfirmed blocks at which rule B3 requires an empty one.
 const MAX_SAMPLE_COUNT: usize = 16;
 /// The number of a lane's oldest batches whose first pending entry may be sampled.
@@ -70,8 +77,8 @@ fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig) -> b
 }
 
 impl OmissionDetector {
-    /// Samples the lanes if `tip`, the last block that `wallets` covers, is new. Returns whether it ends a window that
-    /// omitted overdue entries.
+    /// Samples the lanes if `tip`, the last block that `wallets` covers, is new. Returns the report if it ends a window
+    /// that deferred entries.
     pub fn check_tip(
         &mut self,
         now: Duration,
@@ -79,10 +86,10 @@ impl OmissionDetector {
         pool: &Pool,
         wallets: &WalletTable,
         exchange: &Exchange,
-    ) -> bool {
+    ) -> Option<Action> {
         let (header, config) = (tip.get_header(), &exchange.config);
         match self.samples.front().map(|sample| sample.block_id) {
-            Some(block_id) if block_id == tip.get_id() => return false,
+            Some(block_id) if block_id == tip.get_id() => return None,
             Some(block_id) if block_id == header.parent_id => self.samples.truncate(MAX_SAMPLE_COUNT - 1),
             _ => self.samples.clear(),
         }
@@ -105,19 +112,21 @@ impl OmissionDetector {
             stake: entries.iter().map(|(stake, _)| stake).sum(),
             entries,
         });
-        is_last_slot(header.slot)
-            && self.has_overdue_lanes(now, config)
+        is_last_slot(header.slot).then_some(())?;
+        let is_overdue = self.has_omitted_lanes(OVERDUE_AGE, now, config);
+        let is_reported = (is_overdue || self.has_omitted_lanes(DEFERRED_AGE, now, config))
             && !self.has_backpressure(header, config)
-            && !is_half_full(tip, wallets, config)
+            && !is_half_full(tip, wallets, config);
+        is_reported.then_some(Action::ReportOmission { block_id: tip.get_id(), is_overdue })
     }
 
-    /// Whether most sampled lanes have an overdue entry, and their stake proves that one of the origins is honest.
-    fn has_overdue_lanes(&self, now: Duration, config: &MempoolConfig) -> bool {
-        let mut samples = self.samples.iter().skip(OVERDUE_BLOCK_COUNT);
-        samples.find(|sample| sample.arrival_time + OVERDUE_AGE <= now).is_some_and(|sample| {
-            let overdue_stake: u64 = sample.entries.iter().map(|(stake, _)| stake).sum();
-            overdue_stake > sample.stake / 2
-                && config.committee.get_total_stake().saturating_sub(overdue_stake)
+    /// Whether most sampled lanes have an entry of `age`, and their stake proves that one of the origins is honest.
+    fn has_omitted_lanes(&self, age: Age, now: Duration, config: &MempoolConfig) -> bool {
+        let mut samples = self.samples.iter().skip(age.block_count);
+        samples.find(|sample| sample.arrival_time + age.duration <= now).is_some_and(|sample| {
+            let omitted_stake: u64 = sample.entries.iter().map(|(stake, _)| stake).sum();
+            omitted_stake > sample.stake / 2
+                && config.committee.get_total_stake().saturating_sub(omitted_stake)
                     < config.committee.get_quorum_stake()
         })
     }

@@ -292,7 +292,9 @@ impl MempoolService {
                     }
                 }
                 Action::Deliver { leader, proposal } => self.peer_sender.deliver_proposal(leader, proposal),
-                Action::ReportOmission(block_id) => self.inbox.post_local(Input::Omission { block_id }),
+                Action::ReportOmission { block_id, is_overdue } => {
+                    self.inbox.post_local(Input::Omission { block_id, is_overdue })
+                }
                 Action::Verify { origin, entries } => {
                     let events = self.handle.events.clone();
                     self.verifier

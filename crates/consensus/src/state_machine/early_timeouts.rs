@@ -46,10 +46,14 @@ impl Core {
         }
     }
 
-    /// Applies W7 to the leader of `block_id`.
-    pub(super) fn record_omission(&mut self, block_id: BlockId) {
+    /// Applies S6 and W7 to the leader of `block_id`.
+    pub(super) fn record_omission(&mut self, block_id: BlockId, is_overdue: bool) {
         if let Some(node) = self.tree.get(block_id).filter(|node| !self.is_omission_excused(node)) {
-            self.record_censorship(node.leader, get_window(node.slot));
+            let (leader, window) = (node.leader, get_window(node.slot));
+            self.substitution.record_deferral(leader, window);
+            if is_overdue {
+                self.record_censorship(leader, window);
+            }
         }
     }
 

@@ -168,7 +168,7 @@ impl Core {
             }
             Input::Message { .. } | Input::Proposal { .. } | Input::Certificate(_) | Input::Tick => {}
             Input::PayloadReady(block) => self.handle_payload(block),
-            Input::Omission { block_id } => self.record_omission(block_id),
+            Input::Omission { block_id, is_overdue } => self.record_omission(block_id, is_overdue),
             Input::Durable { sequence } => self.handle_durable(sequence),
             Input::Executed { block_id, result_hash } => self.handle_executed(block_id, result_hash),
             Input::ChecksDivided { slot } => self.disputes.divided_slot = slot,

@@ -20,6 +20,8 @@ use crate::window::{Window, get_window};
 const REPEAT_WINDOWS: u64 = LIFETIME_WINDOWS / 3;
 /// A leader is suspected for this many windows after an omission or a repeated failure.
 const PENALTY_WINDOWS: u64 = 1_024;
+/// About [`PENALTY_WINDOWS`] divided by the golden ratio, whose multiples are evenly spread.
+const PENALTY_JITTER_STRIDE: u64 = 633;
 /// A failure is repeated unless its leader has completed this many windows since the previous one.
 const PROBATION_WINDOW_COUNT: u8 = 4;
 /// A peer that is more certificates behind has the lag of the oldest one.
@@ -32,6 +34,7 @@ pub(super) enum Reason {
     Censoring,
     Unhealthy,
     Failing,
+    Deferring,
     Distant,
 }
 
@@ -39,6 +42,8 @@ pub(super) enum Reason {
 struct LeaderRecord {
     /// The last window in which it omitted overdue entries.
     omission_window: Option<Window>,
+    /// It is suspected until this window, because it left entries to its successor.
+    deferral_end_window: Window,
     repeated_failure_window: Option<Window>,
     /// The number of windows that it must still complete before a failure counts as its first.
     probation_count: u8,
@@ -73,6 +78,16 @@ impl Substitution {
         if std::mem::replace(&mut record.probation_count, PROBATION_WINDOW_COUNT) > 0 {
             record.repeated_failure_window = Some(window);
         }
+    }
+
+    /// Leaders of consecutive windows get very different penalties, so that censors do not return together.
+    pub fn record_deferral(&mut self, leader: ValidatorId, window: Window) {
+        let jitter = window % PENALTY_WINDOWS * PENALTY_JITTER_STRIDE % PENALTY_WINDOWS;
+        self.records.entry(leader).or_default().deferral_end_window = window + PENALTY_WINDOWS + jitter;
+    }
+
+    fn is_deferring(&self, leader: ValidatorId, window: Window) -> bool {
+        self.records.get(&leader).is_some_and(|record| window < record.deferral_end_window)
     }
 
     pub fn record_completion(&mut self, leader: ValidatorId) {
@@ -229,6 +244,7 @@ impl Core {
             (self.substitution.is_censoring(member, window), Reason::Censoring),
             (status.is_unhealthy || is_lagging, Reason::Unhealthy),
             (self.substitution.is_failing(member, window), Reason::Failing),
+            (self.substitution.is_deferring(member, window), Reason::Deferring),
             (status.quorum_round_trip > Some(max_round_trip), Reason::Distant),
         ]
         .into_iter()

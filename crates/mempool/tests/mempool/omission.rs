@@ -8,7 +8,7 @@ use crate::ledger::*;
 use crate::support::*;
 
 /// Gives each lane of `origins` an entry with `nonce`, and has the leaders propose `build_payload(index)` as the blocks
-/// with `indexes` of two windows. Returns the number of reports, all of which must name the last block.
+/// with `indexes` of two windows. Returns the number of reports of overdue entries, all of which must name the last block.
 fn count_reports(
     origins: Range<u16>,
     nonce: u64,
@@ -24,8 +24,31 @@ fn count_reports(
     }
     network.exchange_frames();
     let last_id = network.unconfirmed_blocks.back().unwrap().get_id();
-    assert!(network.omission_reports.iter().all(|block_id| *block_id == last_id));
-    network.omission_reports.len()
+    assert!(
+        network.omission_reports.iter().all(|(block_id, is_overdue)| !is_overdue || *block_id == last_id)
+    );
+    count_overdue_reports(&network)
+}
+
+fn count_overdue_reports(network: &Network) -> usize {
+    network.omission_reports.iter().filter(|(_, is_overdue)| *is_overdue).count()
+}
+
+#[test]
+fn one_window_that_omits_most_lanes_is_reported_without_being_overdue() {
+    for (origin_count, expected_count) in [(4, 4), (1, 0)] {
+        let mut network = Network::new(4, LANE_VERSION);
+        network.run_slots(4);
+        (0..origin_count)
+            .for_each(|origin| network.inject_batch(origin, [build_transaction(origin.into(), 0)]));
+        for _ in 0..4 {
+            network.faulty_payload = Some(Bytes::new());
+            network.run_slot();
+        }
+        network.exchange_frames();
+        let last_id = network.unconfirmed_blocks.back().unwrap().get_id();
+        assert_eq!(network.omission_reports, vec![(last_id, false); expected_count]);
+    }
 }
 
 #[test]
@@ -69,7 +92,7 @@ fn a_leader_under_backpressure_is_not_reported() {
             network.run_slot();
         }
         network.exchange_frames();
-        assert_eq!(network.omission_reports.len(), expected_count);
+        assert_eq!(count_overdue_reports(&network), expected_count);
     }
 }
 
@@ -96,7 +119,7 @@ fn count_reports_of_partial_blocks(packed_count: u32) -> usize {
         network.run_slot();
     }
     network.exchange_frames();
-    network.omission_reports.len()
+    count_overdue_reports(&network)
 }
 
 #[test]

@@ -45,8 +45,8 @@ pub struct Network {
     pub packing_verification_count: usize,
     /// What the next leader proposes instead of packing a block.
     pub faulty_payload: Option<Bytes>,
-    /// The block of each [`Action::ReportOmission`].
-    pub omission_reports: Vec<BlockId>,
+    /// The fields of each [`Action::ReportOmission`].
+    pub omission_reports: Vec<(BlockId, bool)>,
     pub chain_id: ChainId,
     rules_version: u8,
     confirmed_id: BlockId,
@@ -234,7 +234,9 @@ impl Network {
                     assert_eq!(Some(&block), self.unconfirmed_blocks.back());
                     self.delivery_count += 1;
                 }
-                Action::ReportOmission(block_id) => self.omission_reports.push(block_id),
+                Action::ReportOmission { block_id, is_overdue } => {
+                    self.omission_reports.push((block_id, is_overdue))
+                }
                 Action::Verify { entries, .. } => {
                     self.verified_ahead_bytes += if from == 0 { entries.len() } else { 0 }
                 }

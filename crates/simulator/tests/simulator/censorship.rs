@@ -1,4 +1,4 @@
-//! W7 skips the leaders that omit transactions, and no honest leader. The tests use 10 ms slots.
+//! S6 and W7 replace or skip the leaders that omit transactions, and no honest leader that has them. The tests use 10 ms slots.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -34,7 +34,11 @@ fn delay_batches(scenario: &mut Scenario, senders: Range<usize>, receivers: Rang
 
 /// Runs `scenario`, and returns the leaders that missed two windows or lost them to substitutes.
 pub fn list_skipped_leaders(scenario: &Scenario) -> BTreeSet<usize> {
-    let (mut simulation, mut lost_windows) = (Simulation::new(scenario.clone()), BTreeSet::new());
+    find_skipped_leaders(scenario, &mut Simulation::new(scenario.clone()))
+}
+
+fn find_skipped_leaders(scenario: &Scenario, simulation: &mut Simulation) -> BTreeSet<usize> {
+    let mut lost_windows = BTreeSet::new();
     let base_leaders = Vec::from_iter(scenario.list_leaders(0..).take(1_000));
     for _ in 0..RUN_DURATION.as_millis() / 5 {
         simulation.run_for(from_millis(5)).unwrap();
@@ -57,26 +61,20 @@ fn assert_only_censors_are_skipped(scenario: &Scenario) {
     );
 }
 
-/// The censors' windows vary from 3 to 10 of 40 with the order of their detection, so the limit applies to their mean.
 #[test]
-fn thirteen_censoring_leaders_keep_p99_under_150_ms_after_the_first_rotation() {
-    let count_censor_windows = |seed| {
+fn thirteen_censoring_leaders_are_replaced_and_keep_p99_under_100_ms_after_the_first_rotation() {
+    (1..=5).into_par_iter().for_each(|seed| {
         let mut simulation = Simulation::new(Scenario { seed, ..build_scenario(40) });
         simulation.run_for(from_millis(1_750)).unwrap();
         let latency = simulation.measure_latency(from_millis(6_400)).unwrap();
         println!("{latency:.0?}");
-        assert!(latency.p99 < from_millis(150), "seed {seed}: {latency:.0?}, expected a p99 under 150 ms");
+        assert!(latency.p99 < from_millis(100), "seed {seed}: {latency:.0?}, expected a p99 under 100 ms");
         let censor_windows = (0..40).filter(|_| {
             simulation.run_for(from_millis(40)).unwrap();
             simulation.get_status(0).unwrap().leader.to_index() >= 27
         });
-        censor_windows.count()
-    };
-    let counts: Vec<_> = (1..=5_u64).into_par_iter().map(count_censor_windows).collect();
-    assert!(
-        counts.iter().sum::<usize>() < 10 * counts.len(),
-        "the censors lead {counts:?} of 40 windows, expected a mean under 10"
-    );
+        assert_eq!(censor_windows.count(), 0, "seed {seed}: censors still lead");
+    });
 }
 
 #[test]
@@ -91,16 +89,24 @@ fn no_censor_is_skipped_without_early_timeouts_or_broadcast_lanes() {
     }
 }
 
-/// Over 1/3 of slow receivers also make every leader suspect every lane.
+/// Their blocks equal a censor's, so substitutes may replace them. Over 1/3 of slow receivers also make every leader
+/// suspect every lane.
 #[test]
-fn leaders_that_receive_batches_60_ms_late_are_not_skipped() {
+fn leaders_that_receive_batches_60_ms_late_cause_no_timeout_and_no_skip_of_another_leader() {
     for slow_count in [VALIDATOR_COUNT / 3, VALIDATOR_COUNT / 2] {
         let mut scenario = build_scenario(VALIDATOR_COUNT);
         delay_batches(&mut scenario, 0..VALIDATOR_COUNT, 0..slow_count, from_millis(60));
         let honest_scenario = Scenario { byzantine: Vec::new(), ..scenario.clone() };
-        assert_eq!(list_skipped_leaders(&honest_scenario), BTreeSet::new(), "slow_count is {slow_count}");
+        let mut simulation = Simulation::new(honest_scenario.clone());
+        let leaders = find_skipped_leaders(&honest_scenario, &mut simulation);
+        assert_eq!(leaders.range(slow_count..).count(), 0, "{leaders:?} with slow_count {slow_count}");
+        assert_eq!(simulation.list_missed_windows(), [0; 0], "slow_count is {slow_count}");
         let leaders = list_skipped_leaders(&scenario);
-        assert_eq!(leaders.range(..HONEST_COUNT).count(), 0, "{leaders:?} with slow_count {slow_count}");
+        assert_eq!(
+            leaders.range(slow_count..HONEST_COUNT).count(),
+            0,
+            "{leaders:?} with slow_count {slow_count}"
+        );
     }
 }
 

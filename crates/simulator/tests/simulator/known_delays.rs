@@ -15,26 +15,32 @@ fn add_floods(mut scenario: Scenario) -> Scenario {
 }
 
 #[test]
+fn thirteen_flooding_censors_keep_p99_under_150_ms() {
+    let byzantine = (1..40).step_by(3).map(|index| (index, BehaviorKind::Censoring)).collect();
+    check_flooding_censors(Scenario { byzantine, ..build_scenario(40) });
+}
+
+/// The clients of the last 13 validators all use validator 0, whose lane then exceeds its share of the full blocks.
+#[test]
 #[should_panic(expected = "flooding censors give a p99 of")]
 fn known_issue_thirteen_flooding_censors_exceed_a_p99_of_150_ms() {
-    let mut simulation = Simulation::new(add_floods(build_scenario(40)));
+    check_flooding_censors(build_scenario(40));
+}
+
+fn check_flooding_censors(scenario: Scenario) {
+    let mut simulation = Simulation::new(add_floods(scenario));
     simulation.run_for(from_millis(1_750)).unwrap();
     let p99 = simulation.measure_latency(from_millis(3_200)).unwrap().p99;
     assert!(p99 < from_millis(150), "flooding censors give a p99 of {p99:.0?}, expected under 150 ms");
 }
 
-/// An entry becomes overdue only in two consecutive windows, so one censor remains if the others are skipped first.
 #[test]
 fn a_flood_does_not_protect_three_censors_of_ten() {
     for seed in 1..=3 {
         let control = Scenario { seed, ..build_scenario(10) };
         for scenario in [add_floods(control.clone()), control] {
-            let leaders = list_skipped_leaders(&scenario);
-            assert!(
-                leaders.len() >= 2 && leaders.is_subset(&BTreeSet::from([7, 8, 9])),
-                "seed {seed}: {leaders:?} were skipped, expected at least two of {:?}",
-                scenario.byzantine
-            );
+            let expected = BTreeSet::from([7, 8, 9]);
+            assert_eq!(list_skipped_leaders(&scenario), expected, "seed {seed}: {:?}", scenario.byzantine);
         }
     }
 }
