@@ -93,3 +93,9 @@ These were reasoned, not run:
 
 Measured: if the 13 censors also withhold their batches, p99 over the first 9.6 s is 180 to 217 ms (211 without W7).
 If they flood, equivocate or forward forgeries it is 1 to 2 s. The flood gives 1 s without W7 too. The previous section has its causes.
+
+## A forgery for each leader
+
+A forger that sent each leader its own batch ended about two blocks per leader, because the others only requested that batch, and a reply does not prove its origin.
+Banning the named origin would let a faulty leader ban any lane, and a quorum wait for every batch would cost a round trip. So each leader's accusation only makes the others verify that one lane before they pack it, and they ban it when that finds a forgery.
+Faulty leaders can thereby cause the verification of a third of the lanes.

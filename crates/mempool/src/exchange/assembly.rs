@@ -109,15 +109,18 @@ impl Assembler {
         });
     }
 
-    /// Gives `batch` to the proposals that lack it.
-    pub fn supply_batch(&mut self, batch: &Batch) {
+    /// Gives `batch` to the proposals that lack it, and returns the leader of one of them.
+    pub fn supply_batch(&mut self, batch: &Batch) -> Option<ValidatorId> {
+        let mut leader = None;
         for proposal in &mut self.proposals {
             if let Some(frames @ None) = proposal.batches.get_mut(&batch.id) {
                 *frames = Some(batch.frames.clone());
                 proposal.missing_count -= 1;
                 proposal.retained_bytes += batch.frames.len();
+                leader = Some(proposal.leader);
             }
         }
+        leader
     }
 
     /// Delivers the complete proposals. Consensus checks each payload against its hash.

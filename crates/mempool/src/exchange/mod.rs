@@ -2,6 +2,7 @@
 //!
 //! Nothing here affects safety: a validator acks only a whole block that matches the hash in its signed header.
 
+mod accusations;
 mod assembly;
 mod availability;
 mod site_routes;
@@ -18,6 +19,7 @@ use mesa_consensus::{PeerStatus, Window};
 use mesa_crypto::Committee;
 use mesa_types::{Slot, ValidatorId};
 
+use self::accusations::Accusations;
 use self::assembly::Assembler;
 use self::availability::Availability;
 use self::site_routes::SiteRoutes;
@@ -45,6 +47,7 @@ pub(crate) struct Exchange {
     pub config: MempoolConfig,
     pub actions: VecDeque<Action>,
     pub availability: Availability,
+    pub accusations: Accusations,
     /// The windows whose leaders have been sent our pending entries directly.
     pub targets: Vec<(Window, ValidatorId)>,
     store: BatchStore,
@@ -67,6 +70,7 @@ impl Exchange {
         Self {
             actions: VecDeque::new(),
             availability: Availability::new(config.committee.clone()),
+            accusations: Accusations::default(),
             targets: Vec::new(),
             store: BatchStore::default(),
             assembler: Assembler::new(config.max_block_bytes, config.slot_duration),
@@ -104,6 +108,7 @@ impl Exchange {
         self.relayed_ids.retain(|id| self.store.get(id).is_some());
         self.assembler.remove_expired(slot);
         self.availability.remove_expired(slot);
+        self.accusations.remove_expired(slot);
         self.banned_until.retain(|_, until| *until > slot);
     }
 
@@ -294,7 +299,12 @@ impl Exchange {
                 }
                 self.accept_batch(batch, pool, wallets);
             }
-            FrameHeader::Reply => self.assembler.supply_batch(&Batch::decode(&chain_id, body)?),
+            FrameHeader::Reply => {
+                let batch = Batch::decode(&chain_id, body)?;
+                if let Some(leader) = self.assembler.supply_batch(&batch) {
+                    self.accusations.record_reply(leader, &batch, self.next_slot);
+                }
+            }
             FrameHeader::Request(ids) => {
                 let batches = ids.iter().filter_map(|id| {
                     self.availability.serve_request(from, id).or_else(|| {

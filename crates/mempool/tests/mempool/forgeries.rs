@@ -35,8 +35,7 @@ fn count_ended_blocks(is_sent_to_leader_only: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "one forger ended")]
-fn known_issue_a_forgery_for_each_leader_ends_blocks_of_every_leader() {
+fn a_forgery_for_each_leader_ends_no_more_blocks_than_a_broadcast_one() {
     let (control_count, ended_count) = (count_ended_blocks(false), count_ended_blocks(true));
     assert!((1..=3).contains(&control_count), "control_count is {control_count}, expected 1 to 3");
     assert!(ended_count <= 3, "one forger ended {ended_count} blocks, expected at most 3");
