@@ -228,6 +228,7 @@ impl Overlay {
         if self.is_penalized(from) {
             return;
         }
+        self.routes.arrival_times.insert(from, self.now);
         match item {
             Item::Direct(message) => self.deliver_message(from, message),
             Item::Share { topic, share, is_retry } => self.handle_share(from, topic, share, is_retry),

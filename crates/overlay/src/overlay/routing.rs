@@ -16,6 +16,8 @@ use crate::wire::{Body, Broadcast, Envelope, Item, Relay, Routed};
 /// A relay that is connected to neither common neighbor picks a random one. With a third of the validators down,
 /// that can repeat several times.
 const MAX_RELAYS: usize = 12;
+/// Relays that were heard within this many slots count as equally alive, so that a faulty one cannot attract every batch.
+const RECENT_ARRIVAL_SLOTS: u32 = 4;
 const READ_RETRY_SLOTS: u32 = 3;
 const MAX_READ_RETRIES: u32 = 12;
 
@@ -33,6 +35,8 @@ pub(super) struct Routes {
     /// The relays that each origin's unanswered request passed. They are known to work, so the reply uses them.
     return_routes: FxHashMap<ValidatorId, Vec<ValidatorId>>,
     read_round: Option<ReadRound>,
+    /// When each peer's last item arrived.
+    pub arrival_times: FxHashMap<ValidatorId, Duration>,
 }
 
 impl Overlay {
@@ -101,7 +105,24 @@ impl Overlay {
     }
 
     pub(super) fn forward_transactions(&mut self, leader: ValidatorId, payload: Bytes) {
-        self.start_route(leader, Vec::new(), self.seal_envelope(Some(leader), Body::Transactions(payload)));
+        let route = Vec::from_iter(self.choose_live_relay(leader));
+        self.start_route(leader, route, self.seal_envelope(Some(leader), Body::Transactions(payload)));
+    }
+
+    /// Returns the connected common neighbor that was heard last, if `leader` needs a relay. A machine that has lost
+    /// power stays connected until the transport's idle timeout, and a lost batch waits for the next leader.
+    fn choose_live_relay(&mut self, leader: ValidatorId) -> Option<ValidatorId> {
+        if self.grid.are_neighbors(leader, self.config.own_id) || (self.links.is_connected)(leader) {
+            return None;
+        }
+        let recent_time = self.now.saturating_sub(self.config.slot_duration * RECENT_ARRIVAL_SLOTS);
+        let get_arrival_time =
+            |relay: &ValidatorId| self.routes.arrival_times.get(relay).map(|time| recent_time.min(*time));
+        let mut relays = self.list_common_neighbors(leader);
+        relays.retain(|relay| (self.links.is_connected)(*relay));
+        let latest_time = relays.iter().map(get_arrival_time).max()?;
+        relays.retain(|relay| get_arrival_time(relay) == latest_time);
+        self.links.choose_connected(relays)
     }
 
     fn start_route(&mut self, destination: ValidatorId, route: Vec<ValidatorId>, envelope: Envelope) {

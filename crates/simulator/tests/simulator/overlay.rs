@@ -326,6 +326,18 @@ fn transactions_reach_every_validator_past_crashed_relays() {
     assert_eq!(arrivals, Vec::from_iter(recipients.map(|index| (index, ValidatorId(100)))));
 }
 
+/// Ten of the twelve members of the origin's row are silent, but still connected.
+#[test]
+fn transactions_avoid_silent_relays() {
+    let mut network = Network::start(Scenario::new_large(1, 144));
+    network.run_slots(10);
+    network.inject_fault(Fault::Silence((2..12).collect()));
+    network.run_slots(8);
+    (12..144).for_each(|leader| network.simulation.forward_probe(0, ValidatorId(leader)).unwrap());
+    network.run_slots(2);
+    assert_eq!(network.simulation.list_probe_arrivals().len(), 132);
+}
+
 #[test]
 fn confirmations_resume_soon_after_a_power_loss_from_which_a_tenth_does_not_return() {
     let mut network = Network::start(Scenario::new_large(1, 100));
