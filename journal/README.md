@@ -30,6 +30,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Routing around slow validators](slow-validators.md)
 - [Replacing leaders before their windows](substitute-leaders.md)
 - [Censoring leaders](censoring-leaders.md)
+- [What dissent and refusals cost](cost-of-dissent.md)
 - [Five attacks on the liveness defenses](liveness-variants.md)
 - [Block times and stale answers](block-time.md)
 - [Finalized reads beside the reference load](finalized-reads.md)
