@@ -29,6 +29,9 @@ define_objects! {
         pub sponsor: Option<WalletId>,
         /// The payment reference. Bytes that are not UTF-8 become U+FFFD. A batch has none, except the requested one in `findTransactions`.
         pub reference: String,
+        /// The reference of each `credit` event, in order, if a private node omits the bytes of another wallet's batch.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub credit_references: Vec<String>,
         /// The signed transaction. It is empty for the block receipt.
         pub transaction: Base64,
         /// The result.

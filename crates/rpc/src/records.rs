@@ -89,6 +89,7 @@ impl RecordPosition {
             reference: String::from_utf8_lossy(reference).into_owned(),
             transaction: Base64(Bytes::copy_from_slice(entry)),
             receipt: receipt.into(),
+            credit_references: Vec::new(),
             original: None,
         }
     }

@@ -523,6 +523,7 @@ class TransactionRecord(_Model):
     transaction: bytes
     receipt: Receipt
     sponsor: int | None = None
+    credit_references: tuple[str, ...] = ()
 
 
 class HoldState(_Model):

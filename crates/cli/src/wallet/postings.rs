@@ -64,18 +64,12 @@ impl Posting<'_> {
 pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Posting<'_>> {
     let events =
         Vec::from_iter(record.receipt.events.iter().copied().filter(|event| *event != EventInfo::Unknown));
+    if record.transaction.0.is_empty() && !record.credit_references.is_empty() {
+        return list_hidden_batch_postings(record, account, &events);
+    }
     let Ok(transaction) = Transaction::decode(&record.transaction.0) else {
-        // A private node reports one reference for all of a payee's payments in a batch, without naming its payment.
-        let credit_count = events.iter().filter(|event| matches!(event, EventInfo::Credit(_))).count();
-        let is_ambiguous = record.transaction.0.is_empty() && credit_count > 1;
-        let reference = if is_ambiguous { "" } else { &record.reference };
-        return list_group_postings(
-            record,
-            account,
-            get_instruction_name(record),
-            reference.as_bytes(),
-            &events,
-        );
+        let name = get_instruction_name(record);
+        return list_group_postings(record, account, name, record.reference.as_bytes(), &events);
     };
     let groups = transaction.body.instruction.split_events(&events);
     Vec::from_iter(groups.enumerate().flat_map(|(group_index, group)| {
@@ -85,6 +79,20 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
         let payment_index = group_index.checked_sub(1).filter(|_| is_batched).map(|index| index as u8);
         let postings = list_group_postings(record, account, name, group.reference, group.events);
         postings.into_iter().map(move |posting| Posting { payment_index, ..posting })
+    }))
+}
+
+/// Lists the changes of `account` in a batch of which a private node shows only the payee's `events`.
+fn list_hidden_batch_postings<'a>(
+    record: &'a TransactionRecord,
+    account: AccountId,
+    events: &[EventInfo],
+) -> Vec<Posting<'a>> {
+    let mut references = record.credit_references.iter();
+    Vec::from_iter(events.split_inclusive(|event| matches!(event, EventInfo::Credit(_))).flat_map(|events| {
+        let is_transfer = matches!(events, [.., EventInfo::Debit(_), EventInfo::Credit(_)]);
+        let name = if is_transfer { "transfer" } else { get_instruction_name(record) };
+        list_group_postings(record, account, name, references.next().map_or(&[], String::as_bytes), events)
     }))
 }
 
@@ -129,8 +137,11 @@ fn list_group_postings<'a>(
 }
 
 /// Checks that the signed instruction of `postings`, which share a record, moves each amount from or to the other account.
+/// A private node's record of a batch has no instruction.
 fn check_other_accounts(postings: &[Posting<'_>]) -> anyhow::Result<()> {
-    let Some(first) = postings.iter().find(|posting| posting.other_account.is_some()) else { return Ok(()) };
+    let is_checked =
+        |posting: &&Posting<'_>| posting.other_account.is_some() && !posting.record.transaction.0.is_empty();
+    let Some(first) = postings.iter().find(is_checked) else { return Ok(()) };
     let legs = super::terms::list_legs(&Transaction::decode(&first.record.transaction.0)?.body.instruction);
     for posting in postings {
         let Some(other_account) = posting.other_account else { continue };

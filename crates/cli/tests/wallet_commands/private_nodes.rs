@@ -4,6 +4,7 @@ use mesa_client::api::ReadOptions;
 use mesa_client::{Client, ClientOptions};
 use mesa_testnet::TestNetwork;
 use mesa_types::AccountId;
+use serde_json::{Value, json};
 
 use crate::proxy::Proxy;
 use crate::shell::Shell;
@@ -51,18 +52,27 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
 }
 
 #[test]
-fn no_payment_of_a_batch_has_the_reference_of_another() {
+fn each_payment_of_a_batch_has_its_payer_and_its_own_reference() {
     let shell = start_private_network(1);
     shell.run_text(
         "transfer-batch --key alice --payment bob,1,INV-1 --payment carol,2,INV-2 --payment bob,3,INV-3",
     );
-    for (payee, expected) in [("bob", &["", ""][..]), ("carol", &["INV-2"])] {
+    for (payee, expected) in [("bob", &["INV-3", "INV-1"][..]), ("carol", &["INV-2"])] {
         let rows = shell.run_json(&format!("history {payee}"))["rows"].take();
+        let select_fields = |row: &Value| json!([row["type"], row["counterparty"], row["reference"]]);
         assert_eq!(
-            Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["reference"].clone())),
-            expected
+            Vec::from_iter(rows.as_array().unwrap().iter().map(select_fields)),
+            Vec::from_iter(expected.iter().map(|reference| json!(["transfer", 1, reference])))
         );
     }
+    let statement = shell.run_text("statement bob");
+    assert!(
+        statement.contains(",transfer,1,INV-1,1.00,") && statement.contains(",transfer,1,INV-3,3.00,"),
+        "{statement}"
+    );
+    assert!(
+        !shell.run_text("transaction --reference INV-3 --access-key bob --output json").contains("INV-2")
+    );
     assert!(shell.run_text("transaction --reference INV-3 --access-key bob").contains("credit 3.00"));
 }
 
@@ -81,6 +91,7 @@ fn payee_reads_a_batch_without_a_fee() {
     }
     let rows = shell.run_json("history carol --asset ACME")["rows"].take();
     assert_eq!([&rows[0]["reference"], &rows[1]["reference"]], ["FX-1", "INV-2"]);
+    assert_eq!([&rows[0]["counterparty"], &rows[1]["counterparty"]], [1, 1]);
 }
 
 #[test]

@@ -362,6 +362,7 @@ mod tests {
                         reference: String::from_utf8_lossy(body.instruction.get_reference()).into(),
                         transaction: Base64(entry),
                         receipt,
+                        credit_references: Vec::new(),
                         original: None,
                     });
                 }

@@ -124,10 +124,13 @@ impl<'a> Viewer<'a> {
             (groups.next().map_or(Vec::new(), |fee| fee.events.to_vec()), Vec::new());
         for group in groups.filter(|group| group.events.iter().any(|event| self.is_own_event(event))) {
             events.extend(group.events);
-            references.push(String::from_utf8_lossy(group.reference).into_owned());
+            let reference = String::from_utf8_lossy(group.reference).into_owned();
+            let credits = group.events.iter().filter(|event| matches!(event, EventInfo::Credit(_)));
+            record.credit_references.extend(credits.map(|_| reference.clone()));
+            references.push(reference);
         }
         if !references.contains(&record.reference) {
-            // A statement would otherwise show one payment's reference for another, even another customer's.
+            // `findTransactions` may have set another payee's reference.
             references.dedup();
             record.reference = references.pop().filter(|_| references.is_empty()).unwrap_or_default();
         }
