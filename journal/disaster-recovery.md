@@ -59,6 +59,20 @@ One source with 1 ms slots and 20,000 accounts, on the same host, one run each. 
 
 In the last, the scan stayed near 430 MB once the index's cache was full, and the replay and the archive added the rest.
 
+The code was expected to shrink by over 2,500 lines, and did not. From ff3b092f to 5806ce1f, `git diff --numstat --no-renames` on the Rust files that serve only these subjects gives:
+
+| Code | Added | Deleted |
+| --- | --- | --- |
+| Recovery, on nodes and offline | 3,234 | 3,445 |
+| Block times | 534 | 839 |
+| Clients that follow a successor | 763 | 0 |
+
+The new command reads damaged logs, histories and snapshots, drops validators and retires keys, which the old ones could not. The median of block times remains for older blocks.
+
+## Participants of a lost site
+
+`retire` copied `participant_keys`, so the keys of a lost site's gateways could still read everything. No configuration says which site has a key. A warning would leave the unsafe default, and always omitting the keys would stop every gateway after a mere loss of disks. So they are omitted only if the successor omits a validator, and `--participant-keys` names the survivors.
+
 ## What a second reader found
 
 - `retire` compared only slots and confirmations with its own disk. So it missed an acked block above the tip, and a certified block that an equivocating leader's other block had replaced. It now selects a tip again, with its own disk as a source.
