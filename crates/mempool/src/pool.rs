@@ -1,4 +1,18 @@
 //! Holds each lane's entries until the confirmed chain contains their nonces, and bounds the lane by that rate.
+//!
+//! Each resource that lanes share has one policy:
+//!
+//! - The outbox: a wallet may hold as much as remains free.
+//! - A lane: wallets are served round-robin, and one may have as much pending as remains free. The lane's size follows
+//!   what recent blocks took from it, and their spare capacity.
+//! - Block space: lanes are served round-robin by cost. Packing pauses while eight full blocks await confirmation.
+//! - Unpaid block space: a sender's unconfirmed entries are limited by the fees paid for it. While no entries go
+//!   unpaid, it has 16,384 on credit, and each unpaid entry suspends all credit for one block. After an unpaid one it
+//!   has one at a time, and all such wallets share 4 KiB per lane and slot.
+//! - Batches for a peer in the same site: a quarter of a mean block per slot, and at least 32 KiB.
+//! - Stored blocks: peers are served round-robin. Up to the highest block that a peer was served, it gets 16 MiB/s.
+//! - A receiver's memory, relaying and verification on arrival: each is bounded per lane, and only the lane's entries
+//!   in blocks renew the last two.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -1,6 +1,12 @@
 //! Selects the last block of the predecessor (`docs/recovery.md`).
 //!
 //! A block is **replayable** if the index has its header and payload, and those of its ancestors down to a snapshot.
+//!
+//! Uncertified last blocks must be signed in consecutive slots that follow the certified block or a switch proof (A3).
+//! The signers must be their leaders or, from rules version 5, any validators.
+//!
+//! A header or payload counts only if hashes link it to the last block, so it may come from any file, even a damaged
+//! one. A snapshot counts only if a confirmation finalizes it, and both executors replay every block after it.
 
 use std::collections::HashSet;
 

@@ -1,4 +1,11 @@
 //! The receiver's side of a compact proposal: waits for the named batches, and requests the missing ones.
+//!
+//! A missing batch is requested from these sources in order. The times start at the proposal's arrival, or up to a slot
+//! later if eight or more batches are missing.
+//!
+//! 1. One healthy peer of our site at once, and another after half a slot. A network of one site omits this step.
+//! 2. The leader, after a slot plus half the round trip to it, and after at most two slots.
+//! 3. Any peer, from which consensus fetches the whole block a slot after its certificate.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -2,6 +2,9 @@
 //!
 //! A lost packet delays one connection for a round trip between two sites. The other validators of the receiver's site
 //! get each batch on their own connections, so they can supply it within the site's round trip (`journal/packet-loss.md`).
+//!
+//! An origin that finds itself unhealthy sends each batch to the next two leaders last, so a pause during its broadcast
+//! delays no block.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

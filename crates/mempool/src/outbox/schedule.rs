@@ -1,4 +1,8 @@
 //! Shares an origin's lane among the nonce sequences of its wallets, round-robin.
+//!
+//! Each interval's first batch serves every waiting wallet once, so it stays short beside one wallet's backlog. A
+//! backlog is paced: each interval may carry about 32 KiB more than the last, up to an eighth of a full block, and
+//! beyond that its rate grows only with the blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 
