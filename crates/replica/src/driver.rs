@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mesa_consensus::{Core, DecidedBlock, Input, Output};
-use mesa_guard::GuardEvent;
+use mesa_guard::{ConfirmedResult, GuardEvent};
 use mesa_mempool::Destination;
+use mesa_types::Block;
 
 use crate::commit::release_reads;
 use crate::evidence::ConflictDetector;
@@ -114,7 +115,7 @@ impl Replica {
             Some(LogEntry::Confirmation { height, confirmation }) => {
                 // The cause of a halt may be a verifier, which this build has corrected.
                 if !self.core.is_halted() {
-                    self.results.record_confirmation(height, &confirmation.vote, true);
+                    self.results.record_logged_result(height, &confirmation.vote);
                 }
                 Input::StoredConfirmation(confirmation)
             }
@@ -174,7 +175,7 @@ impl Replica {
                 self.log_batch.sequence = Some(sequence);
                 return Ok(());
             }
-            Output::Execute(block) => match self.results.find_confirmed_result(&block) {
+            Output::Execute(block) => match self.find_confirmed_result(&block) {
                 Some(confirmed) => Effect::Replay { block, confirmed },
                 None => Effect::Execute(block),
             },
@@ -183,9 +184,6 @@ impl Replica {
                 Effect::Recheck(block_id)
             }
             Output::ConfirmedAhead { block, confirmation } => {
-                if confirmation.vote.block_id == block.get_id() {
-                    self.results.record_confirmation(block.get_header().height, &confirmation.vote, false);
-                }
                 Effect::NotifyReceipts(ReceiptEvent::ConfirmedAhead(block, confirmation))
             }
             Output::Confirmed(decided) => Effect::Commit(self.confirm_block(decided)?),
@@ -214,7 +212,6 @@ impl Replica {
             Output::NeedSnapshot => Effect::CompareSnapshots,
             Output::Halted(reason) => {
                 tracing::error!(%reason, "halted");
-                self.results.clear_confirmations();
                 Effect::HaltChanged(Some(reason))
             }
             Output::Resumed => {
@@ -224,6 +221,24 @@ impl Replica {
         };
         self.effects.push_back(effect);
         Ok(())
+    }
+
+    /// Returns the nearest result that may replace the signature checks of `block`. A halted validator has none.
+    fn find_confirmed_result(&mut self, block: &Block) -> Option<ConfirmedResult> {
+        let logged = self.results.find_logged_result(block);
+        let pending = self.core.find_pending_confirmation(block.get_header().slot).map(|(height, vote)| {
+            ConfirmedResult {
+                block_id: vote.block_id,
+                height,
+                result_hash: vote.result_hash,
+                is_logged: false,
+            }
+        });
+        logged
+            .into_iter()
+            .chain(pending)
+            .min_by_key(|result| result.height)
+            .filter(|_| !self.core.is_halted())
     }
 
     fn confirm_block(&mut self, decided: DecidedBlock) -> Result<Commit, ResultError> {

@@ -9,7 +9,7 @@ use mesa_types::{Block, BlockId, ExecutedBlock, Hash, Slot, Vote};
 use rustc_hash::FxHashMap;
 
 /// Several times the core's backlog. Above a hole, the log is read without being executed.
-const MAX_CONFIRMED_RESULTS: usize = 1_024;
+const MAX_LOGGED_RESULTS: usize = 1_024;
 
 /// The replica was about to publish what the guard or a quorum did not report. The validator must stop.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,35 +33,26 @@ pub(crate) struct ExecutionResults {
     results: FxHashMap<BlockId, Arc<ExecutedBlock>>,
     /// The block whose veto the tie-break has not yet resolved.
     vetoed_block: Option<BlockId>,
-    /// The confirmed results of blocks that await their execution, by height.
-    confirmed_results: BTreeMap<u64, ConfirmedResult>,
+    /// The logged results that have been read and not executed, by height.
+    logged_results: BTreeMap<u64, ConfirmedResult>,
 }
 
 impl ExecutionResults {
-    /// Records the `vote` of a confirmation at `height`, which the core has verified or the log holds.
-    pub fn record_confirmation(&mut self, height: u64, vote: &Vote, is_logged: bool) {
+    /// Records the `vote` of a [`crate::LogEntry::Confirmation`] at `height`.
+    pub fn record_logged_result(&mut self, height: u64, vote: &Vote) {
         let Vote { block_id, result_hash, .. } = *vote;
-        self.confirmed_results.entry(height).or_insert(ConfirmedResult {
-            block_id,
-            height,
-            result_hash,
-            is_logged,
-        });
-        if self.confirmed_results.len() > MAX_CONFIRMED_RESULTS {
-            self.confirmed_results.pop_last();
+        self.logged_results
+            .insert(height, ConfirmedResult { block_id, height, result_hash, is_logged: true });
+        if self.logged_results.len() > MAX_LOGGED_RESULTS {
+            self.logged_results.pop_last();
         }
     }
 
-    /// The cause of a halt may be a verifier, so no later block runs without its signature checks.
-    pub fn clear_confirmations(&mut self) {
-        self.confirmed_results.clear();
-    }
-
-    /// Returns the lowest confirmed result from the height of `block` on, and drops those below. The guard checks
+    /// Returns the lowest logged result from the height of `block` on, and drops those below. The guard checks
     /// whether it belongs to `block` or a descendant.
-    pub fn find_confirmed_result(&mut self, block: &Block) -> Option<ConfirmedResult> {
-        self.confirmed_results = self.confirmed_results.split_off(&block.get_header().height);
-        self.confirmed_results.values().next().copied()
+    pub fn find_logged_result(&mut self, block: &Block) -> Option<ConfirmedResult> {
+        self.logged_results = self.logged_results.split_off(&block.get_header().height);
+        self.logged_results.values().next().copied()
     }
 
     pub fn translate_event(&mut self, event: GuardEvent) -> Option<Input> {
@@ -142,28 +133,22 @@ mod tests {
     }
 
     #[test]
-    fn a_block_gets_the_lowest_confirmed_result_from_its_height_on() {
+    fn a_block_gets_the_lowest_logged_result_from_its_height_on() {
         let mut results = ExecutionResults::default();
-        for height in (3..=6 * MAX_CONFIRMED_RESULTS as u64).step_by(3) {
+        for height in (3..=6 * MAX_LOGGED_RESULTS as u64).step_by(3) {
             let block_id = build_block(height, height).get_id();
             let (result_hash, root_result_hash) = (Hash(block_id.0), Hash::ZERO);
             let vote =
                 Vote { slot: Slot(height), block_id, result_hash, root_id: block_id, root_result_hash };
-            results.record_confirmation(height, &vote, true);
-            results.record_confirmation(height, &vote, false);
+            results.record_logged_result(height, &vote);
         }
-        assert_eq!(results.confirmed_results.len(), MAX_CONFIRMED_RESULTS);
+        assert_eq!(results.logged_results.len(), MAX_LOGGED_RESULTS);
         for (block_height, height) in [(1, 3), (3, 3), (4, 6), (3, 6)] {
             let block_id = build_block(height, height).get_id();
             let expected =
                 ConfirmedResult { block_id, height, result_hash: Hash(block_id.0), is_logged: true };
-            assert_eq!(
-                results.find_confirmed_result(&build_block(block_height, block_height)),
-                Some(expected)
-            );
+            assert_eq!(results.find_logged_result(&build_block(block_height, block_height)), Some(expected));
         }
-        results.clear_confirmations();
-        assert_eq!(results.find_confirmed_result(&build_block(6, 6)), None);
     }
 
     #[test]

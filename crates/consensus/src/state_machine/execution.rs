@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mesa_types::{BlockId, Confirmation, Hash, Slot};
+use mesa_types::{BlockId, Confirmation, Hash, Slot, Vote};
 
 use super::Core;
 use crate::interface::{DecidedBlock, Output};
@@ -232,6 +232,17 @@ impl Core {
                 self.outputs.push(Output::ConfirmedAhead { block: node.clone_block(), confirmation });
             }
         }
+    }
+
+    /// Returns the height and the vote of the lowest verified confirmation on the confirmed chain from `slot` on, among
+    /// those that await execution.
+    pub fn find_pending_confirmation(&self, slot: Slot) -> Option<(u64, &Vote)> {
+        let tip_slot = self.tree.get_confirmed_tip().slot;
+        let pending = self.certificates.pending_confirmations.range((slot, BlockId::ZERO)..);
+        pending.take_while(|((slot, _), _)| *slot <= tip_slot).find_map(|((_, id), confirmation)| {
+            let node = self.tree.get(*id).filter(|node| self.tree.is_confirmed(node))?;
+            Some((node.height, &confirmation.vote))
+        })
     }
 
     /// Returns the lowest confirmation on the confirmed chain, if the executors' chain already holds its block.
