@@ -226,14 +226,18 @@ impl Replica {
     /// Returns the nearest result that may replace the signature checks of `block`. A halted validator has none.
     fn find_confirmed_result(&mut self, block: &Block) -> Option<ConfirmedResult> {
         let logged = self.results.find_logged_result(block);
-        let pending = self.core.find_pending_confirmation(block.get_header().slot).map(|(height, vote)| {
-            ConfirmedResult {
-                block_id: vote.block_id,
-                height,
-                result_hash: vote.result_hash,
-                is_logged: false,
-            }
-        });
+        // The keys of a retired set could confirm any result.
+        let slot = block.get_header().slot;
+        let is_latest_set = slot >= self.core.get_protocol().get_latest_set().start_slot;
+        let pending =
+            self.core.find_pending_confirmation(slot).filter(|_| is_latest_set).map(|(height, vote)| {
+                ConfirmedResult {
+                    block_id: vote.block_id,
+                    height,
+                    result_hash: vote.result_hash,
+                    is_logged: false,
+                }
+            });
         logged
             .into_iter()
             .chain(pending)

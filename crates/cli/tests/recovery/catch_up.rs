@@ -6,10 +6,11 @@ use mesa_client::Connection;
 use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetTransaction};
 use mesa_client::api::{ErrorCode, ReadOptions};
 use mesa_storage::Snapshot;
-use mesa_testnet::{LocalCluster, TestNetwork};
+use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
 use mesa_types::Hash;
 use mesa_validator::{Config, Tuning};
 
+use crate::replacement::{schedule_change, wait_for_set};
 use crate::support::*;
 
 /// Validator 0 prunes, and repairs its history. Validator 3 then has only that peer, which is no quorum.
@@ -247,4 +248,25 @@ fn a_catch_up_omits_the_signature_checks_of_confirmed_blocks_only_under_a_high_l
         let address = network.cluster.get_config(3).monitoring_listen.unwrap();
         assert_eq!(fetch_series(address, "mesa_replayed_blocks_total") > 0, is_omitted);
     }
+}
+
+#[test]
+fn a_catch_up_verifies_the_blocks_that_an_earlier_validator_set_has_confirmed() {
+    const EARLIER_BLOCK_COUNT: u64 = 300;
+    let parameters =
+        ChainParameters { slot_duration_ms: Some(4), epoch_length_windows: Some(16), ..Default::default() };
+    let tuning = Tuning { core_count: Some(1), min_divided_signatures: 0, ..Tuning::default() };
+    let network = TestNetwork { parameters, tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    network.wait_for_blocks(0, EARLIER_BLOCK_COUNT);
+    let cluster = &mut network.cluster;
+    schedule_change(cluster, "increase", "--min-fee 9", &[0, 1, 2]);
+    let start_slot = wait_for_set(cluster, 1);
+    cluster.wait_until_status(0, |status| status.finalized_slot > start_slot).unwrap();
+    cluster.wipe_validator(3).unwrap();
+    cluster.restart_validator(3).unwrap();
+    cluster.wait_until_status(3, |status| status.finalized_slot > start_slot).unwrap();
+    let address = cluster.get_config(3).monitoring_listen.unwrap();
+    let replayed_count = fetch_series(address, "mesa_replayed_blocks_total");
+    assert!(fetch_series(address, "mesa_executed_blocks_total") >= replayed_count + EARLIER_BLOCK_COUNT);
 }
