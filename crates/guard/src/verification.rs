@@ -17,7 +17,7 @@ use mesa_types::{Block, ChainId};
 use parking_lot::Mutex;
 
 use crate::arrival::{ArrivalVerifier, Batch, VerdictCaches};
-use crate::division::Division;
+use crate::division::{Division, count_signatures};
 use crate::interface::ConfirmedResult;
 use crate::status::GuardStatus;
 
@@ -26,9 +26,10 @@ pub(crate) const VERIFIER_THREAD_COUNT: usize = 4;
 /// The entries that justify the wake-up of a further worker, if their signatures are cached and if they are not.
 const CACHED_ENTRIES_PER_THREAD: usize = 2048;
 const UNCACHED_ENTRIES_PER_THREAD: usize = 192;
-/// The same if the checks are divided. CPU time is then the limit, and each worker's batch has a fixed cost.
-const DIVIDED_ENTRIES_PER_THREAD: usize = 4096;
-/// A longer entry counts as several, because it may have up to 32 signatures.
+/// The signatures per worker if the checks are divided, with and without AVX-512. Each takes about 6 ms. CPU time is
+/// then the limit, and each worker's batch has a fixed cost.
+const DIVIDED_SIGNATURES_PER_THREAD: [usize; 2] = [4096, 1536];
+/// Long entries count as one signature per this length, because their decoding and hashing take as long.
 const LONG_ENTRY_BYTES: usize = 256;
 
 /// The result of the primary's stateless stage, and its duration.
@@ -314,9 +315,10 @@ impl Verifier {
         let (mut prepared, mut checked) = (None, None);
         let (store_prepared, store_checked) =
             (|result| prepared = Some(result), |result| checked = Some(result));
-        let entry_count =
-            input.block.get_entry_count().max(input.block.get_payload().len() / LONG_ENTRY_BYTES);
-        let max_thread_count = 1 + entry_count / DIVIDED_ENTRIES_PER_THREAD;
+        let signature_count =
+            count_signatures(input.block).max(input.block.get_payload().len() / LONG_ENTRY_BYTES);
+        let lacks_avx512 = !mesa_crypto::get_backend_name().starts_with("avx512");
+        let max_thread_count = 1 + signature_count / DIVIDED_SIGNATURES_PER_THREAD[usize::from(lacks_avx512)];
         let input = StageInput { caches: None, max_thread_count, ..input };
         self.run_stages(input, Some(division), store_prepared, store_checked);
         let (prepared, checked) = prepared.zip(checked).expect("`run_stages` passes on both results");
