@@ -2,6 +2,9 @@
 //!
 //! Batches are pooled into groups, and each executor verifies a group into its own cache. This module only decides
 //! when a signature is verified: a block verifies whatever its executor's cache lacks.
+//!
+//! A hit covers the key, the signature and the signed bytes. This work uses at most three quarters of the workers, or
+//! two, and pauses while 8 blocks are in the guard.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, LazyLock};

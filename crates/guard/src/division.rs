@@ -1,6 +1,9 @@
 //! Decides when this validator verifies only its assigned signatures (`docs/guard.md`).
 //!
 //! The decision is local, because verifying more signatures is always safe.
+//!
+//! Once four blocks await their signature checks, a validator divides them from that rate, by the blocks' timestamps,
+//! until the guard's queue is empty. That shortens its catch-up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

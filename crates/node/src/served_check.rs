@@ -1,4 +1,30 @@
 //! Feeds the auditor's results to the checks of this node's answers, and runs the sampled one (`docs/guard.md`).
+//!
+//! Before it is sent, each of these must agree with what follows the colon:
+//!
+//! - `executed`, and each record of a lookup, a page or a subscription: the auditor's receipt at that position, whose
+//!   id the auditor's decoder derives from the signed bytes.
+//! - A posting, and that none of a selected account is missing from its receipt: the auditor's receipt and decoding of
+//!   the transaction, and its records of the account and the counterparty.
+//! - An early outcome: a Merkle range proof that the auditor's code hashes to the confirmed `result_hash` of the block
+//!   or a descendant.
+//! - `superseded`: such a receipt of another transaction with the same wallet and nonce.
+//! - `expired`, also as a refusal: the signed expiry slot, and the auditor's nonce, which must be unconsumed.
+//! - `pending`, `unknown`: the auditor's nonce. If it is consumed and the history has no record, the answer is an
+//!   error.
+//! - Accounts, nonces and deposits in `getBalance`, `getBalances`, `getWallet`, `getNonces` and `getOrders`: the
+//!   auditor's record at the answer's height, or its absence. `getWallet` must list all of the wallet's accounts.
+//! - A balance in `getBalancesAtHeight`: the auditor's receipt of the account's next posting, or else its record. Also
+//!   the preceding posting or the genesis, unless that posting is pruned.
+//! - The completeness of a page of `getHistory`: each posting must start at the balance that the previous one left,
+//!   from the posting before the page or the genesis, to the posting after it or the auditor's record.
+//! - A null from `getTransaction`: the last 4M executed ids. Of those before the loaded snapshot, up to 1M are read
+//!   from the last 16,384 stored blocks.
+//! - The `context` of a read or a status, and a `finalized` notification: that block's slot, and the finalized height.
+//!
+//! An older receipt is first hashed with its group of 16 and the block's stored Merkle nodes, which must yield the
+//! block's `result_hash`. If they do not, or the block is small or was stored by an earlier release, the auditor's code
+//! hashes all of its receipts, which takes about 4 ms for 8,000. If one of those is wrong, the answer is refused.
 
 use std::io;
 use std::sync::Arc;

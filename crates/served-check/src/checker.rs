@@ -1,4 +1,7 @@
 //! Decides what is checked when, within a budget of CPU time.
+//!
+//! It checks rare kinds of receipt as often as frequent ones, and the other methods every few seconds. An error causes
+//! no alarm, unless it denies something that exists or reports contradictory indexes twice.
 
 use std::collections::BTreeMap;
 use std::fs::File;
