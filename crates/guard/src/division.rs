@@ -2,8 +2,8 @@
 //!
 //! The decision is local, because verifying more signatures is always safe.
 //!
-//! Once four blocks await their signature checks, a validator divides them from that rate, by the blocks' timestamps,
-//! until the guard's queue is empty. That shortens its catch-up.
+//! Once four blocks await their signature checks, a validator compares `min_divided_signatures` with the rate that the
+//! blocks' timestamps show, until the guard's queue is empty. That shortens its catch-up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,4 +1,19 @@
 //! Instructions and the resources that they declare (specification, section 3).
+//!
+//! An instruction is added in these files. The compiler reports each match that is marked with `*`.
+//!
+//! - Definition: `docs/specification.md`, sections 3 to 5, and the differences in section 8.
+//! - `crates/types/src`: `instruction.rs` (variant, resources\*, reference\*, trade key, first rules version),
+//!   `cost.rs`\*, `fees.rs`, and `receipt.rs` for a code or event.
+//! - Primary: `crates/ledger/src/programs/mod.rs`\* and the program beside it, `crates/ledger/src/excerpt.rs` if it
+//!   reads undeclared records, `crates/executor/src/accesses.rs`\*.
+//! - Auditor: `crates/auditor`, from the specification alone, by an author who has not read the primary.
+//! - Tests: `crates/differential` (the generator, `src/coverage.rs`, `tests/rules`, `examples/generate_vectors.rs`),
+//!   `crates/api/tests/documents.rs`, and the model and recorder in `crates/checker`.
+//! - Clients: `crates/client/src/checks`\*, `crates/cli` (a command, and `src/wallet/format.rs`\*),
+//!   `python/src/mesa_client/instructions.py`.
+//! - A new event or code: `crates/api/src/events.rs`\*, `docs/openrpc.json`, `crates/storage/src/history/keys.rs`, the
+//!   statement postings in `crates/cli`, and `receipts.py` and `models.py` in Python.
 #![allow(missing_docs, reason = "the specification defines each variant and field under the same name")]
 
 use borsh::{BorshDeserialize, BorshSerialize};
