@@ -15,6 +15,8 @@ pub enum RestartRequired {
         /// The set's number.
         number: u32,
     },
+    /// A write has failed for lack of disk space. The next start frees space, or waits for it.
+    DiskFull,
     /// A later validator set has readmitted the key under another id.
     NewId {
         /// That id.
@@ -28,6 +30,7 @@ impl std::fmt::Display for RestartRequired {
             Self::Snapshot { height } => {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
             }
+            Self::DiskFull => write!(formatter, "a restart is required to free disk space"),
             Self::NewId { validator } => {
                 write!(formatter, "a restart is required to run as validator {validator}")
             }

@@ -84,6 +84,7 @@ pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
         ancestor_slot_span: SCHEDULE_EPOCH_COUNT * genesis.epoch_length_windows * Slot::PER_WINDOW,
         history_retention_blocks: tuning.history_retention_blocks,
         prunes_only_archived: tuning.prunes_only_archived(),
+        min_free_disk_bytes: tuning.min_free_disk_bytes,
         compute_receipts_hash: Some(mesa_ledger::compute_receipts_hash),
         block_time_rule: mesa_storage::BlockTimeRule::new(genesis),
         ..StoreConfig::default()
@@ -156,6 +157,9 @@ pub fn build_store_hooks(
         }
         StorageEvent::SnapshotUnverified { height, error } => {
             tracing::warn!(height, %error, "a snapshot is not published, because it cannot be verified")
+        }
+        StorageEvent::SnapshotSkipped { height, error } => {
+            tracing::warn!(height, %error, "a snapshot is skipped, because the disk lacks the space")
         }
         StorageEvent::WrongReceipts { height } => incidents.record_mismatch(&Mismatch {
             subject: "stored receipts".into(),

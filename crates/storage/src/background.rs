@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::DiskSpace;
 use crate::direct_io::{ALIGNMENT, AppendBuffer};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
@@ -62,6 +63,8 @@ pub(crate) struct PacedWriter<'a> {
     piece_interval: Duration,
     next_piece_time: Instant,
     buffer: AppendBuffer,
+    /// Whether a write fails before it takes the disk's headroom.
+    pub keeps_headroom: bool,
 }
 
 impl<'a> PacedWriter<'a> {
@@ -70,7 +73,14 @@ impl<'a> PacedWriter<'a> {
             Duration::from_secs_f64(WRITE_PIECE_BYTES as f64 / bytes_per_second.max(1) as f64);
         let mut buffer = AppendBuffer::default();
         buffer.attach_file(file, 0)?;
-        Ok(Self { file, stop, piece_interval, next_piece_time: Instant::now(), buffer })
+        Ok(Self {
+            file,
+            stop,
+            piece_interval,
+            next_piece_time: Instant::now(),
+            buffer,
+            keeps_headroom: false,
+        })
     }
 
     pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -85,6 +95,12 @@ impl<'a> PacedWriter<'a> {
     fn write_piece(&mut self) -> Result<()> {
         self.stop.sleep_until(self.next_piece_time)?;
         self.next_piece_time = Instant::now() + self.piece_interval;
+        if self.keeps_headroom {
+            DiskSpace::check_headroom(
+                &self.file.path,
+                self.buffer.get_offset().saturating_sub(self.file.get_length()?),
+            )?;
+        }
         self.buffer.write_to(self.file, 0).map(drop)
     }
 

@@ -32,6 +32,8 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_heights`].
     pub prunes_only_archived: bool,
+    /// With less free space, only one full snapshot is kept. `None` selects 5% of the file system, up to 2 GiB.
+    pub min_free_disk_bytes: Option<u64>,
     /// Where old history is kept.
     pub history_store: Option<HistoryStoreConfig>,
     /// Gives the time that [`crate::ChainStore::get_pruned_time`] returns.
@@ -70,6 +72,7 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,
+            min_free_disk_bytes: None,
             history_store: None,
             block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },
             compute_receipts_hash: None,
@@ -93,6 +96,8 @@ pub enum StorageEvent {
     SnapshotRejected { height: u64, reason: String },
     /// The verifier could not run on the snapshot at `height`. It was not published.
     SnapshotUnverified { height: u64, error: StorageError },
+    /// The disk lacks the space for the snapshot at `height`. It was not published, and the store continues.
+    SnapshotSkipped { height: u64, error: StorageError },
     /// The receipts that were stored at `height` are not those of its result, so its index entries may be wrong too.
     WrongReceipts { height: u64 },
     /// A write failed. The store accepts no more blocks, and the validator must stop signing.

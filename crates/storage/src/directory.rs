@@ -186,7 +186,7 @@ impl DataDirectory {
         self.path.join("history")
     }
 
-    fn get_snapshots_path(&self) -> PathBuf {
+    pub(crate) fn get_snapshots_path(&self) -> PathBuf {
         self.path.join("snapshots")
     }
 
@@ -284,6 +284,32 @@ impl DataDirectory {
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
+    /// Keeps only the newest full snapshot and its diffs, if the node has loaded or written them: their sidecars are
+    /// valid, and none is above `history_height`. Returns whether it has removed a snapshot.
+    pub(crate) fn remove_older_snapshots(&self, history_height: u64) -> Result<bool> {
+        let _guard = self.snapshot_lock.lock();
+        let heights = self.list_snapshot_heights()?;
+        let is_full = |height: &u64| !is_diff_snapshot(&self.get_snapshot_path(*height));
+        let Some(index) = heights.iter().position(is_full) else { return Ok(false) };
+        let (kept_heights, older_heights) = heights.split_at(index + 1);
+        let quarantined_heights = self.list_heights_with_prefix(QUARANTINE_PREFIX)?.into_iter();
+        let quarantined_paths = quarantined_heights
+            .filter(|height| *height <= heights[0])
+            .map(|height| self.get_quarantine_path(height));
+        let paths = Vec::from_iter(
+            older_heights.iter().map(|height| self.get_snapshot_path(*height)).chain(quarantined_paths),
+        );
+        let is_usable =
+            |height: &u64| *height <= history_height && self.read_stored_snapshot(*height).is_ok();
+        if paths.is_empty() || !kept_heights.iter().all(is_usable) {
+            return Ok(false);
+        }
+        tracing::info!(?older_heights, "removing the older snapshots to free disk space");
+        paths.iter().try_for_each(|path| remove_snapshot(path))?;
+        // Pruning follows, and a snapshot that a power loss restores would lack its blocks.
+        files::sync_directory(&self.get_snapshots_path()).map(|()| true)
+    }
+
     /// Withdraws a damaged snapshot with the diffs that depend on it, and returns whether it still existed. A read error
     /// can be temporary, so the files are only renamed.
     pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {
@@ -330,26 +356,6 @@ impl DataDirectory {
     /// Returns the properties of the directory's file system.
     pub fn get_file_system(&self) -> FileSystemInfo {
         self.file_system
-    }
-
-    /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
-    pub fn is_nearly_full(&self) -> Result<bool> {
-        let mut paths =
-            self.list_snapshot_heights()?.into_iter().map(|height| self.get_snapshot_path(height));
-        let path = paths.find(|path| !is_diff_snapshot(path)).unwrap_or(self.get_snapshot_path(0));
-        let byte_count = crate::log::SEGMENT_BYTES + files::find_length(&path)?.unwrap_or(0);
-        let allocate_file = || {
-            let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
-            files::remove_file(&file.path)?;
-            let Some(descriptor) = file.file.get_descriptor() else { return Ok(()) };
-            rustix::fs::fallocate(descriptor, rustix::fs::FallocateFlags::empty(), 0, byte_count)
-                .map_err(std::io::Error::from)
-                .add_context("allocate", &file.path)
-        };
-        Ok(allocate_file().is_err_and(|error| {
-            use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
-            matches!(error, StorageError::Io { kind: StorageFull | QuotaExceeded | FileTooLarge, .. })
-        }))
     }
 
     /// Returns a path for a snapshot that is being downloaded. Opening the directory removes that file.

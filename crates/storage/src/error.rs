@@ -63,6 +63,11 @@ impl StorageError {
         }
     }
 
+    /// Whether the file system or a quota has refused space.
+    pub fn is_out_of_space(&self) -> bool {
+        matches!(self, Self::Io { kind: io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, .. })
+    }
+
     /// Whether stored data is damaged or missing, as opposed to the device refusing an operation.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Io { kind: io::ErrorKind::NotFound, .. })

@@ -12,6 +12,7 @@ mod checksum;
 mod config;
 mod direct_io;
 mod directory;
+mod disk_space;
 mod error;
 mod file_system;
 mod files;
@@ -33,6 +34,7 @@ pub use checkpoints::{CHECKPOINT_INTERVAL, Checkpoints, SHARED_CHECKPOINT_INTERV
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
+pub use disk_space::DiskSpace;
 pub use error::{Result, StorageError};
 pub use file_system::FileSystemInfo;
 #[cfg(feature = "fault-injection")]
@@ -57,4 +59,4 @@ pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;
 #[cfg(feature = "fault-injection")]
 pub use stepped_store::SteppedStore;
-pub use store::ChainStore;
+pub use store::{ChainStore, IdleStore};

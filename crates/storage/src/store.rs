@@ -52,6 +52,37 @@ pub struct ChainStore {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
+/// A store whose snapshot, maintenance and scrub threads do not run yet.
+pub struct IdleStore {
+    /// Dropped first, because the history thread ends only once its queue has no sender.
+    queues: BackgroundQueues,
+    /// The store. It must get no block yet.
+    pub store: Arc<ChainStore>,
+}
+
+impl IdleStore {
+    /// Starts the remaining threads.
+    pub fn start_threads(self) -> Result<Arc<ChainStore>> {
+        let store = self.store;
+        let BackgroundQueues { captures, history, maintenance_requests } = self.queues;
+        let config = &store.shared.history.config;
+        let (first_height, write_rate) =
+            (store.shared.get_history_height() + 1, config.snapshot_bytes_per_second);
+        store.spawn_thread("storage-copy", move |shared| {
+            shared.run_snapshot_thread(captures, history, first_height, write_rate)
+        })?;
+        store.spawn_thread("storage-prune", move |shared| {
+            shared.run_maintenance_thread(maintenance_requests)
+        })?;
+        store.spawn_thread("storage-times", |shared| shared.time_descents.run_scans(shared))?;
+        if config.scrub_bytes_per_second > 0 {
+            store.spawn_thread("storage-scrub", |shared| Scrub::new(shared).run_passes())?;
+        }
+        store.start_history_store_threads()?;
+        Ok(store)
+    }
+}
+
 impl ChainStore {
     /// Starts at the verified `snapshot`, which counts as finalized. `sidecar` is `None` for genesis.
     pub fn open(
@@ -62,27 +93,13 @@ impl ChainStore {
         config: StoreConfig,
         hooks: StoreHooks,
     ) -> Result<Arc<Self>> {
-        let snapshot: PackedSnapshot = snapshot.into();
-        let (first_height, write_rate) = (snapshot.header.height + 1, config.snapshot_bytes_per_second);
-        let (store, BackgroundQueues { captures, history, maintenance_requests }) =
-            Self::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
-        store.spawn_thread("storage-copy", move |shared| {
-            shared.run_snapshot_thread(captures, history, first_height, write_rate)
-        })?;
-        store.spawn_thread("storage-prune", move |shared| {
-            shared.run_maintenance_thread(maintenance_requests)
-        })?;
-        store.spawn_thread("storage-times", |shared| shared.time_descents.run_scans(shared))?;
-        if store.shared.history.config.scrub_bytes_per_second > 0 {
-            store.spawn_thread("storage-scrub", |shared| Scrub::new(shared).run_passes())?;
-        }
-        store.start_history_store_threads()?;
-        Ok(Arc::new(store))
+        let idle = Self::open_idle(directory, log, snapshot, sidecar, config, hooks)?;
+        idle.store.prune_sealed_blocks()?;
+        idle.start_threads()
     }
 
     fn start_history_store_threads(&self) -> Result<()> {
         let Some(store) = &self.shared.history_store else { return Ok(()) };
-        StoreVerifier::new(store, &self.shared).free_full_disk()?;
         self.spawn_thread("storage-seal", |shared| {
             let store = shared.history_store.as_ref().expect("it is configured");
             let mut verifier = StoreVerifier::new(store, shared);
@@ -100,6 +117,19 @@ impl ChainStore {
             let mut merger = IndexMerger::new(store, &shared.stop);
             store.run_steps(&shared.stop, || merger.run_step())
         })
+    }
+
+    /// Like [`Self::open`], but nothing is written in the background yet, so the caller can first free a full disk.
+    pub fn open_idle(
+        directory: &DataDirectory,
+        log: LogReader,
+        snapshot: impl Into<PackedSnapshot>,
+        sidecar: Option<&SnapshotSidecar>,
+        config: StoreConfig,
+        hooks: StoreHooks,
+    ) -> Result<IdleStore> {
+        let (store, queues) = Self::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
+        Ok(IdleStore { queues, store: Arc::new(store) })
     }
 
     /// Opens the store with only the two threads that consume finalized blocks.
@@ -129,6 +159,7 @@ impl ChainStore {
             wallets: ChangeIndex::new(tables.wallets.get_length(), header.height),
             accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
         };
+        directory.restore_reserve(&config, 0, header.height)?;
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
         stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));
         let shared = Shared {
@@ -347,6 +378,7 @@ impl ChainStore {
 
     /// Deletes the expired history in this call, instead of in the background.
     pub fn prune_history(&self) -> Result<()> {
+        self.shared.release_older_snapshots()?;
         self.shared.history.prune_now(self.shared.get_history_height())
     }
 

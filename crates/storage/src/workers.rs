@@ -173,6 +173,7 @@ impl Shared {
         let mut next_compaction_sequence = 0;
         for () in requests {
             self.stop.check_signal()?;
+            self.release_older_snapshots()?;
             while self.history.maintain_volumes(self.get_history_height(), &self.stop)?
                 || self.history.compact_log(&mut next_compaction_sequence, &self.stop)?
             {}
@@ -188,24 +189,27 @@ impl Shared {
         bytes_per_second: u64,
     ) -> Result<()> {
         for capture in captures {
-            let file = NamedFile::create_temporary(&self.directory.get_snapshot_path(capture.header.height))?;
-            let result = self.write_snapshot(
-                capture,
-                &file,
-                &history_queue,
-                &mut next_unverified_height,
-                bytes_per_second,
-            );
-            files::remove_file(&file.path)?;
-            let event = result?;
+            let result =
+                self.take_snapshot(&capture, &history_queue, &mut next_unverified_height, bytes_per_second);
+            capture.visit_tables(&self.base, |table| table.cancel_capture());
+            let event = match result {
+                Err(error) if error.is_out_of_space() && self.stop.check_signal().is_ok() => {
+                    self.is_snapshot_requested.fetch_or(capture.must_be_full, Ordering::Relaxed);
+                    // The log may have used the space during the write, and would do so in every later attempt.
+                    self.directory.remove_older_snapshots(self.get_history_height())?;
+                    self.history.request_maintenance();
+                    StorageEvent::SnapshotSkipped { height: capture.header.height, error }
+                }
+                result => result?,
+            };
             self.is_snapshot_running.store(false, Ordering::Release);
             (self.hooks.handle_event)(event);
         }
         Ok(())
     }
 
-    /// Returns the previous snapshot, unless a full one is due.
-    fn select_parent(&self, capture: &SnapshotCapture) -> Option<DiffParent> {
+    /// Returns the previous snapshot, unless a full one is due. Without `has_space` for that, age does not make it due.
+    fn select_parent(&self, capture: &SnapshotCapture, has_space: bool) -> Option<DiffParent> {
         let (height, config) = (capture.header.height, &self.history.config);
         let parent_height =
             self.directory.list_snapshot_heights().ok()?.into_iter().find(|other| *other <= height)?;
@@ -218,25 +222,58 @@ impl Shared {
             |full_height, full_length| {
                 let block_count = height.saturating_sub(full_height);
                 // The blocks above the older of two full snapshots cannot be pruned.
-                block_count.saturating_mul(config.full_snapshot_bytes_per_block) < full_length
-                    && config.history_retention_blocks.is_none_or(|retention| block_count < retention / 2)
+                let is_recent = block_count.saturating_mul(config.full_snapshot_bytes_per_block)
+                    < full_length
+                    && config.history_retention_blocks.is_none_or(|retention| block_count < retention / 2);
+                is_recent || !has_space
             },
         )
     }
 
+    /// Writes a diff if one is permitted, or if the disk lacks the space for a full snapshot.
     fn write_snapshot(
         &self,
-        capture: SnapshotCapture,
+        capture: &SnapshotCapture,
         file: &NamedFile,
+        bytes_per_second: u64,
+    ) -> Result<()> {
+        let (mut parent, mut byte_count) = (self.select_parent(capture, true), 0);
+        capture.visit_tables(&self.base, |table| byte_count += table.count_bytes());
+        if parent.is_none()
+            && let Some(shortage) = self.reserve_snapshot_space(byte_count)?
+        {
+            parent = Some(self.select_parent(capture, false).ok_or(shortage)?);
+        }
+        // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
+        let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
+        writer.keeps_headroom = true;
+        capture.write_file(&self.base, parent, &mut writer, &self.stop)?;
+        writer.finish()?;
+        file.sync_data()
+    }
+
+    fn take_snapshot(
+        &self,
+        capture: &SnapshotCapture,
         history_queue: &Sender<Task>,
         next_unverified_height: &mut u64,
         bytes_per_second: u64,
     ) -> Result<StorageEvent> {
-        // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
-        let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
-        capture.write_file(&self.base, self.select_parent(&capture), &mut writer, &self.stop)?;
-        writer.finish()?;
-        file.sync_data()?;
+        let file = NamedFile::create_temporary(&self.directory.get_snapshot_path(capture.header.height))?;
+        let result = self.write_snapshot(capture, &file, bytes_per_second).and_then(|()| {
+            self.publish_verified_snapshot(capture, &file, history_queue, next_unverified_height)
+        });
+        files::remove_file(&file.path)?;
+        result
+    }
+
+    fn publish_verified_snapshot(
+        &self,
+        capture: &SnapshotCapture,
+        file: &NamedFile,
+        history_queue: &Sender<Task>,
+        next_unverified_height: &mut u64,
+    ) -> Result<StorageEvent> {
         let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&file.path));
         let height = capture.header.height;
         match verdict.add_context("verify", &file.path).flatten() {
@@ -249,7 +286,7 @@ impl Shared {
         // A restart replays only the blocks above the snapshot, so history must be durable up to it.
         wait_for_queue(history_queue);
         self.stop.check_signal()?;
-        self.history.write_checkpoint(&self.stop)?;
+        self.history.write_checkpoint(&self.stop).inspect_err(|error| self.report_failure(error.clone()))?;
         let unverified_heights = *next_unverified_height..height + 1;
         let find_wrong_height = || self.history.find_wrong_receipts(&unverified_heights, &self.stop);
         match run_at_low_priority("storage-verify", find_wrong_height)
@@ -267,7 +304,7 @@ impl Shared {
                 return Ok(StorageEvent::SnapshotUnverified { height, error });
             }
         }
-        self.directory.publish_snapshot(&file.path, capture.sidecar)?;
+        self.directory.publish_snapshot(&file.path, capture.sidecar.clone())?;
         let older_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
         self.older_snapshot_height.store(older_height, Ordering::Relaxed);
         self.history.request_maintenance();

@@ -28,6 +28,10 @@ const LENGTH_MARGIN_BYTES: u64 = 64 << 20;
 
 /// The storage of one downloaded snapshot.
 pub trait SnapshotTarget {
+    /// Frees disk space for a download of `length` bytes, and fails if it does not fit.
+    fn reserve_space(&self, _length: u64) -> Result<(), StorageError> {
+        Ok(())
+    }
     /// Writes `bytes` at `offset` of the download. The first call after [`Self::discard_download`] starts a new one.
     fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()>;
     /// Has the auditor check the download against the state hash in its header.
@@ -54,6 +58,16 @@ pub(crate) enum DownloadError {
     ReplayContinues,
     #[error("{0:#}")]
     Storage(anyhow::Error),
+}
+
+/// A snapshot that does not fit fails only its offer. Replay continues, and a later attempt may find more space.
+fn tolerate_full_disk(error: DownloadError) -> DownloadError {
+    match error {
+        DownloadError::Storage(error) if error.downcast_ref().is_some_and(StorageError::is_out_of_space) => {
+            DownloadError::Peer(error)
+        }
+        error => error,
+    }
 }
 
 /// The peers that offer each snapshot.
@@ -116,7 +130,8 @@ impl SnapshotDownload<'_> {
         for min_bytes_per_second in MIN_BYTES_PER_SECOND {
             for (offer, sources) in std::mem::take(&mut attempts) {
                 tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
-                let result = self.try_offer(offer, &sources, min_bytes_per_second).await;
+                let result =
+                    self.try_offer(offer, &sources, min_bytes_per_second).await.map_err(tolerate_full_disk);
                 self.target.discard_download();
                 self.fetcher.port.update_time().await;
                 let Err(error @ (DownloadError::Peer(_) | DownloadError::Slow(_))) = result else {
@@ -138,6 +153,7 @@ impl SnapshotDownload<'_> {
         min_bytes_per_second: f64,
     ) -> Result<(), DownloadError> {
         let (sidecar, target) = (self.fetch_sidecar(sources, offer.height).await?, self.target);
+        target.reserve_space(offer.length).map_err(|error| DownloadError::Storage(error.into()))?;
         let object = Object::Snapshot { height: offer.height };
         let store_chunk = |offset, bytes: &[u8]| target.write_chunk(offset, bytes);
         self.fetcher.fetch_chunks(sources, &object, offer.length, min_bytes_per_second, store_chunk).await?;

@@ -85,6 +85,10 @@ impl CheckpointTarget for StoreHost<'_> {
 }
 
 impl SnapshotTarget for StoreHost<'_> {
+    fn reserve_space(&self, length: u64) -> Result<(), StorageError> {
+        self.store.reserve_download_space(length)
+    }
+
     fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
         Ok(self.download.borrow_mut().write_chunk(offset, bytes)?)
     }

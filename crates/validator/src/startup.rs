@@ -27,6 +27,7 @@ use crate::detached_blocks::DetachedBlocks;
 use crate::driver::{Driver, LogProgress};
 use crate::evidence::EvidenceStore;
 use crate::execution::Execution;
+use crate::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
 use crate::health::Health;
 use crate::host_clock::HostClock;
 use crate::identity::Identity;
@@ -51,6 +52,10 @@ use crate::{Config, block_server, committer, evidence, log_writer, mempool_servi
 /// Runs a validator in this process. It returns only with a fatal error, [`crate::RestartRequired`] or
 /// [`crate::Retired`].
 pub fn run_validator(config: &Config) -> anyhow::Result<()> {
+    run_until_failure(config).map_err(restart_if_out_of_space)
+}
+
+fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let core_count = configure_process(config)?;
     let (identity, directory, discovery) = Identity::wait_for_membership(config)?;
     let identity = Arc::new(identity);
@@ -61,8 +66,12 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
     let (supervisor, fatal_errors) = Supervisor::new();
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
 
-    let RestoredState { protocol, log, store, execution, restore, records } =
-        restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor)?;
+    let restored = restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor);
+    if restored.as_ref().is_err_and(is_out_of_space) {
+        // Without more space, the next start would fail at the same write.
+        wait_for_disk_space(|| Ok(directory.find_shortage()?))?;
+    }
+    let RestoredState { protocol, log, store, execution, restore, records } = restored?;
     // A full disk has been pruned by now.
     let trusted_set = update_trusted_set(config, &identity.sets)?;
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use super::{FileHandle, FileStatus, FileSystem, OpenMode};
+use crate::DiskSpace;
 
 pub(super) struct HostFileSystem;
 
@@ -25,6 +26,14 @@ impl FileSystem for HostFileSystem {
 
     fn get_status(&self, path: &Path) -> io::Result<FileStatus> {
         path.metadata().map(FileStatus::from)
+    }
+
+    fn measure_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let disk = rustix::fs::statvfs(path)?;
+        // Some network and FUSE file systems report no size.
+        let [size_bytes, available_bytes] = [disk.f_blocks, disk.f_bavail]
+            .map(|block_count| if disk.f_blocks == 0 { u64::MAX } else { block_count * disk.f_frsize });
+        Ok(DiskSpace { size_bytes, available_bytes })
     }
 
     fn list_names(&self, directory: &Path) -> io::Result<Vec<String>> {

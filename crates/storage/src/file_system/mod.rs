@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::path::Path;
 
 pub use self::info::FileSystemInfo;
+use crate::DiskSpace;
 
 /// How a file is opened. Every mode permits reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub(crate) struct FileStatus {
 pub(crate) trait FileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn FileHandle>>;
     fn get_status(&self, path: &Path) -> io::Result<FileStatus>;
+    fn measure_space(&self, path: &Path) -> io::Result<DiskSpace>;
     /// Returns the names in `directory`, in any order.
     fn list_names(&self, directory: &Path) -> io::Result<Vec<String>>;
     fn sync_directory(&self, path: &Path) -> io::Result<()>;

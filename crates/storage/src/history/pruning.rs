@@ -1,6 +1,5 @@
 //! Deletes expired history: whole volumes, the prefix of a volume that is longer than the retention, and log segments.
 
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +8,7 @@ use super::height_set::HeightSet;
 use super::volume::Volume;
 use super::{Context, History, PRUNED_EXTENSION, RETAINED_VOLUME_COUNT};
 use crate::background::{StopSignal, remove_file_gradually};
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::files::{self, NamedFile};
 
 /// The stored blocks that one pruning deletes.
@@ -28,6 +27,23 @@ impl History {
     fn find_first_kept_height(&self, finalized_height: u64) -> Result<u64> {
         let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
         Ok(self.get_first_retained_height(finalized_height).min(snapshot_height + 1))
+    }
+
+    /// Whether the snapshot at `height` only keeps expired blocks: the log cannot be replayed from it to the one at
+    /// `newer_height`, as after a state sync, and no archive or history store lacks a block that needs it for a salvage.
+    pub fn is_snapshot_obsolete(&self, height: u64, newer_height: u64, finalized_height: u64) -> bool {
+        height + 1 < self.get_first_retained_height(finalized_height)
+            && self.retention.get_archive_height() >= newer_height
+            && self.find_first_proposal_height(finalized_height) > height + 1
+    }
+
+    /// Returns the height up to which pruning has made the log's records unnecessary.
+    pub fn find_pruned_log_height(&self, finalized_height: u64) -> Result<u64> {
+        let first_stored_height = self.volumes.read().first().map_or(1, |volume| volume.get_heights().start);
+        let first_kept_height =
+            self.find_first_kept_height(finalized_height)?.min(self.find_first_unarchived_height());
+        let has_snapshot = !self.context.directory.list_snapshots()?.is_empty();
+        Ok(if has_snapshot { first_stored_height.min(first_kept_height) - 1 } else { 0 })
     }
 
     /// The block before `first_kept_height` stays too, so that an archive's tip can be compared with it.
@@ -105,9 +121,7 @@ impl History {
             files::list_names(&path)?.iter().try_for_each(|name| remove_file_gradually(&path.join(name)))?;
             files::remove_directory(&path)?;
         }
-        plan.trimmed_volume
-            .iter()
-            .try_for_each(|volume| volume.delete_trimmed_blocks(first_stored_height))?;
+        plan.trimmed_volume.iter().try_for_each(|volume| volume.delete_hidden_blocks())?;
         log.prune_segments(log_height)
     }
 
@@ -120,7 +134,7 @@ impl History {
             plan.trimmed_volume.iter().try_for_each(|volume| volume.write_trim_record(plan.end_height))
         };
         match write_records() {
-            Err(StorageError::Io { kind: ErrorKind::StorageFull | ErrorKind::QuotaExceeded, .. }) => {}
+            Err(error) if error.is_out_of_space() => {}
             result => return result,
         }
         for volume in &plan.whole_volumes {

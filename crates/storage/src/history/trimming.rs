@@ -37,6 +37,17 @@ impl TrimRecord {
             result => result,
         }
     }
+
+    /// Whether the row at `height` in `rows`, which begin at `start_height`, can be that of a block which was stored
+    /// again after this trim. A repair appends the block's data, with its payload.
+    fn is_repaired(&self, rows: &NamedFile, start_height: u64, height: u64) -> bool {
+        let mut bytes = [0; ROW_BYTES];
+        rows.read_into(&mut bytes, (height - start_height) * ROW_BYTES as u64)
+            .and_then(|()| Row::decode(height, &bytes, &rows.path))
+            .is_ok_and(|row| {
+                row.data_offset >= self.data_offset && row.derivation.is_none() && !row.is_payload_in_log
+            })
+    }
 }
 
 /// Returns the number of leading rows that a trim at `first_height` turns into a hole, in a volume that begins at
@@ -57,15 +68,7 @@ pub(super) fn open_trim_record(volume_path: &Path, start_height: u64) -> Result<
         return Ok(record.first_height);
     }
     let rows = NamedFile::open_writable(&volume_path.join(ROWS_FILE))?;
-    // A repair appends the block's data, with its payload.
-    let is_repaired = |height: &u64| {
-        let mut bytes = [0; ROW_BYTES];
-        rows.read_into(&mut bytes, (height - start_height) * ROW_BYTES as u64)
-            .and_then(|()| Row::decode(*height, &bytes, &rows.path))
-            .is_ok_and(|row| {
-                row.data_offset >= record.data_offset && row.derivation.is_none() && !row.is_payload_in_log
-            })
-    };
+    let is_repaired = |height: &u64| record.is_repaired(&rows, start_height, *height);
     let lowest_repaired_height = Some(start_height)
         .filter(is_repaired)
         .or_else(|| (start_height..freed_end_height).rev().take_while(is_repaired).last());
@@ -157,30 +160,51 @@ impl Volume {
         Ok(ranges)
     }
 
-    /// Completes a trim of a volume whose first block was at `previous_height`. Besides the prefix of `data`, it frees the
-    /// blocks that a repair or a backfill has appended, once their rows are durably freed.
-    pub(super) fn delete_trimmed_blocks(&self, previous_height: u64) -> Result<()> {
-        let (record, start_height) = (TrimRecord::read_or_default(&self.path)?, self.files.first_height);
-        let [start, end] = [previous_height, record.first_height]
-            .map(|height| start_height + count_freed_rows(start_height, height));
-        let ranges = self.list_exclusive_ranges(start..end, record.data_offset)?;
-        self.apply_trim_record(record)?;
+    /// Returns the start of the rows below `end_height` that are not freed yet, rounded down to a whole read.
+    fn find_first_remaining_row(&self, end_height: u64) -> Result<u64> {
+        let mut height = end_height;
+        while height > self.files.first_height {
+            let start = height.saturating_sub(ROWS_PER_READ).max(self.files.first_height);
+            if self.files.read_rows(start..height)?.iter().all(Result::is_err) {
+                break;
+            }
+            height = start;
+        }
+        Ok(height)
+    }
+
+    /// Frees the data that a repair or a backfill has appended for the trimmed blocks. Only their rows name it, so those
+    /// are freed later, and a start can repeat this.
+    fn free_appended_data(&self, record: &TrimRecord) -> Result<()> {
+        let start_height = self.files.first_height;
+        let end_height = start_height + count_freed_rows(start_height, record.first_height);
+        let heights = self.find_first_remaining_row(end_height)?..end_height;
+        let ranges = self.list_exclusive_ranges(heights, record.data_offset)?;
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        // `open_trim_record` takes these two rows for a later repair, and would keep the blocks without their data.
+        let rows = NamedFile::open_writable(&self.path.join(ROWS_FILE))?;
+        for height in [start_height, end_height - 1] {
+            if record.is_repaired(&rows, start_height, height) {
+                rows.write_at(&[0; ROW_BYTES], (height - start_height) * ROW_BYTES as u64)?;
+            }
+        }
+        rows.sync_data()?;
         free_ranges_gradually(&self.path.join(DATA_FILE), &ranges)
     }
 
     /// Applies the trim record, if there is one, and frees the space of the blocks that it omits.
     pub(super) fn delete_hidden_blocks(&self) -> Result<()> {
-        self.apply_trim_record(TrimRecord::read_or_default(&self.path)?)
-    }
-
-    fn apply_trim_record(&self, TrimRecord { first_height, data_offset }: TrimRecord) -> Result<()> {
-        if first_height == 0 {
+        let record = TrimRecord::read_or_default(&self.path)?;
+        if record.first_height == 0 {
             return Ok(());
         }
-        self.hide_blocks_below(first_height);
-        let row_count = self.get_first_needed_height(first_height) - self.files.first_height;
+        self.hide_blocks_below(record.first_height);
+        self.free_appended_data(&record)?;
+        let row_count = self.get_first_needed_height(record.first_height) - self.files.first_height;
         // While the rows exist, `open_trim_record` can take an earlier repair for a later one, so their data goes last.
         free_prefix_gradually(&self.path.join(ROWS_FILE), row_count * ROW_BYTES as u64)?;
-        free_prefix_gradually(&self.path.join(DATA_FILE), data_offset)
+        free_prefix_gradually(&self.path.join(DATA_FILE), record.data_offset)
     }
 }

@@ -7,11 +7,14 @@ use std::borrow::Cow;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+
 use super::compacted::{CompactedSegment, encode_compacted};
-use super::format::{SegmentHeader, SegmentName};
+use super::format::{DecodedRecord, SegmentHeader, SegmentName, decode_record};
 use super::scan::list_chain_records;
 use super::thinning::thin_records;
-use super::{LogReader, RecordLocation};
+use super::{BlockLog, LogReader, RecordLocation};
+use crate::DiskSpace;
 use crate::background::{
     PacedWriter, StopSignal, WRITE_PIECE_BYTES, remove_file_gradually, run_at_low_priority,
 };
@@ -22,6 +25,8 @@ use crate::files::{self, NamedFile};
 /// A segment with more bytes per height is mostly payloads, and is not even read.
 const MAX_BYTES_PER_HEIGHT: u64 = 32 << 10;
 const BYTES_PER_SECOND: u64 = 128 << 20;
+/// More than a new segment takes, with its header and the safety state.
+const NEW_SEGMENT_BYTES: u64 = 16 << 10;
 /// Every compaction has the same temporary file, so the next one replaces what a crash leaves.
 const TEMPORARY_FILE_STEM: &str = "compaction";
 
@@ -46,17 +51,54 @@ impl LogReader {
             if !matches!(files::find_length(&path), Ok(Some(length)) if lengths.contains(&length)) {
                 continue;
             }
-            let compact = || compact_segment(&log_path, name, successor, stop).map(|()| true);
+            let compact =
+                || compact_segment(&log_path, name, successor, Selection::Thinned, stop).map(|()| true);
             return run_at_low_priority("storage-compact", compact).add_context("compact", &path)?;
         }
         Ok(false)
     }
 }
 
+impl BlockLog {
+    /// Rewrites the first segment without the records up to `height`, if it has some and the disk has the space for the
+    /// others. If that is the current segment, the log continues in a new one.
+    pub(crate) fn trim_first_segment(&mut self, height: u64, stop: &StopSignal) -> Result<()> {
+        let names = SegmentName::list_segments(&self.path)?;
+        let Some(&name) = names.first().filter(|name| name.prior_height < height) else { return Ok(()) };
+        if !files::is_present(&name.get_path(&self.path))? {
+            return Ok(());
+        }
+        if names.len() == 1 {
+            // A failure would be permanent.
+            if DiskSpace::measure(&self.path)?.available_bytes < NEW_SEGMENT_BYTES {
+                return Ok(());
+            }
+            self.start_segment()?;
+        }
+        let successor = names.get(1).copied().unwrap_or(self.segment.name);
+        match compact_segment(&self.path, name, successor, Selection::Above(height), stop) {
+            Err(error) if error.is_out_of_space() || error.is_damage() => {
+                tracing::debug!(%error, "cannot trim a log segment");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+}
+
+/// The records that a compacted segment keeps.
+#[derive(Clone, Copy, PartialEq)]
+enum Selection {
+    Thinned,
+    /// Those above a height, unchanged, because a start may replay them. The log is idle, so they may use the headroom.
+    Above(u64),
+}
+
 fn compact_segment(
     log_path: &Path,
     name: SegmentName,
     successor: SegmentName,
+    selection: Selection,
     stop: &StopSignal,
 ) -> Result<()> {
     let path = name.get_path(log_path);
@@ -69,10 +111,22 @@ fn compact_segment(
         let reason = format!("its valid batches end at offset {actual}, expected {expected}");
         return Err(StorageError::from_corruption(&path, reason));
     }
-    let records = thin_records(&header.chain_id, &segment, &locations);
+    let records = match selection {
+        Selection::Thinned => thin_records(&header.chain_id, &segment, &locations),
+        Selection::Above(height) => {
+            let records =
+                locations.iter().map(|location| (*location, Cow::from(&segment[location.get_range()])));
+            let is_expired = |bytes: &[u8]| match decode_record(bytes, |_| Bytes::new()) {
+                Some((DecodedRecord::Chain(record), _)) => record.get_height() <= height,
+                _ => false,
+            };
+            records.filter(|(_, bytes)| !is_expired(bytes)).collect()
+        }
+    };
     let bytes = encode_compacted(&path, header, actual as u64, &records)?;
     let file = NamedFile::create_temporary(&log_path.join(TEMPORARY_FILE_STEM))?;
     let result = PacedWriter::new(&file, BYTES_PER_SECOND, stop).and_then(|mut writer| {
+        writer.keeps_headroom = selection == Selection::Thinned;
         writer.append_bytes(&bytes)?;
         writer.finish()?;
         file.sync_data()?;

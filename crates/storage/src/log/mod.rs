@@ -23,14 +23,16 @@ use self::format::{BatchEncoder, SegmentHeader, SegmentName, Watermark, pad_to_s
 pub use self::reader::{LogReader, LogReplay};
 pub(crate) use self::reader::{RecordLocation, SequentialLogReader};
 use self::scan::{LogScan, get_min_successor_height};
-use crate::DataDirectory;
 use crate::direct_io::{AppendBuffer, reset_unreadable_blocks};
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
 use crate::history::History;
+use crate::{DataDirectory, DiskSpace};
 
 const WATERMARK_FILE: &str = "watermark";
 pub(crate) const SEGMENT_BYTES: u64 = 128 << 20;
+/// Pruning deletes whole segments, so they are shorter on a small file system.
+const MIN_SEGMENTS_PER_DISK: u64 = 16;
 const MAX_RECORD_BYTES: usize = 64 << 20;
 /// A longer call to `append_records` is split into several batches.
 const MAX_BATCH_BYTES: usize = 64 << 20;
@@ -244,7 +246,8 @@ impl BlockLog {
             watermark_file: NamedFile::open_writable(&path.join(WATERMARK_FILE))?,
             path,
             segment,
-            segment_bytes: SEGMENT_BYTES,
+            segment_bytes: SEGMENT_BYTES
+                .min(DiskSpace::measure(directory.get_path())?.size_bytes / MIN_SEGMENTS_PER_DISK),
             safety_state: safety_state.clone(),
             max_height: scan.max_height,
             reader: reader.clone(),

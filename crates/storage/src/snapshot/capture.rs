@@ -12,7 +12,7 @@ use super::file::{EXTENDED_VERSION, TRADE_SEQUENCE_VERSION, encode_governance, s
 use crate::background::{PacedWriter, StopSignal};
 use crate::error::Result;
 use crate::state::BaseState;
-use crate::state::table::Table;
+use crate::state::table::{CapturedTable, Table};
 use crate::{SnapshotHeader, SnapshotSidecar};
 
 /// A snapshot that is fixed but not written yet. The tables hold the rest of it.
@@ -59,6 +59,17 @@ impl SnapshotCapture {
             trade_sequence_count: state.trade_sequences.start_capture(),
             markets,
             table_lengths,
+        }
+    }
+
+    /// Calls `visit` with each captured table.
+    pub fn visit_tables(&self, state: &BaseState, mut visit: impl FnMut(&dyn CapturedTable)) {
+        let BaseState { wallets, accounts, assets, holds, policies, trade_sequences, .. } = state;
+        let tables: [&dyn CapturedTable; 6] = [wallets, accounts, assets, holds, policies, trade_sequences];
+        tables.into_iter().for_each(&mut visit);
+        for book in state.list_books(self.markets.len()) {
+            visit(&book.seats);
+            visit(&book.orders);
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use crate::DataDirectory;
 use crate::error::Result;
 use crate::files::{self, NamedFile};
+use crate::{DataDirectory, DiskSpace};
 
 /// The file is synced after this many chunks, so that the kernel never writes a large backlog.
 const SYNC_INTERVAL_CHUNKS: u64 = 16;
@@ -31,6 +31,7 @@ impl DownloadFile {
                 self.file.insert(NamedFile::open_writable(&self.path)?)
             }
         };
+        DiskSpace::check_headroom(&self.path, bytes.len() as u64)?;
         file.write_at(bytes, offset)?;
         self.chunk_count += 1;
         if self.chunk_count.is_multiple_of(SYNC_INTERVAL_CHUNKS) { file.sync_data() } else { Ok(()) }

@@ -94,6 +94,25 @@ impl<R: Record> Table<R> {
     }
 }
 
+/// What a snapshot does with a table of any record type.
+pub(crate) trait CapturedTable {
+    /// Returns the length of the records in a full snapshot.
+    fn count_bytes(&self) -> u64;
+    /// Ends an unfinished capture, which would otherwise save the original of every record that changes.
+    fn cancel_capture(&self);
+}
+
+impl<R: Record> CapturedTable for Table<R> {
+    fn count_bytes(&self) -> u64 {
+        (self.get_length() * size_of::<R>()) as u64
+    }
+
+    fn cancel_capture(&self) {
+        let capture = self.capture.lock().take();
+        drop(capture);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use mesa_types::state::Account;

@@ -5,6 +5,7 @@ mod damage;
 mod diff_snapshots;
 mod earlier_builds;
 mod fixture;
+mod full_disk;
 mod history;
 mod history_store;
 mod memory_objects;

@@ -263,26 +263,6 @@ fn backfilled_blocks_below_verified_ones_are_pruned_only_once_every_archive_has_
     assert!(store.list_history_gaps()[0].end > 120);
 }
 
-/// Only whole segments are deleted, and a segment ends at 128 MiB. On a smaller disk the log's only segment stays.
-#[test]
-#[should_panic(expected = "pruning freed none of the log")]
-fn known_issue_pruning_frees_nothing_of_the_last_log_segment() {
-    use std::os::unix::fs::MetadataExt;
-
-    let model = ChainModel::new(100, 20);
-    let path = write_directory(&model);
-    let count_log_bytes = || {
-        let entries = std::fs::read_dir(path.path().join("log")).unwrap().map(Result::unwrap);
-        entries.map(|entry| entry.metadata().unwrap().blocks() * 512).sum::<u64>()
-    };
-    let byte_count = count_log_bytes();
-    let config = StoreConfig { history_retention_blocks: Some(10), ..build_config() };
-    let node = Node::start(path.path(), &model, config);
-    node.store.prune_history().unwrap();
-    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..80)));
-    assert!(count_log_bytes() < byte_count / 2, "pruning freed none of the log");
-}
-
 fn build_outage_config() -> StoreConfig {
     StoreConfig { history_retention_blocks: Some(20), snapshot_interval_blocks: 30, ..build_config() }
 }
@@ -310,10 +290,8 @@ fn prune_after_state_sync(path: &Path, model: &ChainModel) -> Vec<u64> {
     (1..=50).filter(|height| matches!(node.store.read_block(*height), Ok(Some(_)))).collect()
 }
 
-/// The snapshot from before the outage limits pruning until a third full one is published, which a full disk prevents.
 #[test]
-#[should_panic(expected = "expired heights remain after the state sync")]
-fn known_issue_a_state_sync_keeps_expired_history_until_the_next_full_snapshot() {
+fn a_state_sync_keeps_no_expired_history() {
     let model = ChainModel::new(100, 1);
     let path = write_state_synced_directory(&model);
     let heights = prune_after_state_sync(path.path(), &model);
@@ -321,13 +299,16 @@ fn known_issue_a_state_sync_keeps_expired_history_until_the_next_full_snapshot()
 }
 
 #[test]
-fn deleting_the_snapshot_below_a_downloaded_one_lets_pruning_continue() {
+fn the_snapshot_below_a_downloaded_one_stays_while_it_is_retained_or_an_archive_lags() {
     let model = ChainModel::new(100, 1);
     let path = write_state_synced_directory(&model);
-    for extension in ["snapshot", "sidecar"] {
-        std::fs::remove_file(path.path().join(format!("snapshots/0000000000000030.{extension}"))).unwrap();
+    let retaining = StoreConfig { history_retention_blocks: Some(80), ..build_outage_config() };
+    for config in [retaining, StoreConfig { prunes_only_archived: true, ..build_outage_config() }] {
+        let node = Node::start(path.path(), &model, config);
+        node.store.set_archive_tip_height(89);
+        node.store.prune_history().unwrap();
+        assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 30]));
     }
-    assert_eq!(prune_after_state_sync(path.path(), &model), Vec::<u64>::new());
 }
 
 #[test]

@@ -167,35 +167,50 @@ fn a_second_trim_frees_the_backfilled_blocks_and_no_kept_one() {
     assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT + ROOT_DEPTH);
 }
 
-/// Only the freed rows named the ranges of the backfilled blocks in `data`.
+/// Only the rows name the ranges of the backfilled blocks in `data`. The crash follows each operation of the trim in turn.
 #[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "a start did not complete the trim")]
-fn known_issue_an_interrupted_trim_does_not_free_the_backfilled_blocks() {
+fn a_start_completes_an_interrupted_trim_of_backfilled_blocks() {
     let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
-    let path = write_trimmed_directory(&model);
-    let data_path = path.path().join(FIRST_VOLUME).join("data");
-    let count_data_bytes = || data_path.metadata().unwrap().blocks() * 512;
-    let (trimmed_count, backfill_offset) = (count_data_bytes(), data_path.metadata().unwrap().len());
-    complete_backfill(&Node::start(path.path(), &model, build_config()).store, &model);
-    let backfilled_count = count_data_bytes() - trimmed_count;
-    let backfilled_bytes = std::fs::read(&data_path).unwrap().split_off(backfill_offset as usize);
-    let run_trim = || {
-        let node = Node::start(path.path(), &model, build_retention_config(40));
-        node.store.prune_history().unwrap();
-        assert_pruned_below(&node.store, &model, 260);
-        count_data_bytes().saturating_sub(trimmed_count)
+    let run_crash = |operation_count| {
+        let file_system = SimulatedFileSystem::new(operation_count);
+        let path = file_system.get_root().join("data");
+        let count_data_bytes = || file_system.count_allocated_bytes(&path.join(FIRST_VOLUME).join("data"));
+        let trim_config =
+            StoreConfig { history_retention_blocks: Some(40), prunes_only_archived: true, ..build_config() };
+        let run_trim = |node: &Node| {
+            node.store.set_archived_heights(vec![(1..SNAPSHOT_HEIGHT + 1).into()]);
+            node.store.prune_history()
+        };
+        let config = StoreConfig {
+            snapshot_interval_blocks: SNAPSHOT_HEIGHT,
+            index_memory_entries: 1 << 20,
+            ..build_config()
+        };
+        Node::start(&path, &model, config).advance_to_snapshot(&model, SNAPSHOT_HEIGHT);
+        run_trim(&Node::start(&path, &model, trim_config.clone())).unwrap();
+        let trimmed_count = count_data_bytes();
+        complete_backfill(&Node::start(&path, &model, build_config()).store, &model);
+        let backfilled_count = count_data_bytes() - trimmed_count;
+
+        let node = Node::start(&path, &model, trim_config.clone());
+        file_system.schedule_fault(DiskFault::Crash, operation_count);
+        let _ = run_trim(&node);
+        drop(node);
+        let has_crashed = create_directory(&path).is_err();
+        file_system.clear_fault();
+        file_system.cut_power();
+        let node = Node::start(&path, &model, trim_config);
+        run_trim(&node).unwrap();
+        assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..260)));
+        assert_history_matches(&node.store, &model, 260..=SNAPSHOT_HEIGHT);
+        let actual = count_data_bytes().saturating_sub(trimmed_count);
+        assert!(
+            actual < backfilled_count / 2,
+            "after operation {operation_count}, {actual} of {backfilled_count} backfilled bytes remain"
+        );
+        has_crashed
     };
-    assert!(run_trim() < backfilled_count / 2);
-    // A crash just after the rows are freed leaves this state.
-    let file = std::fs::File::options().write(true).open(&data_path).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, &backfilled_bytes, backfill_offset).unwrap();
-    file.sync_all().unwrap();
-    let actual = run_trim();
-    assert!(
-        actual < backfilled_count / 2,
-        "a start did not complete the trim: {actual} of {backfilled_count} backfilled bytes remain"
-    );
+    assert!((0..).take_while(|operation_count| run_crash(*operation_count)).count() > 10);
 }
 
 /// A dated statement is refused unless the pruned time precedes its period.

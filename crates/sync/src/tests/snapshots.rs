@@ -25,10 +25,20 @@ struct Directory<'a> {
     directory: &'a DataDirectory,
     download: RefCell<DownloadFile>,
     expected_file: &'a [u8],
-    is_disk_full: bool,
+    obstacle: Option<Obstacle>,
 }
 
 impl SnapshotTarget for Directory<'_> {
+    fn reserve_space(&self, _length: u64) -> Result<(), StorageError> {
+        let (kind, path) = (std::io::ErrorKind::StorageFull, self.directory.get_download_path());
+        match self.obstacle {
+            Some(Obstacle::SmallDisk) => {
+                Err(StorageError::Io { operation: "write", path, kind, message: String::new() })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
         Ok(self.download.borrow_mut().write_chunk(offset, bytes)?)
     }
@@ -46,7 +56,7 @@ impl SnapshotTarget for Directory<'_> {
             [],
             "the snapshot is published before its preparation"
         );
-        anyhow::ensure!(!self.is_disk_full, "the disk is full");
+        anyhow::ensure!(self.obstacle != Some(Obstacle::FullDisk), "the disk is full");
         Ok(())
     }
 
@@ -63,6 +73,7 @@ impl SnapshotTarget for Directory<'_> {
 enum Obstacle {
     FasterReplay,
     FullDisk,
+    SmallDisk,
 }
 
 /// Runs a download from peers with `behaviors`. Returns whether it published the right file, and the peers that
@@ -122,13 +133,12 @@ fn download_onto_chain(
             }
         })
     });
-    let (download, is_disk_full) =
-        (DownloadFile::new(&directory).into(), obstacle == Some(Obstacle::FullDisk));
+    let download = DownloadFile::new(&directory).into();
     let result = peers.run_task(async |fetcher| {
         let offers = collect_offers(fetcher, &list_ids(behaviors.len())).await;
         let mut download = SnapshotDownload {
             fetcher,
-            target: &Directory { directory: &directory, download, expected_file: &file, is_disk_full },
+            target: &Directory { directory: &directory, download, expected_file: &file, obstacle },
             chain: local_chain,
             members: &Members::new(chain.committee.clone().into(), OWN_ID, &[]),
             sets: &chain.build_sets(),
@@ -148,6 +158,13 @@ fn download_onto_chain(
     assert!(published == if is_published { vec![file.to_vec()] } else { vec![] });
     assert!(!directory.get_download_path().exists());
     (result, sources)
+}
+
+#[test]
+fn a_snapshot_that_does_not_fit_is_not_downloaded_and_ends_no_node() {
+    let (result, sources) =
+        download_onto_chain(&Chain::with_height(1), &[Behavior::Honest; 2], Some(Obstacle::SmallDisk));
+    assert!(matches!(result, Err(DownloadError::Peer(_))) && sources.is_empty(), "{result:?}");
 }
 
 #[test]

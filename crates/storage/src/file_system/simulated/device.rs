@@ -15,6 +15,8 @@ use rustc_hash::FxHasher;
 use super::DiskFault;
 use super::inode::Inode;
 use super::namespace::{Entry, Namespace};
+use crate::DiskSpace;
+use crate::direct_io::ALIGNMENT;
 use crate::file_system::{FileHandle, FileStatus, FileSystem, OpenMode};
 
 /// What decides whether a fault applies to an operation that changes the file system.
@@ -32,10 +34,33 @@ pub(super) struct DeviceState {
     pub inodes: Vec<Inode>,
     /// With the number of operations that precede it.
     pub fault: Option<(DiskFault, u64)>,
+    pub capacity_bytes: Option<u64>,
     pub trace: FxHasher,
 }
 
 impl DeviceState {
+    pub fn count_used_bytes(&self) -> u64 {
+        let count_bytes = |entry: &Entry| match entry {
+            Entry::Directory => 0,
+            Entry::File(index) => self.inodes[*index].count_allocated_bytes(),
+        };
+        self.namespace.entries.values().map(count_bytes).sum()
+    }
+
+    fn measure_space(&self) -> DiskSpace {
+        let Some(size_bytes) = self.capacity_bytes else {
+            return DiskSpace { size_bytes: u64::MAX, available_bytes: u64::MAX };
+        };
+        DiskSpace { size_bytes, available_bytes: size_bytes.saturating_sub(self.count_used_bytes()) }
+    }
+
+    fn check_capacity(&self, byte_count: u64) -> io::Result<()> {
+        match byte_count <= self.measure_space().available_bytes {
+            true => Ok(()),
+            false => Err(io::Error::from_raw_os_error(libc::ENOSPC)),
+        }
+    }
+
     fn start_operation(&mut self, operation: Operation, target: impl Hash) -> io::Result<()> {
         (operation, target).hash(&mut self.trace);
         match (&mut self.fault, operation) {
@@ -62,6 +87,7 @@ impl DeviceState {
     }
 
     fn create_file(&mut self, path: &Path, inode: Inode) -> io::Result<()> {
+        self.check_capacity(inode.count_allocated_bytes())?;
         self.change_entries(Operation::Allocate, &[(path, Some(Entry::File(self.inodes.len())))])?;
         self.inodes.push(inode);
         Ok(())
@@ -99,6 +125,10 @@ impl FileSystem for Device {
             Entry::Directory => Ok(FileStatus { length: 0, identity: (0, u64::MAX) }),
             Entry::File(inode_index) => SimulatedFile { device: self.clone(), inode_index }.get_status(),
         }
+    }
+
+    fn measure_space(&self, _path: &Path) -> io::Result<DiskSpace> {
+        Ok(self.0.lock().measure_space())
     }
 
     fn list_names(&self, directory: &Path) -> io::Result<Vec<String>> {
@@ -180,6 +210,22 @@ impl SimulatedFile {
         MutexGuard::map(self.device.0.lock(), |state| &mut state.inodes[self.inode_index])
     }
 
+    fn store_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        let operation = if end > self.get_status()?.length { Operation::Allocate } else { Operation::Modify };
+        let mut state = self.device.0.lock();
+        let result = state.start_operation(operation, (self.inode_index, offset..end));
+        let mut written_length = bytes.len();
+        if result.is_err() {
+            // A failed write leaves whole blocks at its start. A process that has crashed writes nothing.
+            let has_crashed = matches!(state.fault, Some((DiskFault::Crash, _)));
+            let failure_offset = if has_crashed { offset } else { state.random.random_range(offset..=end) };
+            written_length =
+                (failure_offset - failure_offset % ALIGNMENT as u64).saturating_sub(offset) as usize;
+        }
+        state.inodes[self.inode_index].write_bytes(&bytes[..written_length], offset as usize).and(result)
+    }
+
     fn start_operation(&self, operation: Operation, range: Range<u64>) -> io::Result<()> {
         self.device.0.lock().start_operation(operation, (self.inode_index, range))
     }
@@ -198,19 +244,10 @@ impl FileHandle for SimulatedFile {
     }
 
     fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let end = offset + bytes.len() as u64;
-        let operation = if end > self.get_status()?.length { Operation::Allocate } else { Operation::Modify };
-        let mut state = self.device.0.lock();
-        let result = state.start_operation(operation, (self.inode_index, offset..end));
-        let mut written_length = bytes.len();
-        if result.is_err() {
-            // A failed write leaves whole blocks at its start. A process that has crashed writes nothing.
-            let has_crashed = matches!(state.fault, Some((DiskFault::Crash, _)));
-            let failure_offset = if has_crashed { offset } else { state.random.random_range(offset..=end) };
-            written_length = (failure_offset - failure_offset % crate::direct_io::ALIGNMENT as u64)
-                .saturating_sub(offset) as usize;
-        }
-        state.inodes[self.inode_index].write_bytes(&bytes[..written_length], offset as usize).and(result)
+        let byte_count =
+            self.lock_inode().count_unallocated_bytes(offset as usize..offset as usize + bytes.len());
+        self.device.0.lock().check_capacity(byte_count)?;
+        self.store_bytes(bytes, offset)
     }
 
     fn get_status(&self) -> io::Result<FileStatus> {
@@ -238,10 +275,9 @@ impl FileHandle for SimulatedFile {
     fn free_ranges(&self, ranges: &[Range<u64>]) -> io::Result<()> {
         let file_length = self.get_status()?.length;
         for range in ranges {
-            self.write_bytes(
-                &vec![0; range.end.min(file_length).saturating_sub(range.start) as usize],
-                range.start.min(file_length),
-            )?;
+            let (start, end) = (range.start.min(file_length), range.end.min(file_length));
+            self.store_bytes(&vec![0; end.saturating_sub(start) as usize], start)?;
+            self.lock_inode().holes.extend((start as usize).div_ceil(ALIGNMENT)..end as usize / ALIGNMENT);
         }
         self.sync_data()
     }

@@ -20,9 +20,26 @@ pub(super) struct Inode {
     pub dirty_sectors: BTreeSet<usize>,
     /// Reading one of these blocks, or writing a part of it, fails until it is overwritten as a whole.
     pub unreadable_blocks: BTreeSet<usize>,
+    /// The blocks that were freed and not written since.
+    pub holes: BTreeSet<usize>,
 }
 
 impl Inode {
+    fn count_blocks(&self) -> usize {
+        self.cached_bytes.len().div_ceil(ALIGNMENT)
+    }
+
+    pub fn count_allocated_bytes(&self) -> u64 {
+        ((self.count_blocks() - self.holes.range(..self.count_blocks()).count()) * ALIGNMENT) as u64
+    }
+
+    /// Returns the space that a write of `range` would allocate.
+    pub fn count_unallocated_bytes(&self, range: Range<usize>) -> u64 {
+        let blocks = range.start / ALIGNMENT..range.end.div_ceil(ALIGNMENT);
+        (blocks.filter(|block| *block >= self.count_blocks() || self.holes.contains(block)).count()
+            * ALIGNMENT) as u64
+    }
+
     pub fn check_readable(&self, range: Range<usize>) -> io::Result<()> {
         let blocks = range.start / ALIGNMENT..range.end.div_ceil(ALIGNMENT);
         match !range.is_empty() && self.unreadable_blocks.range(blocks).next().is_some() {
@@ -43,6 +60,7 @@ impl Inode {
             self.cached_bytes.resize(self.cached_bytes.len().max(end), 0);
             self.cached_bytes[offset..end].copy_from_slice(bytes);
             self.mark_dirty(offset..end);
+            self.holes.retain(|block| !(offset / ALIGNMENT..end.div_ceil(ALIGNMENT)).contains(block));
         }
         Ok(())
     }

@@ -56,6 +56,7 @@ impl SimulatedFileSystem {
             namespace: Namespace::new(&root),
             inodes: Vec::new(),
             fault: None,
+            capacity_bytes: None,
             trace: Default::default(),
         };
         let device = Device(Arc::new(state.into()));
@@ -71,6 +72,21 @@ impl SimulatedFileSystem {
     /// Starts `fault` after `operation_count` more changes or syncs, in place of any earlier fault.
     pub fn schedule_fault(&self, fault: DiskFault, operation_count: u64) {
         self.device.0.lock().fault = Some((fault, operation_count));
+    }
+
+    /// Sets the size of the file system. Writes beyond it fail with ENOSPC. `None` is unlimited.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.device.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Returns the space that all files take.
+    pub fn count_used_bytes(&self) -> u64 {
+        self.device.0.lock().count_used_bytes()
+    }
+
+    /// Returns the space that the file at `path` takes.
+    pub fn count_allocated_bytes(&self, path: &Path) -> u64 {
+        self.use_inode(path, |inode| inode.count_allocated_bytes())
     }
 
     /// Ends or cancels the fault.

@@ -1,6 +1,7 @@
 //! Runs the log and the store on a simulated file system, through crashes, I/O errors and damage that a seed selects.
 
 mod checks;
+mod full_disk;
 mod history_store;
 mod process;
 
@@ -110,7 +111,7 @@ impl Simulation {
         DataDirectory::open(&self.file_system.get_root().join("data"), CHAIN_ID)
     }
 
-    /// Call it before anything that may prune.
+    /// Call it after anything that may prune, which may first remove the older snapshot.
     fn update_prunable_height(&mut self, directory: &DataDirectory) {
         let snapshot_height = directory.list_snapshot_heights().unwrap().pop().unwrap_or(0);
         let height =
@@ -264,8 +265,12 @@ fn list_proposal_heights(segment: &[u8], offset: usize) -> impl Iterator<Item = 
 
 /// Returns the hash of the seed's I/O, or prints its steps if it fails.
 fn run_seed(seed: u64) -> Option<u64> {
+    run_seed_with(seed, Simulation::run_scenario)
+}
+
+fn run_seed_with(seed: u64, run_scenario: fn(&mut Simulation)) -> Option<u64> {
     let mut simulation = Simulation::new(seed);
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulation.run_scenario()));
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_scenario(&mut simulation)));
     if let Err(payload) = &result {
         let message = payload.downcast_ref::<String>().map_or("", String::as_str);
         eprintln!("seed {seed} failed: {message}\n    {}", simulation.steps.join("\n    "));
@@ -274,8 +279,8 @@ fn run_seed(seed: u64) -> Option<u64> {
 }
 
 /// `MESA_STORAGE_SEEDS=START..END` selects other seeds.
-fn read_seed_range() -> Range<u64> {
-    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return 0..650 };
+fn read_seed_range(default_seeds: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return default_seeds };
     let (start, end) = text.split_once("..").expect("MESA_STORAGE_SEEDS has the form START..END");
     start.parse().unwrap()..end.parse().unwrap()
 }
@@ -283,7 +288,7 @@ fn read_seed_range() -> Range<u64> {
 #[test]
 fn random_faults_lose_nothing_durable_and_the_repair_ends() {
     let failed_seeds: Vec<u64> =
-        read_seed_range().into_par_iter().filter(|seed| run_seed(*seed).is_none()).collect();
+        read_seed_range(0..650).into_par_iter().filter(|seed| run_seed(*seed).is_none()).collect();
     assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
 }
 

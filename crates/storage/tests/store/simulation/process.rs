@@ -9,7 +9,7 @@ pub struct Process<'a> {
     pub simulation: &'a mut Simulation,
     pub stepped: SteppedStore,
     log: BlockLog,
-    directory: DataDirectory,
+    pub directory: DataDirectory,
     /// The heights of the proposals that the start has read, or that were appended since.
     replayable_heights: BTreeSet<u64>,
 }
@@ -47,14 +47,22 @@ impl<'a> Process<'a> {
             .push(format!("start at {height} with retention {:?}", config.history_retention_blocks));
         let (log, recovered) = BlockLog::open_for_signer(&directory, height)?;
         let replayable_heights = simulation.check_log(recovered, height)?;
-        simulation.update_prunable_height(&directory);
         let hooks = StoreHooks {
             verify_snapshot: Box::new(|path| read_verified_snapshot(path).map(drop)),
             handle_event: Box::new(drop),
         };
         let stepped =
-            SteppedStore::open(&directory, log.get_reader(), snapshot, sidecar.as_ref(), config, hooks)?;
-        Ok(Self { simulation, stepped, log, directory, replayable_heights })
+            SteppedStore::open(&directory, log.get_reader(), snapshot, sidecar.as_ref(), config, hooks);
+        simulation.update_prunable_height(&directory);
+        Ok(Self { simulation, stepped: stepped?, log, directory, replayable_heights })
+    }
+
+    /// Returns the shortage that remains.
+    pub fn free_full_disk(&mut self) -> Result<Option<StorageError>> {
+        let result = self.stepped.store.free_full_disk(&mut self.log);
+        self.record_step(format!("free the full disk: {result:?}"));
+        self.simulation.update_prunable_height(&self.directory);
+        result
     }
 
     pub fn get_height(&self, level: ReadLevel) -> u64 {
@@ -137,8 +145,9 @@ impl<'a> Process<'a> {
             self.stepped.store.set_archived_heights(vec![(1..height + 1).into()]);
         }
         self.run_store_threads();
+        let result = self.record_step("run the maintenance").stepped.run_maintenance();
         self.simulation.update_prunable_height(&self.directory);
-        self.record_step("run the maintenance").stepped.run_maintenance()
+        result
     }
 
     /// Publishes a peer's snapshot at `height`, if a confirmation has that root. It then ends the process with

@@ -1,0 +1,150 @@
+//! The thresholds of free disk space, and what a store frees below them (`docs/storage.md#a-full-disk`).
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use crate::error::{IoContext, Result, StorageError};
+use crate::file_system::use_file_system;
+use crate::files::{self, NamedFile};
+use crate::history::sealed::verification::StoreVerifier;
+use crate::log::SEGMENT_BYTES;
+use crate::workers::Shared;
+use crate::{BlockLog, ChainStore, DataDirectory, StoreConfig, is_diff_snapshot};
+
+/// The size and the free space of a file system.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// The size of the file system.
+    pub size_bytes: u64,
+    /// The space that an unprivileged process can still use.
+    pub available_bytes: u64,
+}
+
+impl DiskSpace {
+    pub(crate) fn measure(path: &Path) -> Result<Self> {
+        use_file_system(path, |system| system.measure_space(path)).add_context("statvfs", path)
+    }
+
+    /// Whether the disk would have less than its reserve after a write of `byte_count`.
+    pub fn is_below_reserve(self, min_free_disk_bytes: Option<u64>, byte_count: u64) -> bool {
+        let reserve_bytes = min_free_disk_bytes.unwrap_or((self.size_bytes / 20).min(2 << 30));
+        self.available_bytes < reserve_bytes.saturating_add(byte_count)
+    }
+
+    /// Fails unless a write of `byte_count` leaves the space that only the log and the history may use. Every write that
+    /// can be deferred must pass this check.
+    pub(crate) fn check_headroom(path: &Path, byte_count: u64) -> Result<()> {
+        let Self { size_bytes, available_bytes } = Self::measure(path)?;
+        let expected = byte_count.saturating_add((size_bytes / 40).min(1 << 30));
+        if available_bytes < expected {
+            return Err(describe_shortage(path, available_bytes, expected));
+        }
+        Ok(())
+    }
+}
+
+fn describe_shortage(path: &Path, actual: u64, expected: u64) -> StorageError {
+    let message = format!("the disk has {actual} free bytes, expected at least {expected}");
+    StorageError::Io { operation: "write", path: path.to_owned(), kind: ErrorKind::StorageFull, message }
+}
+
+impl DataDirectory {
+    /// Fails unless the file system has `byte_count` free bytes, and no quota or limit refuses them.
+    fn probe_allocation(&self, byte_count: u64) -> Result<()> {
+        let available_bytes = DiskSpace::measure(self.get_path())?.available_bytes;
+        if available_bytes < byte_count {
+            return Err(describe_shortage(self.get_path(), available_bytes, byte_count));
+        }
+        let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
+        files::remove_file(&file.path)?;
+        let Some(descriptor) = file.file.get_descriptor() else { return Ok(()) };
+        rustix::fs::fallocate(descriptor, rustix::fs::FallocateFlags::empty(), 0, byte_count)
+            .map_err(std::io::Error::from)
+            .add_context("allocate", &file.path)
+    }
+
+    /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
+    pub fn is_nearly_full(&self) -> Result<bool> {
+        let mut paths =
+            self.list_snapshot_heights()?.into_iter().map(|height| self.get_snapshot_path(height));
+        let path = paths.find(|path| !is_diff_snapshot(path)).unwrap_or(self.get_snapshot_path(0));
+        let byte_count = SEGMENT_BYTES + files::find_length(&path)?.unwrap_or(0);
+        Ok(self.probe_allocation(byte_count).is_err_and(|error| {
+            error.is_out_of_space() || matches!(error, StorageError::Io { kind: ErrorKind::FileTooLarge, .. })
+        }))
+    }
+
+    /// Returns an error that names the missing space if the disk is too full for a node to start.
+    pub fn find_shortage(&self) -> Result<Option<StorageError>> {
+        let byte_count = (DiskSpace::measure(self.get_path())?.size_bytes / 64).min(64 << 20);
+        Ok(self.probe_allocation(byte_count).err().filter(StorageError::is_out_of_space))
+    }
+
+    /// Removes the older snapshots if the disk lacks `byte_count` above its reserve. Returns whether it removed one.
+    pub(crate) fn restore_reserve(&self, config: &StoreConfig, byte_count: u64, height: u64) -> Result<bool> {
+        let space = DiskSpace::measure(self.get_path())?;
+        Ok(space.is_below_reserve(config.min_free_disk_bytes, byte_count)
+            && self.remove_older_snapshots(height)?)
+    }
+}
+
+impl Shared {
+    /// Removes the older snapshots if the disk lacks its reserve, or if they only keep expired history.
+    pub(crate) fn release_older_snapshots(&self) -> Result<()> {
+        let (directory, history, height) = (&self.directory, &self.history, self.get_history_height());
+        directory.restore_reserve(&history.config, 0, height)?;
+        if history.config.history_retention_blocks.is_some()
+            && let [newest_height, .., oldest_height] = directory.list_snapshot_heights()?[..]
+            && history.is_snapshot_obsolete(oldest_height, newest_height, height)
+        {
+            directory.remove_older_snapshots(height)?;
+        }
+        Ok(())
+    }
+
+    /// Frees what it can unless the disk has `byte_count` above its reserve.
+    fn free_space_for(&self, byte_count: u64) -> Result<()> {
+        let height = self.get_history_height();
+        match self.directory.restore_reserve(&self.history.config, byte_count, height)? {
+            true => self.history.prune_now(height),
+            false => Ok(()),
+        }
+    }
+
+    /// Frees space for a full snapshot of `byte_count`. Returns the shortage if that still does not fit.
+    pub(crate) fn reserve_snapshot_space(&self, byte_count: u64) -> Result<Option<StorageError>> {
+        self.free_space_for(byte_count).inspect_err(|error| self.report_failure(error.clone()))?;
+        match DiskSpace::check_headroom(self.directory.get_path(), byte_count) {
+            Err(error) if error.is_out_of_space() => Ok(Some(error)),
+            result => result.map(|()| None),
+        }
+    }
+}
+
+impl ChainStore {
+    /// Frees space for the download of a snapshot of `byte_count`, and fails if that still does not fit.
+    pub fn reserve_download_space(&self, byte_count: u64) -> Result<()> {
+        self.shared.reserve_snapshot_space(byte_count)?.map_or(Ok(()), Err)
+    }
+
+    /// While the disk is nearly full, prunes the blocks that the history store has.
+    pub(crate) fn prune_sealed_blocks(&self) -> Result<()> {
+        let Some(store) = &self.shared.history_store else { return Ok(()) };
+        StoreVerifier::new(store, &self.shared).free_full_disk()
+    }
+
+    /// Frees what it can on a nearly full disk. Returns the shortage if the node still cannot start. Call it before the
+    /// background threads run and `log` gets a record.
+    pub fn free_full_disk(&self, log: &mut BlockLog) -> Result<Option<StorageError>> {
+        let Shared { directory, history, stop, .. } = &*self.shared;
+        if directory.is_nearly_full()? {
+            self.prune_history()?;
+            self.prune_sealed_blocks()?;
+        }
+        // Only then do the expired records of one segment matter.
+        if DiskSpace::measure(directory.get_path())?.available_bytes < SEGMENT_BYTES {
+            log.trim_first_segment(history.find_pruned_log_height(self.shared.get_history_height())?, stop)?;
+        }
+        directory.find_shortage()
+    }
+}

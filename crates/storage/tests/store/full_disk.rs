@@ -1,0 +1,134 @@
+//! A store on a disk that lacks the space for a snapshot, a merge or a start.
+
+use std::path::PathBuf;
+
+use mesa_storage::*;
+use mesa_types::state::{Account, StateTables};
+
+use crate::chain_model::*;
+use crate::history::assert_history_matches;
+
+struct Disk {
+    file_system: SimulatedFileSystem,
+    path: PathBuf,
+}
+
+impl Disk {
+    fn new() -> Self {
+        let file_system = SimulatedFileSystem::new(0);
+        Self { path: file_system.get_root().join("data"), file_system }
+    }
+
+    fn set_free_bytes(&self, byte_count: u64) {
+        self.file_system.set_capacity(Some(self.file_system.count_used_bytes() + byte_count));
+    }
+
+    fn count_log_bytes(&self) -> u64 {
+        let paths =
+            self.file_system.list_files().into_iter().filter(|path| path.starts_with(self.path.join("log")));
+        paths.map(|path| self.file_system.count_allocated_bytes(&path)).sum()
+    }
+}
+
+/// Returns a model whose snapshots take 800 KB, far more than its blocks.
+fn build_large_state_model() -> ChainModel {
+    let accounts = vec![Account::default(); 25_000];
+    ChainModel::with_genesis(StateTables { accounts, ..StateTables::default() }, 1, 130, 1)
+}
+
+fn build_snapshot_config() -> StoreConfig {
+    StoreConfig { snapshot_interval_blocks: 30, full_snapshot_bytes_per_block: u64::MAX, ..build_config() }
+}
+
+#[test]
+fn a_snapshot_that_does_not_fit_is_skipped_and_a_later_one_is_written() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let mut node = Node::start(&disk.path, &model, build_snapshot_config());
+    disk.set_free_bytes(512 << 10);
+    node.advance_to(&model, 30 + ROOT_DEPTH);
+    let event = node.receive_event();
+    assert!(
+        matches!(&event, StorageEvent::SnapshotSkipped { height: 30, error } if error.is_out_of_space()),
+        "{event:?}"
+    );
+    disk.set_free_bytes(2 << 20);
+    node.advance_to_snapshot(&model, 60);
+    assert_eq!(Snapshot::read(&node.directory.get_snapshot_path(60)), Ok(model.build_snapshot(60)));
+}
+
+#[test]
+fn the_older_snapshot_is_removed_if_a_third_does_not_fit() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let mut node = Node::start(&disk.path, &model, build_snapshot_config());
+    [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    disk.set_free_bytes(512 << 10);
+    [90, 120].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![120, 90]));
+    assert!(!is_diff_snapshot(&node.directory.get_snapshot_path(120)));
+}
+
+#[test]
+fn a_diff_replaces_a_second_full_snapshot_that_does_not_fit() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let mut node = Node::start(&disk.path, &model, build_snapshot_config());
+    node.advance_to_snapshot(&model, 30);
+    disk.set_free_bytes(512 << 10);
+    node.advance_to_snapshot(&model, 60);
+    assert!(is_diff_snapshot(&node.directory.get_snapshot_path(60)));
+    assert_eq!(Snapshot::read(&node.directory.get_snapshot_path(60)), Ok(model.build_snapshot(60)));
+}
+
+#[test]
+fn a_download_takes_the_space_of_the_older_snapshot_but_not_that_of_the_log() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let mut node = Node::start(&disk.path, &model, build_snapshot_config());
+    [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    disk.set_free_bytes(256 << 10);
+    node.store.reserve_download_space(800 << 10).unwrap();
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![60]));
+    assert!(node.store.reserve_download_space(1200 << 10).unwrap_err().is_out_of_space());
+    let mut download = DownloadFile::new(&node.directory);
+    let error = (0..).find_map(|index| download.write_chunk(index << 12, &[1; 1 << 12]).err()).unwrap();
+    assert!(error.is_out_of_space());
+    node.advance_to(&model, 67);
+    node.store.flush().unwrap();
+}
+
+#[test]
+fn a_start_on_a_full_disk_frees_the_expired_records_of_the_only_log_segment() {
+    let (disk, model) = (Disk::new(), ChainModel::new(110, 20));
+    let config = StoreConfig { snapshot_interval_blocks: 90, ..build_config() };
+    let mut node = Node::start(&disk.path, &model, config);
+    node.advance_to_snapshot(&model, 90);
+    node.log.append_records(&[LogRecord::SafetyState("state".into())]).unwrap();
+    drop(node);
+    let byte_count = disk.count_log_bytes();
+    disk.set_free_bytes(0);
+    let config = StoreConfig { history_retention_blocks: Some(10), ..build_config() };
+    let mut node = Node::start(&disk.path, &model, config.clone());
+    assert_eq!(node.store.free_full_disk(&mut node.log), Ok(None));
+    assert_eq!(node.store.list_history_gaps().as_slice(), std::slice::from_ref(&(1..80)));
+    assert!(disk.count_log_bytes() < byte_count / 2, "pruning freed none of the log");
+    drop(node);
+
+    let recovered = BlockLog::open(&DataDirectory::open(&disk.path, CHAIN_ID).unwrap(), 90).unwrap().1;
+    assert_eq!(recovered.safety_state, StoredSafetyState::Intact("state".into()));
+    let expected_count = (91..=90 + ROOT_DEPTH).filter(|height| !height.is_multiple_of(7)).count();
+    assert_eq!(recovered.records.map(Result::unwrap).count(), expected_count);
+    let mut node = Node::start(&disk.path, &model, config);
+    assert_history_matches(&node.store, &model, 80..=90);
+    node.advance_to(&model, 100);
+    node.store.flush().unwrap();
+}
+
+#[test]
+fn a_start_with_nothing_to_free_reports_the_missing_space() {
+    let (disk, model) = (Disk::new(), ChainModel::new(40, 20));
+    Node::start(&disk.path, &model, build_snapshot_config()).advance_to_snapshot(&model, 30);
+    let mut node = Node::start(&disk.path, &model, build_config());
+    disk.set_free_bytes(0);
+    let shortage = node.store.free_full_disk(&mut node.log).unwrap().unwrap();
+    assert!(shortage.to_string().contains("the disk has 0 free bytes, expected at least"), "{shortage}");
+    disk.set_free_bytes(1 << 20);
+    assert_eq!(node.store.free_full_disk(&mut node.log), Ok(None));
+}

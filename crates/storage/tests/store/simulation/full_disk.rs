@@ -1,0 +1,96 @@
+//! The node on a disk whose free space another program takes and returns.
+
+use super::*;
+
+impl Simulation {
+    fn select_free_space(&mut self) {
+        let max_bytes = *[0, 16 << 10, 128 << 10, 1 << 20].choose(&mut self.random).unwrap();
+        let free_bytes = self.random.random_range(0..=max_bytes);
+        self.steps.push(format!("leave {free_bytes} free bytes"));
+        self.file_system.set_capacity(Some(self.file_system.count_used_bytes() + free_bytes));
+    }
+
+    pub fn run_full_disk_scenario(&mut self) {
+        BlockLog::initialize(&self.open_directory().unwrap()).unwrap();
+        for _ in 0..self.random.random_range(2..12) {
+            if self.random.random() {
+                self.config.history_retention_blocks = Some(self.random.random_range(8..120));
+            }
+            self.file_system.set_capacity(None);
+            self.run_process();
+            self.select_free_space();
+            if self.random.random_ratio(1, 3) {
+                self.file_system.schedule_fault(DiskFault::Crash, self.random.random_range(0..60));
+            }
+            let result = self.run_on_full_disk();
+            self.steps.push(format!("exit on the full disk: {result:?}"));
+            let is_expected = |error: &StorageError| {
+                error.is_out_of_space()
+                    || *error == StorageError::Closed
+                    || error.to_string().contains("has crashed")
+            };
+            assert!(result.as_ref().err().is_none_or(is_expected), "{result:?}");
+            self.file_system.clear_fault();
+            if self.random.random() {
+                self.cut_power();
+            }
+        }
+        self.file_system.set_capacity(None);
+        self.check_repair().expect("the disk has space");
+    }
+
+    fn run_on_full_disk(&mut self) -> Result<()> {
+        let mut process = Process::start(self)?;
+        if process.free_full_disk()?.is_some() {
+            return process.check_nothing_to_free();
+        }
+        for _ in 0..process.simulation.random.random_range(0..30) {
+            let result = process.run_random_step();
+            // A snapshot that does not fit prunes too.
+            process.simulation.update_prunable_height(&process.directory);
+            if let Err(error @ StorageError::Io { path, .. }) = &result {
+                let is_snapshot = process.simulation.steps.last().unwrap() == "finish the snapshot"
+                    && path.iter().any(|name| name == "snapshots");
+                assert!(
+                    !(is_snapshot && error.is_out_of_space()),
+                    "a snapshot has ended the process: {error}"
+                );
+            }
+            result?;
+        }
+        Ok(())
+    }
+}
+
+impl Process<'_> {
+    /// A start may wait only if it keeps a single full snapshot, and hardly any block that it could prune.
+    fn check_nothing_to_free(&mut self) -> Result<()> {
+        let heights = self.directory.list_snapshot_heights()?;
+        let is_full = |height: &&u64| !is_diff_snapshot(&self.directory.get_snapshot_path(**height));
+        assert!(
+            heights.iter().filter(is_full).count() <= 1,
+            "the start waits with the snapshots {heights:?}"
+        );
+        let Simulation { config, objects, .. } = &*self.simulation;
+        if let (Some(retention_blocks), false, None) =
+            (config.history_retention_blocks, config.prunes_only_archived, objects)
+        {
+            // A volume that is not longer than the retention is deleted only as a whole.
+            let end_height = self.get_expired_height().min(heights.last().copied().unwrap_or(0));
+            let stored_height = (1..end_height.saturating_sub(retention_blocks + 1))
+                .find(|height| self.stepped.store.read_block(*height).is_ok());
+            assert_eq!(stored_height, None, "the start waits with expired blocks below height {end_height}");
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_full_disk_loses_nothing_and_no_snapshot_ends_the_process() {
+    // A third of them each has full snapshots, diffs, and a history store.
+    let seeds =
+        read_seed_range(0..90).into_par_iter().map(|index| index / 3 + [0, 300, 450][index as usize % 3]);
+    let failed_seeds: Vec<u64> =
+        seeds.filter(|seed| run_seed_with(*seed, Simulation::run_full_disk_scenario).is_none()).collect();
+    assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
+}
