@@ -2,15 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
-use tokio::runtime::Runtime;
-use tokio::sync::OnceCell;
+use tokio::runtime::{Handle, Runtime};
 
 /// For a page, which a client waits for.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,7 +23,8 @@ pub(crate) type StoreOpener = Arc<dyn Fn() -> io::Result<SharedStore> + Send + S
 
 pub(crate) struct BlockingClient {
     open_store: StoreOpener,
-    store: Arc<OnceCell<SharedStore>>,
+    /// The last result of `open_store`.
+    store: Arc<Mutex<Option<SharedStore>>>,
     /// `None` only during the drop.
     runtime: Option<Runtime>,
 }
@@ -39,7 +39,7 @@ fn convert_error(error: Error) -> io::Error {
 }
 
 impl BlockingClient {
-    /// Each request calls `open_store`, until that has succeeded.
+    /// Each request but those for pages calls `open_store`, so a directory's symbolic links are resolved at every poll.
     pub fn new(open_store: StoreOpener) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
@@ -58,14 +58,26 @@ impl BlockingClient {
     ) -> io::Result<T> {
         let (open_store, store, path) = (self.open_store.clone(), self.store.clone(), Path::from(name));
         let request = async move {
-            let store =
-                store.get_or_try_init(|| async { tokio::task::spawn_blocking(move || open_store()).await? });
-            request(store.await?.clone(), path).await.map_err(convert_error)
+            let lock_store = || store.lock().expect("no holder panics");
+            let last_store = lock_store().clone().filter(|_| timeout == RANGE_TIMEOUT);
+            let opened = match last_store {
+                Some(opened) => opened,
+                None => {
+                    let opened = tokio::task::spawn_blocking(move || open_store()).await??;
+                    lock_store().insert(opened).clone()
+                }
+            };
+            request(opened, path).await.map_err(convert_error)
         };
-        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let request = async move { tokio::time::timeout(timeout, request).await? };
         let runtime = self.runtime.as_ref().expect("it is not dropped");
-        runtime.spawn(async move { sender.send(tokio::time::timeout(timeout, request).await) });
-        receiver.recv().map_err(io::Error::other)??
+        // This saves two thread switches, but would panic on a thread of another runtime.
+        if Handle::try_current().is_err() {
+            return runtime.block_on(request);
+        }
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        runtime.spawn(async move { sender.send(request.await) });
+        receiver.recv().map_err(io::Error::other)?
     }
 }
 

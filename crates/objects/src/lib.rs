@@ -80,7 +80,7 @@ impl HistoryStoreOptions {
                     "endpoint is set, but location is {location:?}, expected s3://BUCKET/PREFIX"
                 );
                 Ok(Arc::new(move || {
-                    if is_writer {
+                    if is_writer && !Path::new(&location).exists() {
                         mesa_storage::create_directory(location.as_ref()).map_err(std::io::Error::other)?;
                     }
                     let store = LocalFileSystem::new_with_prefix(&location)?
@@ -165,6 +165,28 @@ mod tests {
         writer.remove_objects("a/b").unwrap();
         assert_eq!(reader.list_names("a").unwrap(), ["bc"]);
         assert_eq!(reader.read_object("a/b/1", Some(0..1)).unwrap_err().kind(), ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn a_symbolic_link_is_resolved_again_after_the_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_objects = |name: &str, is_writer| {
+            let location = directory.path().join(name).display().to_string();
+            HistoryStoreOptions { location, is_writer, ..Default::default() }
+                .build_config(CHAIN_ID)
+                .unwrap()
+                .objects
+        };
+        open_objects("full", true).create_object("a/1", "content".into()).unwrap();
+        std::fs::create_dir(directory.path().join("empty")).unwrap();
+        let link_path = directory.path().join("link");
+        std::os::unix::fs::symlink("empty", &link_path).unwrap();
+        let reader = open_objects("link", false);
+        assert!(reader.list_names("a").unwrap().is_empty());
+        std::fs::remove_file(&link_path).unwrap();
+        std::os::unix::fs::symlink("full", &link_path).unwrap();
+        assert_eq!(reader.list_names("a").unwrap(), ["1"]);
+        assert_eq!(reader.read_object("a/1", Some(3..6)).unwrap(), "ten");
     }
 
     #[test]

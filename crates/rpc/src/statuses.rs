@@ -106,6 +106,16 @@ impl Backend {
             .map(|(submission, _)| submission.get_key());
         let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(|key| (key.wallet, key.nonce))));
         let lookups = BTreeMap::from_iter(nonces.iter().zip(self.store.find_by_nonces(&nonces)));
+        // One batch too, because each absent id searches the whole history.
+        let is_superseded = |key: &TransactionKey| matches!(&lookups[&(key.wallet, key.nonce)], Ok(Some(record)) if record.get_receipt().get_id() != key.id);
+        let unexecuted = transactions.iter().filter(|(submission, audit)| {
+            audit.as_ref().map_or_else(|| is_superseded(submission.get_key()), |audit| !audit.is_open())
+        });
+        let ids =
+            Vec::from_iter(BTreeSet::from_iter(unexecuted.map(|(submission, _)| submission.get_key().id)));
+        let id_lookups = BTreeMap::from_iter(ids.iter().zip(self.store.find_transactions(&ids)));
+        let check_not_executed =
+            |key: &TransactionKey| self.check_not_executed(key, id_lookups[&key.id].clone());
         let find_outcome = |(submission, audit): &NonceAudit, budget: &mut EventBudget| {
             let key = submission.get_key();
             if let Some(audit) = audit {
@@ -114,7 +124,7 @@ impl Backend {
                         "{key:?} has ended in the store, but not for the auditor"
                     )));
                 }
-                return self.check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
+                return check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
             }
             let nonce = (key.wallet, key.nonce);
             let record = self.check_nonce_record(nonce, lookups[&nonce].clone())?;
@@ -125,7 +135,7 @@ impl Backend {
             if receipt.get_id() == key.id {
                 return Ok((FinalStatus::Executed(record.into()), audit));
             }
-            self.check_not_executed(key).map(|()| (FinalStatus::Superseded, audit))
+            check_not_executed(key).map(|()| (FinalStatus::Superseded, audit))
         };
         let mut outcomes = Vec::<RpcResult<(FinalStatus, AuditedStatus)>>::with_capacity(transactions.len());
         for transaction in transactions {
@@ -188,9 +198,13 @@ impl Backend {
         Response { context, value: value.into_iter().map(check_result).collect() }
     }
 
-    /// Fails if the history has a record with the id of `key`, which the state says has ended without executing.
-    fn check_not_executed(&self, key: &TransactionKey) -> RpcResult<()> {
-        let record = match self.store.find_transaction(&key.id) {
+    /// Fails if `lookup` has found a record with the id of `key`, which the state says has ended without executing.
+    fn check_not_executed(
+        &self,
+        key: &TransactionKey,
+        lookup: mesa_storage::Result<Option<mesa_storage::TransactionRecord>>,
+    ) -> RpcResult<()> {
+        let record = match lookup {
             Ok(Some(record)) => record,
             // The state alone decides where history is pruned.
             Ok(None) | Err(StorageError::HistoryUnavailable { .. }) => return Ok(()),

@@ -175,15 +175,19 @@ fn get_unreferenced_length(_file: &File) -> Option<u64> {
     None
 }
 
+/// Makes the calling thread yield to consensus. Only Linux has a nice value per thread. A failure keeps the priority.
+pub(crate) fn lower_thread_priority() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+    }
+}
+
 /// Runs `job` on a thread called `name` that yields to consensus. It can wait for a core, so `job` must take no lock
 /// that another thread waits for.
 pub(crate) fn run_at_low_priority<T: Send>(name: &str, job: impl FnOnce() -> T + Send) -> std::io::Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, || {
-            // Only Linux has a nice value per thread. A failure keeps the priority.
-            if cfg!(target_os = "linux") {
-                let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
-            }
+            lower_thread_priority();
             job()
         })?;
         thread.join().map_err(|_| std::io::Error::other(format!("the {name} thread panicked")))

@@ -100,14 +100,18 @@ impl ChainStore {
 
     fn start_history_store_threads(&self) -> Result<()> {
         let Some(store) = &self.shared.history_store else { return Ok(()) };
-        self.spawn_thread("storage-seal", |shared| {
+        self.spawn_thread("storage-poll", |shared| {
             let store = shared.history_store.as_ref().expect("it is configured");
             let mut verifier = StoreVerifier::new(store, shared);
+            verifier.seals_volumes = false;
             store.run_steps(&shared.stop, || verifier.run_step())
         })?;
         if !store.get_config().is_writer {
             return Ok(());
         }
+        self.spawn_thread("storage-seal", |shared| {
+            shared.history_store.as_ref().expect("it is configured").run_sealing(shared)
+        })?;
         self.spawn_thread("storage-upload", |shared| {
             let (store, mut next_height) = (shared.history_store.as_ref().expect("it is configured"), 0);
             store.run_steps(&shared.stop, || store.store_snapshot(shared, &mut next_height).map(|()| false))

@@ -186,6 +186,33 @@ fn the_reads_of_a_lookup_are_logarithmic_in_the_volumes() {
     }
 }
 
+/// A search of every segment would take the reads of an absent id, and those of the record.
+#[test]
+fn a_batch_of_lookups_ends_each_search_at_its_record() {
+    let (model, objects) = (ChainModel::new(260, 6), MemoryObjects::new(0));
+    let config = HistoryStoreConfig { write_thread_count: 3, ..objects.build_config(4) };
+    SteppedNode::start_writer(&model, config).finalize_to(&model, 252).seal_and_merge();
+    let reader = SteppedNode::start_reader(&model, &objects, 252);
+    reader.stepped.run_sealing().unwrap();
+    assert_eq!(reader.stepped.store.get_history_store_status().unwrap().segment_count, 9);
+    let receipts = (200..230).flat_map(|height| {
+        let executed = model.get_block(height);
+        executed.receipts.iter().take(executed.block.get_entry_count())
+    });
+    let ids = Vec::from_iter(
+        receipts.filter(|receipt| !receipt.get_code().is_rejection()).map(|receipt| receipt.get_id()),
+    );
+    let count_reads = |ids: &[TransactionId]| {
+        objects.0.lock().read_count = 0;
+        let records = reader.stepped.store.find_transactions(ids).into_iter().flat_map(Result::unwrap);
+        (Vec::from_iter(records.map(|record| record.get_receipt().get_id())), objects.0.lock().read_count)
+    };
+    let ((found_ids, present_count), (_, absent_count)) =
+        (count_reads(&ids), count_reads(&vec![ABSENT_ID; ids.len()]));
+    assert_eq!(found_ids, ids);
+    assert!(present_count < absent_count, "{present_count} reads, against {absent_count} for absent ids");
+}
+
 #[test]
 fn the_loss_or_damage_of_any_object_changes_no_answer() {
     let (model, objects) = (ChainModel::new(20, 6), MemoryObjects::new(0));

@@ -42,6 +42,7 @@ impl MemoryObjects {
             page_bytes: 1024,
             pack_bytes: 2048,
             read_thread_count: 1,
+            write_thread_count: 1,
             first_nonce: self.0.lock().random.random(),
             ..HistoryStoreConfig::new(self.clone())
         }

@@ -17,7 +17,7 @@ use mesa_types::{
 };
 
 use super::HistoryStore;
-use super::tree::{Key, PageReference, PageStore, TreeCursor, TreeWriter};
+use super::tree::{CompressedPage, Key, PageReference, PageStore, TreeCursor, TreeWriter};
 use crate::error::Result;
 use crate::files::encode;
 use crate::history::receipt_groups::compute_group_nodes;
@@ -40,45 +40,28 @@ pub(crate) struct BlockHead {
     pub group_nodes: Vec<Hash>,
 }
 
-pub(super) struct BlockWriter<'a> {
-    tree: TreeWriter<'a>,
-    chain_id: ChainId,
-    first_key: Key,
-    leaf: Vec<u8>,
+/// It decodes nothing, so a later release with more instructions restores the same id.
+fn find_body_length(chain_id: &ChainId, entry: &[u8], id: TransactionId) -> Option<u16> {
+    (1..=MAX_SIGNER_COUNT)
+        .filter_map(|count| u16::try_from(entry.len().checked_sub(count * size_of::<Authorization>())?).ok())
+        .find(|length| *length > 0 && chain_id.hash_keyed(&entry[..usize::from(*length)]) == id.0)
 }
 
-impl<'a> BlockWriter<'a> {
-    pub fn new(pages: &'a PageStore, chain_id: ChainId, heights: &Range<u64>) -> Self {
-        Self {
-            tree: TreeWriter::new(pages, pages.create_block_prefix(heights)),
-            chain_id,
-            first_key: 0,
-            leaf: Vec::new(),
-        }
-    }
+fn append_part(leaf: &mut Vec<u8>, height: u64, part: u32, bytes: &[u8]) {
+    (height, part, bytes).serialize(leaf).expect("writing to a Vec cannot fail");
+}
 
-    fn add_part(&mut self, height: u64, part: u32, bytes: &[u8]) -> Result<()> {
-        if self.leaf.len() >= self.tree.get_page_bytes() {
-            self.tree.add_leaf(self.first_key, &self.leaf)?;
-            self.leaf.clear();
-        }
-        if self.leaf.is_empty() {
-            self.first_key = build_block_key(height, part);
-        }
-        (height, part, bytes).serialize(&mut self.leaf).expect("writing to a Vec cannot fail");
-        Ok(())
-    }
+/// The parts of one block. Encoding it needs no other block, so several threads can do that.
+pub(super) struct EncodedBlock {
+    height: u64,
+    /// The head, and the chunks of a block that fills no leaf. They share a leaf with the blocks before.
+    first_parts: Vec<u8>,
+    /// The chunks of a larger block, with the key of each leaf. A read of its head then decompresses none of them.
+    leaves: Vec<(Key, CompressedPage)>,
+}
 
-    /// It decodes nothing, so a later release with more instructions restores the same id.
-    fn find_body_length(&self, entry: &[u8], id: TransactionId) -> Option<u16> {
-        (1..=MAX_SIGNER_COUNT)
-            .filter_map(|count| {
-                u16::try_from(entry.len().checked_sub(count * size_of::<Authorization>())?).ok()
-            })
-            .find(|length| *length > 0 && self.chain_id.hash_keyed(&entry[..usize::from(*length)]) == id.0)
-    }
-
-    pub fn add_block(&mut self, stored: &StoredBlock) -> Result<()> {
+impl EncodedBlock {
+    pub fn new(store: &HistoryStore, stored: &StoredBlock) -> Result<Self> {
         let StoredBlock { block, result, receipts, confirmation } = stored;
         let head = BlockHead {
             summary: BlockSummary { header: *block.get_header(), result: *result },
@@ -86,28 +69,69 @@ impl<'a> BlockWriter<'a> {
             receipt_count: receipts.len() as u32,
             group_nodes: compute_group_nodes(receipts),
         };
-        let (height, mut chunk) = (block.get_header().height, Vec::new());
-        self.add_part(height, 0, &encode(&head))?;
+        let (height, last_part) = (block.get_header().height, receipts.len().div_ceil(CHUNK_RECEIPTS) as u32);
+        let (mut first_parts, mut leaf, mut chunk, mut leaves) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        append_part(&mut first_parts, height, 0, &encode(&head));
+        let (mut compressor, mut first_part) = (None, 1);
         // The block receipt, which is the last, has an empty entry.
         let mut records = block.iter_entries().chain([&[][..]]).zip(receipts.iter());
-        for part in 1..=receipts.len().div_ceil(CHUNK_RECEIPTS) as u32 {
+        for part in 1..=last_part {
             chunk.clear();
             for (entry, receipt) in records.by_ref().take(CHUNK_RECEIPTS) {
-                let body_length = self.find_body_length(entry, receipt.get_id());
+                let body_length = find_body_length(&store.chain_id, entry, receipt.get_id());
                 chunk.extend_from_slice(&(entry.len() as u16).to_le_bytes());
                 chunk.extend_from_slice(&body_length.unwrap_or(0).to_le_bytes());
                 chunk.extend_from_slice(entry);
                 chunk.extend_from_slice(&body_length.map_or(receipt.get_id().0, |_| [0; ID_BYTES]));
                 chunk.extend_from_slice(&receipt.as_bytes()[ID_BYTES..]);
             }
-            self.add_part(height, part, &chunk)?;
+            append_part(&mut leaf, height, part, &chunk);
+            if leaf.len() >= store.get_config().page_bytes || (part == last_part && !leaves.is_empty()) {
+                let page = CompressedPage::new(compressor.get_or_insert_default(), &leaf)?;
+                leaves.push((build_block_key(height, std::mem::replace(&mut first_part, part + 1)), page));
+                leaf.clear();
+            }
         }
-        Ok(())
+        first_parts.extend(leaf);
+        Ok(Self { height, first_parts, leaves })
+    }
+}
+
+pub(super) struct BlockWriter<'a> {
+    tree: TreeWriter<'a>,
+    first_key: Key,
+    leaf: Vec<u8>,
+}
+
+impl<'a> BlockWriter<'a> {
+    pub fn new(pages: &'a PageStore, heights: &Range<u64>) -> Self {
+        Self {
+            tree: TreeWriter::new(pages, pages.create_block_prefix(heights)),
+            first_key: 0,
+            leaf: Vec::new(),
+        }
+    }
+
+    fn write_leaf(&mut self) -> Result<()> {
+        let leaf = std::mem::take(&mut self.leaf);
+        if leaf.is_empty() { Ok(()) } else { self.tree.add_leaf(self.first_key, &leaf) }
+    }
+
+    pub fn add_block(&mut self, EncodedBlock { height, first_parts, leaves }: EncodedBlock) -> Result<()> {
+        if self.leaf.is_empty() {
+            self.first_key = build_block_key(height, 0);
+        }
+        self.leaf.extend(first_parts);
+        if !leaves.is_empty() || self.leaf.len() >= self.tree.get_page_bytes() {
+            self.write_leaf()?;
+        }
+        leaves.into_iter().try_for_each(|(key, page)| self.tree.add_compressed_leaf(key, page))
     }
 
     /// See [`TreeWriter::finish_tree`].
     pub fn finish_tree(mut self) -> Result<PageReference> {
-        self.tree.add_leaf(self.first_key, &self.leaf)?;
+        self.write_leaf()?;
         self.tree.finish_tree()
     }
 }

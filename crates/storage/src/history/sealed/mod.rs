@@ -25,7 +25,7 @@ use self::catalog::{Catalog, Segment};
 use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
 use self::tree::{PageStore, TreeCursor};
 use crate::ChainStore;
-use crate::background::StopSignal;
+use crate::background::{StopSignal, lower_thread_priority};
 use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
 
@@ -39,6 +39,9 @@ pub(crate) struct HistoryStore {
     compute_receipts_hash: Option<ReceiptsHasher>,
     pages: PageStore,
     read_threads: rayon::ThreadPool,
+    write_threads: rayon::ThreadPool,
+    /// The height of the record that a lookup found last. The next one starts in its segment.
+    last_match_height: AtomicU64,
     /// The newest one that was read. Its lock is held during requests.
     catalog: Mutex<Arc<Catalog>>,
     /// A catalog, and the height up to which it is known to have this node's chain.
@@ -56,18 +59,29 @@ impl HistoryStore {
         chain_id: ChainId,
         compute_receipts_hash: Option<ReceiptsHasher>,
     ) -> Result<Self> {
-        let read_threads = rayon::ThreadPoolBuilder::new()
-            .num_threads(if config.serves_reads { config.read_thread_count } else { 1 })
-            .thread_name(|_| "storage-lookup".into())
-            .build()
-            .map_err(std::io::Error::other)
-            .add_context("start the threads of", "the history store".as_ref())?;
+        let start_threads = |builder: rayon::ThreadPoolBuilder| {
+            let pool = builder.build().map_err(std::io::Error::other);
+            pool.add_context("start the threads of", "the history store".as_ref())
+        };
+        let read_threads = start_threads(
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(if config.serves_reads { config.read_thread_count } else { 1 })
+                .thread_name(|_| "storage-lookup".into()),
+        )?;
+        let write_threads = start_threads(
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(if config.is_writer { config.write_thread_count } else { 1 })
+                .thread_name(|_| "storage-encode".into())
+                .start_handler(|_| lower_thread_priority()),
+        )?;
         let catalog = Arc::new(Catalog::new(chain_id));
         Ok(Self {
             chain_id,
             compute_receipts_hash,
             pages: PageStore::new(config),
             read_threads,
+            write_threads,
+            last_match_height: AtomicU64::default(),
             linked: Mutex::new((catalog.clone(), 0)),
             catalog: Mutex::new(catalog),
             is_unreachable: AtomicBool::default(),

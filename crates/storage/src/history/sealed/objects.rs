@@ -45,6 +45,8 @@ pub struct HistoryStoreConfig {
     pub cache_bytes: u64,
     /// The limit on the concurrent requests of lookups.
     pub read_thread_count: usize,
+    /// The number of threads that encode blocks, and of the packs that are written at once.
+    pub write_thread_count: usize,
     /// The names of new objects have consecutive numbers from this on, which no other process may use.
     pub first_nonce: u64,
 }
@@ -65,10 +67,11 @@ impl HistoryStoreConfig {
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,
             snapshot_interval_blocks: Self::DEFAULT_SNAPSHOT_INTERVAL_BLOCKS,
-            page_bytes: 32 << 10,
+            page_bytes: 16 << 10,
             pack_bytes: 4 << 20,
             cache_bytes: Self::DEFAULT_CACHE_BYTES,
             read_thread_count: 32,
+            write_thread_count: 4,
             first_nonce: rand::random(),
         }
     }

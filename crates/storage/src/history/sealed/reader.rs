@@ -158,13 +158,27 @@ impl SealedView<'_> {
         heights: &Range<u64>,
     ) -> Vec<Result<Option<TransactionRecord>>> {
         let [start, end] = [heights.start, heights.end].map(|height| ReceiptLocation { height, index: 0 });
+        let search_segment = |query: &Query<'_>, segment: &Segment| {
+            let locations = self.search_segment(segment, query, &(start..end), false, usize::MAX)?;
+            let records = self.read_records(&locations).into_iter();
+            select_outcome(records.map(|record| query.check_candidate(record?)))
+        };
+        // A single query searches all segments at once. A batch occupies the threads anyway, so it saves requests.
+        let group_size = (self.store.read_threads.current_num_threads() / queries.len().max(1)).max(1);
         self.map_concurrently(queries, |query| {
-            let results = self.map_concurrently(&self.catalog.segments, |segment| {
-                let locations = self.search_segment(segment, query, &(start..end), false, usize::MAX)?;
-                let records = self.read_records(&locations).into_iter();
-                select_outcome(records.map(|record| query.check_candidate(record?)))
-            });
-            select_outcome(results.into_iter())
+            // A client asks for transactions of about the same time, and otherwise the earlier segments are larger.
+            let (mut segments, mut outcome) = (Vec::from_iter(&self.catalog.segments), Ok(None));
+            let last_match_height = self.store.last_match_height.load(Ordering::Relaxed);
+            segments.sort_by_key(|segment| !segment.heights.contains(&last_match_height));
+            for group in segments.chunks(group_size) {
+                let results = self.map_concurrently(group, |segment| search_segment(query, segment));
+                outcome = select_outcome(results.into_iter().chain([outcome]));
+                if let Ok(Some(record)) = &outcome {
+                    self.store.last_match_height.store(record.block.height, Ordering::Relaxed);
+                    break;
+                }
+            }
+            outcome
         })
     }
 }

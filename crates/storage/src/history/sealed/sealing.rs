@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use mesa_types::Hash;
+use rayon::prelude::*;
 
 use super::HistoryStore;
-use super::blocks::{BlockWriter, build_block_key};
+use super::blocks::{BlockWriter, EncodedBlock, build_block_key};
 use super::catalog::{Catalog, Segment};
 use super::index::{IndexWriter, append_entries};
-use super::tree::{PageReference, TreeWriter};
+use super::tree::{Key, PageReference, TreeWriter};
 use super::verification::describe_other_chain;
-use crate::StoredBlock;
+use crate::BlockSummary;
 use crate::error::{Result, StorageError};
 use crate::workers::Shared;
 
@@ -22,29 +23,55 @@ pub(super) struct WrittenVolume {
     result_hash: Hash,
 }
 
+/// Each thread encodes this many blocks between two writes.
+const BLOCKS_PER_THREAD: usize = 8;
+
+/// What a volume needs of a block besides its pages.
+struct BlockOutline {
+    summary: BlockSummary,
+    receipt_count: usize,
+    index_entries: Vec<Key>,
+}
+
 impl HistoryStore {
+    fn encode_block(&self, shared: &Shared, height: u64) -> Result<(BlockOutline, EncodedBlock)> {
+        let stored = shared.read_linked_row(height, |volume, row| volume.read_verified_block(row))?;
+        let summary = BlockSummary { header: *stored.block.get_header(), result: stored.result };
+        let mut outline =
+            BlockOutline { summary, receipt_count: stored.receipts.len(), index_entries: Vec::new() };
+        append_entries(&stored, &mut outline.index_entries);
+        Ok((outline, EncodedBlock::new(self, &stored)?))
+    }
+
     /// Writes the first local blocks of `heights`, until one is unavailable or `visit_block` returns `false`. Returns
     /// their end and their tree.
     fn write_blocks(
         &self,
         shared: &Shared,
         heights: Range<u64>,
-        mut visit_block: impl FnMut(&StoredBlock) -> Result<bool>,
+        mut visit_block: impl FnMut(BlockOutline) -> Result<bool>,
     ) -> Result<(u64, PageReference)> {
-        let (mut writer, mut height) =
-            (BlockWriter::new(&self.pages, self.chain_id, &heights), heights.start);
-        let mut has_capacity = true;
-        while has_capacity && height < heights.end {
+        let batch_size = BLOCKS_PER_THREAD * self.get_config().write_thread_count;
+        let encode_batch = |start: u64| -> Vec<_> {
+            let batch = Vec::from_iter((start..heights.end).take(batch_size));
+            let encode_block = |height| self.encode_block(shared, height);
+            self.write_threads.install(|| batch.into_par_iter().with_max_len(1).map(encode_block).collect())
+        };
+        let (mut writer, mut end_height) = (BlockWriter::new(&self.pages, &heights), heights.start);
+        for result in heights.clone().step_by(batch_size).flat_map(encode_batch) {
             shared.stop.check_signal()?;
-            let stored = match shared.read_linked_row(height, |volume, row| volume.read_verified_block(row)) {
-                Err(StorageError::HistoryUnavailable { .. }) if height > heights.start => break,
+            let (outline, block) = match result {
+                Err(StorageError::HistoryUnavailable { .. }) if end_height > heights.start => break,
                 result => result?,
             };
-            has_capacity = visit_block(&stored)?;
-            writer.add_block(&stored)?;
-            height += 1;
+            let has_capacity = visit_block(outline)?;
+            writer.add_block(block)?;
+            end_height += 1;
+            if !has_capacity {
+                break;
+            }
         }
-        Ok((height, writer.finish_tree()?))
+        Ok((end_height, writer.finish_tree()?))
     }
 
     fn write_volume(&self, shared: &Shared, catalog: &Catalog) -> Result<Option<WrittenVolume>> {
@@ -54,14 +81,14 @@ impl HistoryStore {
             return Ok(None);
         }
         let (mut entries, mut result_hash) = (Vec::new(), catalog.last_result_hash);
-        let (end_height, blocks) = self.write_blocks(shared, heights, |stored| {
-            let (parent_height, expected) =
-                (stored.block.get_header().height - 1, stored.result.parent_result_hash);
+        let (end_height, blocks) = self.write_blocks(shared, heights, |outline| {
+            let BlockSummary { header, result } = outline.summary;
+            let (parent_height, expected) = (header.height - 1, result.parent_result_hash);
             if parent_height > 0 && result_hash != expected {
                 return Err(describe_other_chain(parent_height, result_hash, expected));
             }
-            result_hash = stored.result.compute_hash();
-            append_entries(stored, &mut entries);
+            result_hash = result.compute_hash();
+            entries.extend(outline.index_entries);
             Ok(entries.len() < config.volume_index_entries)
         })?;
         let heights = first_height..end_height;
@@ -69,6 +96,12 @@ impl HistoryStore {
             .inspect_err(|_| _ = self.pages.remove_packs(&blocks.prefix))?;
         let segment = Segment { heights, level: 0, blocks, index, is_index_damaged: false };
         Ok(Some(WrittenVolume { segment, parent_hash: catalog.last_result_hash, result_hash }))
+    }
+
+    /// Runs the thread `storage-seal`, so that no read-back delays it.
+    pub(crate) fn run_sealing(&self, shared: &Shared) -> Result<()> {
+        let mut unconfirmed = None;
+        self.run_steps(&shared.stop, || self.seal_volume(shared, &*self.load_catalog()?, &mut unconfirmed))
     }
 
     /// Seals the volume that follows `catalog`, if that is due. Returns whether it was. `unconfirmed` keeps a volume
@@ -105,8 +138,8 @@ impl HistoryStore {
         heights: Range<u64>,
     ) -> Result<()> {
         let (config, first_height, mut receipt_count) = (self.get_config(), heights.start, 0);
-        let (end_height, replacement) = self.write_blocks(shared, heights, |stored| {
-            receipt_count += stored.receipts.len();
+        let (end_height, replacement) = self.write_blocks(shared, heights, |outline| {
+            receipt_count += outline.receipt_count;
             Ok(receipt_count < config.volume_index_entries)
         })?;
         let mut tree = TreeWriter::new(&self.pages, self.pages.create_block_prefix(&segment.heights));

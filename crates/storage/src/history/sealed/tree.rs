@@ -2,6 +2,7 @@
 //!
 //! The pages that one writer produces are concatenated into **packs**, the objects `PREFIX/NUMBER`.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
@@ -14,6 +15,7 @@ use mesa_types::Hash;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use zstd::bulk::{Compressor, Decompressor};
 
 use super::objects::HistoryStoreConfig;
 use crate::error::{IoContext, Result, StorageError};
@@ -82,7 +84,13 @@ impl PageReference {
         if actual != self.hash {
             return Err(self.describe_damage(format!("its hash is {actual}, expected {}", self.hash)));
         }
-        let page = zstd::bulk::decompress(bytes, self.content_length as usize).and_then(|content| {
+        thread_local! {
+            /// A new one costs about as much as a page.
+            static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+        }
+        let content =
+            DECOMPRESSOR.with_borrow_mut(|context| context.decompress(bytes, self.content_length as usize));
+        let page = content.and_then(|content| {
             Ok(match self.is_leaf {
                 true => Page::Leaf(content.into()),
                 false => Page::Inner(Arc::new(borsh::from_slice(&content)?)),
@@ -264,13 +272,29 @@ impl<'a> TreeCursor<'a> {
     }
 }
 
+/// A page as a pack stores it.
+pub(super) struct CompressedPage {
+    bytes: Vec<u8>,
+    content_length: u32,
+    hash: Hash,
+}
+
+impl CompressedPage {
+    pub fn new(compressor: &mut Compressor<'_>, content: &[u8]) -> Result<Self> {
+        let bytes = compressor.compress(content).add_context("compress", Path::new("a page"))?;
+        Ok(Self { hash: Hash::digest(&[&bytes]), content_length: content.len() as u32, bytes })
+    }
+}
+
 /// Writes a tree from its leaves or subtrees, by ascending key.
 pub(super) struct TreeWriter<'a> {
     pages: &'a PageStore,
     prefix: PackPrefix,
-    compressor: zstd::bulk::Compressor<'static>,
+    compressor: Compressor<'static>,
     pack_number: u32,
     pack: Vec<u8>,
+    /// The name and the content of each finished pack that is not written yet.
+    queued_packs: Vec<(String, Bytes)>,
     /// The unfinished inner page of each level, from the lowest up.
     levels: Vec<Children>,
     is_finished: bool,
@@ -287,42 +311,54 @@ impl Drop for TreeWriter<'_> {
 
 impl<'a> TreeWriter<'a> {
     pub fn new(pages: &'a PageStore, prefix: PackPrefix) -> Self {
-        let (compressor, pack, levels) = Default::default();
-        Self { pages, prefix, compressor, pack_number: 0, pack, levels, is_finished: false }
+        let (compressor, pack, queued_packs, levels) = Default::default();
+        Self { pages, prefix, compressor, pack_number: 0, pack, queued_packs, levels, is_finished: false }
     }
 
     pub fn get_page_bytes(&self) -> usize {
         self.pages.config.page_bytes
     }
 
-    fn write_pack(&mut self) -> Result<()> {
+    fn queue_pack(&mut self) {
         let name = format_pack_name(&self.prefix, self.pack_number);
         self.pack_number += 1;
-        let bytes = std::mem::take(&mut self.pack).into();
-        self.pages.config.objects.create_object(&name, bytes).add_context("write", Path::new(&name))
+        self.queued_packs.push((name, std::mem::take(&mut self.pack).into()));
     }
 
-    fn write_page(&mut self, content: &[u8], is_leaf: bool) -> Result<PageReference> {
-        if self.pack.len() >= self.pages.config.pack_bytes {
-            self.write_pack()?;
-        }
-        let bytes = self.compressor.compress(content).add_context("compress", Path::new("a page"))?;
-        let offset = self.pack.len() as u32;
-        self.pack.extend_from_slice(&bytes);
-        Ok(PageReference {
-            prefix: self.prefix,
-            pack_number: self.pack_number,
-            offset,
-            length: bytes.len() as u32,
-            content_length: content.len() as u32,
-            is_leaf,
-            hash: Hash::digest(&[&bytes]),
+    /// Writes them concurrently, because one request at a time is slower than the chain.
+    fn write_queued_packs(&mut self) -> Result<()> {
+        let objects = &self.pages.config.objects;
+        let write_pack = |(name, bytes): (String, Bytes)| {
+            objects.create_object(&name, bytes).add_context("write", Path::new(&name))
+        };
+        let Some(last_pack) = self.queued_packs.pop() else { return Ok(()) };
+        std::thread::scope(|scope| {
+            let spawn_write =
+                |pack| std::thread::Builder::new().spawn_scoped(scope, move || write_pack(pack));
+            let threads: std::io::Result<Vec<_>> = self.queued_packs.drain(..).map(spawn_write).collect();
+            let threads = threads.add_context("start a thread for", Path::new("a pack"))?;
+            write_pack(last_pack)?;
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a write does not panic"))
         })
+    }
+
+    fn append_page(&mut self, page: CompressedPage, is_leaf: bool) -> Result<PageReference> {
+        if self.pack.len() >= self.pages.config.pack_bytes {
+            self.queue_pack();
+            if self.queued_packs.len() >= self.pages.config.write_thread_count {
+                self.write_queued_packs()?;
+            }
+        }
+        let (CompressedPage { bytes, content_length, hash }, offset) = (page, self.pack.len() as u32);
+        self.pack.extend_from_slice(&bytes);
+        let (prefix, pack_number, length) = (self.prefix, self.pack_number, bytes.len() as u32);
+        Ok(PageReference { prefix, pack_number, offset, length, content_length, is_leaf, hash })
     }
 
     fn write_inner_page(&mut self, level: usize) -> Result<()> {
         let children = std::mem::take(&mut self.levels[level]);
-        let reference = self.write_page(&encode(&children), false)?;
+        let page = CompressedPage::new(&mut self.compressor, &encode(&children))?;
+        let reference = self.append_page(page, false)?;
         self.add_child(level + 1, (children[0].0, reference))
     }
 
@@ -336,7 +372,12 @@ impl<'a> TreeWriter<'a> {
     }
 
     pub fn add_leaf(&mut self, first_key: Key, content: &[u8]) -> Result<()> {
-        let reference = self.write_page(content, true)?;
+        let page = CompressedPage::new(&mut self.compressor, content)?;
+        self.add_compressed_leaf(first_key, page)
+    }
+
+    pub fn add_compressed_leaf(&mut self, first_key: Key, page: CompressedPage) -> Result<()> {
+        let reference = self.append_page(page, true)?;
         self.add_subtree(first_key, reference)
     }
 
@@ -367,8 +408,9 @@ impl<'a> TreeWriter<'a> {
             level += 1;
         }
         if !self.pack.is_empty() {
-            self.write_pack()?;
+            self.queue_pack();
         }
+        self.write_queued_packs()?;
         self.is_finished = true;
         Ok(self.levels[level][0].1)
     }

@@ -24,7 +24,7 @@ pub(super) fn describe_other_chain(height: u64, actual: Hash, expected: Hash) ->
     StorageError::from_corruption(Path::new("the history store"), reason)
 }
 
-/// The state of the thread `storage-seal`.
+/// The state of the thread `storage-poll`.
 pub(crate) struct StoreVerifier<'a> {
     store: &'a HistoryStore,
     shared: &'a Shared,
@@ -33,11 +33,20 @@ pub(crate) struct StoreVerifier<'a> {
     /// The last height at which the store was damaged. Until that is read back, the node repairs its own blocks from there on.
     damaged_height: Option<u64>,
     unconfirmed_volume: Option<WrittenVolume>,
+    /// Whether a step also seals. It is false while `storage-seal` runs.
+    pub seals_volumes: bool,
 }
 
 impl<'a> StoreVerifier<'a> {
     pub fn new(store: &'a HistoryStore, shared: &'a Shared) -> Self {
-        Self { store, shared, verified: HeightSet::default(), damaged_height: None, unconfirmed_volume: None }
+        Self {
+            store,
+            shared,
+            verified: HeightSet::default(),
+            damaged_height: None,
+            unconfirmed_volume: None,
+            seals_volumes: store.get_config().is_writer,
+        }
     }
 
     /// Polls the store, reads expired blocks back, and seals at most one volume. Returns whether more work may remain.
@@ -69,7 +78,7 @@ impl<'a> StoreVerifier<'a> {
             HeightSet::default()
         });
         let has_sealed =
-            config.is_writer && store.seal_volume(self.shared, &catalog, &mut self.unconfirmed_volume)?;
+            self.seals_volumes && store.seal_volume(self.shared, &catalog, &mut self.unconfirmed_volume)?;
         Ok(read_result? || has_sealed)
     }
 
