@@ -15,6 +15,10 @@ use crate::files::{self, NamedFile};
 
 /// The most background data that one thread has in flight, and so the most that an fdatasync of the log queues behind.
 pub(crate) const WRITE_PIECE_BYTES: usize = 512 << 10;
+/// A restart replays the blocks that arrived during a snapshot's write, and their original records stay in memory.
+const TARGET_WRITE_DURATION: Duration = Duration::from_secs(60);
+/// Above its configured rate, a writer occupies the disk for at most one part in this many.
+const MIN_INTERVAL_PER_WRITE: u32 = 3;
 /// A large file is freed by this many bytes per `REMOVAL_STEP_INTERVAL`.
 pub(crate) const REMOVAL_STEP_BYTES: u64 = 8 << 20;
 pub(crate) const REMOVAL_STEP_INTERVAL: Duration = Duration::from_millis(8);
@@ -61,6 +65,8 @@ pub(crate) struct PacedWriter<'a> {
     file: &'a NamedFile,
     stop: &'a StopSignal,
     piece_interval: Duration,
+    /// The interval shrinks down to this while the disk is idle for most of it.
+    min_piece_interval: Duration,
     next_piece_time: Instant,
     buffer: AppendBuffer,
     /// Whether a write fails before it takes the disk's headroom.
@@ -77,10 +83,21 @@ impl<'a> PacedWriter<'a> {
             file,
             stop,
             piece_interval,
+            min_piece_interval: piece_interval,
             next_piece_time: Instant::now(),
             buffer,
             keeps_headroom: false,
         })
+    }
+
+    /// Permits a higher rate for a file of `byte_count` that would take over `TARGET_WRITE_DURATION`.
+    pub fn raise_rate_for(&mut self, byte_count: u64) {
+        let piece_count = byte_count.div_ceil(WRITE_PIECE_BYTES as u64).max(1);
+        self.min_piece_interval = TARGET_WRITE_DURATION.div_f64(piece_count as f64).min(self.piece_interval);
+    }
+
+    fn compute_interval(&self, write_duration: Duration) -> Duration {
+        (write_duration * MIN_INTERVAL_PER_WRITE).clamp(self.min_piece_interval, self.piece_interval)
     }
 
     pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -94,14 +111,16 @@ impl<'a> PacedWriter<'a> {
 
     fn write_piece(&mut self) -> Result<()> {
         self.stop.sleep_until(self.next_piece_time)?;
-        self.next_piece_time = Instant::now() + self.piece_interval;
+        let start_time = Instant::now();
         if self.keeps_headroom {
             DiskSpace::check_headroom(
                 &self.file.path,
                 self.buffer.get_offset().saturating_sub(self.file.get_length()?),
             )?;
         }
-        self.buffer.write_to(self.file, 0).map(drop)
+        self.buffer.write_to(self.file, 0)?;
+        self.next_piece_time = start_time + self.compute_interval(start_time.elapsed());
+        Ok(())
     }
 
     /// Writes the remaining bytes. The file still needs an fdatasync.
@@ -197,6 +216,22 @@ pub(crate) fn run_at_low_priority<T: Send>(name: &str, job: impl FnOnce() -> T +
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_file_on_a_fast_disk_exceeds_the_configured_rate() {
+        let (directory, stop) = (tempfile::tempdir().unwrap(), StopSignal::default());
+        let file = NamedFile::open_writable(&directory.path().join("file")).unwrap();
+        let compute_interval_us = |byte_count, write_us| {
+            let mut writer = PacedWriter::new(&file, 128 << 20, &stop).unwrap();
+            writer.raise_rate_for(byte_count);
+            writer.compute_interval(Duration::from_micros(write_us)).as_micros()
+        };
+        assert_eq!(compute_interval_us(1 << 30, 200), 3906);
+        assert_eq!(
+            [200, 1000, 5000].map(|write_us| compute_interval_us(30 << 30, write_us)),
+            [976, 3000, 3906]
+        );
+    }
 
     #[test]
     fn gradual_removal_keeps_the_content_for_a_reader_or_a_hard_link() {

@@ -21,7 +21,7 @@ pub struct StoreConfig {
     /// Validators with different phases write at different times. Those with equal phases write identical files,
     /// which a state sync downloads from all of them at once.
     pub snapshot_phase_slots: u64,
-    /// The limit on the write rate of a snapshot.
+    /// The write rate of a snapshot, unless it would take over a minute and the disk is mostly idle.
     pub snapshot_bytes_per_second: u64,
     /// A snapshot is a diff while the last full one has more than this many bytes per block since it.
     pub full_snapshot_bytes_per_block: u64,

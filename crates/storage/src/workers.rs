@@ -247,6 +247,7 @@ impl Shared {
         // The copy keeps normal priority, because a preempted holder of a table's lock would delay the state thread.
         let mut writer = PacedWriter::new(file, bytes_per_second, &self.stop)?;
         writer.keeps_headroom = true;
+        writer.raise_rate_for(byte_count);
         capture.write_file(&self.base, parent, &mut writer, &self.stop)?;
         writer.finish()?;
         file.sync_data()

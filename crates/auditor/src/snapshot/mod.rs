@@ -206,7 +206,7 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
 
 /// Checks a snapshot's state hash and invariants 1 to 4, and returns its header. A wrong hash is reported first.
 ///
-/// It runs on the calling thread and keeps 16 bytes per wallet and one market's book in memory. The caller decides
+/// It runs on the calling thread and keeps 8 to 16 bytes per wallet and one market's book in memory. The caller decides
 /// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
 pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let mut source = Source(reader);

@@ -12,6 +12,9 @@ use crate::records::{
     Policy, SELL, Seat, TRADE_NONCES, TradeSequence, Wallet, is_vacant,
 };
 
+/// Each asset with a lower id has a bitmap of its owners.
+const BITMAP_ASSET_COUNT: usize = 64;
+
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
 macro_rules! ensure_consistent {
     ($condition:expr, $($message:tt)+) => {
@@ -26,8 +29,6 @@ macro_rules! ensure_consistent {
 struct AccountList {
     last_account: u32,
     latest_visited: u32,
-    /// Bit `i` is set if the wallet has an account in asset `i`, for the first 64 assets.
-    asset_mask: u64,
 }
 
 /// Visit the wallets first, and the accounts before the holds.
@@ -35,7 +36,9 @@ pub struct Scan {
     global: Global,
     slot: u64,
     lists: Column<AccountList>,
-    /// (wallet, asset) of the accounts that `asset_mask` does not cover.
+    /// By asset, one bit per wallet that has an account in it. The bitmap of an asset without accounts is empty.
+    owner_bitmaps: [Column<u64>; BITMAP_ASSET_COUNT],
+    /// (wallet, asset) of the accounts that `owner_bitmaps` does not cover.
     high_asset_accounts: Vec<(u32, u32)>,
     account_count: u32,
     /// The funds in each asset; the length is one more than the highest asset id referred to.
@@ -60,6 +63,7 @@ impl Scan {
             global,
             slot,
             lists: Column::new(MAX_TABLE_LENGTH),
+            owner_bitmaps: std::array::from_fn(|_| Column::new(0)),
             high_asset_accounts: Vec::new(),
             account_count: 0,
             totals: Vec::new(),
@@ -97,8 +101,7 @@ impl Scan {
             if wallet.trade_key != ZERO {
                 self.trade_key_owners.push(id as u32);
             }
-            self.lists[id] =
-                AccountList { last_account: wallet.last_account, latest_visited: NONE, asset_mask: 0 };
+            self.lists[id] = AccountList { last_account: wallet.last_account, latest_visited: NONE };
         }
         Ok(())
     }
@@ -121,12 +124,13 @@ impl Scan {
                 previous_account == expected,
                 "account {id} has previous_account {previous_account}, expected {expected}"
             );
-            if let Some(bit) = 1u64.checked_shl(asset) {
-                ensure_consistent!(
-                    list.asset_mask & bit == 0,
-                    "wallet {wallet} has two accounts in asset {asset}"
-                );
-                list.asset_mask |= bit;
+            if let Some(bitmap) = self.owner_bitmaps.get_mut(asset as usize) {
+                if bitmap.is_empty() {
+                    bitmap.try_resize(self.lists.len().div_ceil(64))?;
+                }
+                let (word, bit) = (&mut bitmap[wallet as usize / 64], 1 << (wallet % 64));
+                ensure_consistent!(*word & bit == 0, "wallet {wallet} has two accounts in asset {asset}");
+                *word |= bit;
             } else {
                 self.high_asset_accounts.push((wallet, asset));
             }
@@ -283,7 +287,7 @@ impl Scan {
             "a record refers to unknown asset {}",
             self.totals.len() - 1
         );
-        for (id, AccountList { last_account, latest_visited, .. }) in self.lists.iter().enumerate() {
+        for (id, AccountList { last_account, latest_visited }) in self.lists.iter().enumerate() {
             ensure_consistent!(
                 last_account == latest_visited,
                 "wallet {id} has last_account {last_account}, expected {latest_visited}"
