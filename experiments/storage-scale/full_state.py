@@ -49,7 +49,8 @@ class Experiment:
         arguments = self.arguments
         self.network.directory.mkdir(parents=True)
         options = f"--validators-per-host={arguments.validators} --base-port={arguments.base_port} --stakes=1000000"
-        self.network.run_command("genesis", *self.state, f"--tuning=core_count={arguments.cores}", *options.split())
+        tuning = [f"--tuning={value}" for value in (f"core_count={arguments.cores}", *arguments.tuning)]
+        self.network.run_command("genesis", *self.state, *tuning, *options.split())
 
     def start_validator(self, index: int = 0, *options: str) -> None:
         node, core_count = self.nodes[index], self.arguments.cores
@@ -71,6 +72,7 @@ class Experiment:
             f"--rate={arguments.rate} --seconds={arguments.seconds} --workload=uniform --check=skip --output=json"
         )
         options += " --hedge-ms=60000"
+        self.get_log("bench").unlink(missing_ok=True)
         load = self.spawn_pinned("bench", self.cores, "bench", *self.state, *options.split())
         log_path = self.get_log("bench")
         wait_until("the load starts", lambda: "Sending" in log_path.read_text() or load.poll(), START_TIMEOUT_S)
@@ -84,26 +86,43 @@ class Experiment:
     def get_log(self, name: str) -> Path:
         return self.network.directory / f"{name}.log"
 
-    def observe_load(self, load: subprocess.Popen[bytes]) -> None:
-        node, peak_disk_bytes, snapshot_sizes = self.nodes[0], 0, {}
+    def sample_resources(self, load: subprocess.Popen[bytes]) -> None:
+        """Returns once the load or the first validator has ended."""
+        node, peak_gib, peak_disk_bytes, snapshot_sizes = self.nodes[0], 0.0, 0, {}
         print("GiB every 30 s:", end="")
         for second in range(self.arguments.seconds + START_TIMEOUT_S):
-            if load.poll() is not None:
+            if load.poll() is not None or node.process.poll() is not None:
                 break
-            if second % 30 == 0:
-                print(f" {read_memory_gib(node.process.pid, 'VmRSS'):.1f}", end="", flush=True)
+            # A process that has just exited has no memory fields.
+            with contextlib.suppress(ValueError):
+                peak_gib = read_memory_gib(node.process.pid, "VmHWM")
+                if second % 30 == 0:
+                    print(f" {read_memory_gib(node.process.pid, 'VmRSS'):.1f}", end="", flush=True)
             peak_disk_bytes = max(peak_disk_bytes, count_disk_bytes(node.config_path.parent))
             for path in sorted(node.config_path.parent.glob("data/snapshots/*.snapshot")):
                 with contextlib.suppress(FileNotFoundError):
                     snapshot_sizes[path] = path.stat().st_size // 10**6
             time.sleep(1)
-        print(f"\npeak {read_memory_gib(node.process.pid, 'VmHWM')} GiB, data directory {peak_disk_bytes / 1e9:.1f} GB")
-        durations = re.findall(r"snapshot published.*duration=(\d+)[.\d]*(\w+)", self.get_log(node.name).read_text())
-        print("snapshots: MB", *snapshot_sizes.values(), "in", *map("".join, durations), flush=True)
+        print(f"\npeak {peak_gib} GiB, data directory {peak_disk_bytes / 1e9:.1f} GB")
+        log = self.get_log(node.name).read_text()
+        durations = re.findall(r"snapshot published.*duration=(\d+)[.\d]*(\w+)", log)
+        print("snapshots: MB", *snapshot_sizes.values(), "in", *map("".join, durations))
+        print(f"{log.count('snapshot is skipped')} skipped, {log.count('restart is required')} restarts", flush=True)
+
+    def observe_load(self, load: subprocess.Popen[bytes]) -> None:
+        """Prints the load's report, also after a validator's exit, and then fails for that exit or a violation."""
+        self.sample_resources(load)
+        load.wait(self.arguments.seconds + START_TIMEOUT_S)
         lines = self.get_log("bench").read_text().splitlines()
-        report = json.loads(next(line for line in lines if line.startswith("{")))
+        reports = [json.loads(line) for line in lines if line.startswith("{") and '"submitted"' in line]
         keys = ("submitted", "confirmed", "refused", "timed_out", "vetoes", "worst_second_p99_ms", "confirm_ms")
-        print(json.dumps({key: report[key] for key in (*keys, "cpu_us_per_transaction")}), flush=True)
+        for report in reports:
+            print(json.dumps({key: report[key] for key in (*keys, "cpu_us_per_transaction", "violations")}), flush=True)
+        for node in self.nodes:
+            has_exited = hasattr(node, "process") and node.process.poll() is not None
+            assert not has_exited, f"{node.name} exited with {node.process.returncode}"
+        assert reports, f"mesa bench exited with {load.returncode} and no report"
+        assert not reports[0]["violations"] and not reports[0]["vetoes"], "the report has violations or vetoes"
 
     def measure_load(self) -> None:
         self.start_validator()
@@ -122,7 +141,8 @@ class Experiment:
         load = self.start_load()
         time.sleep(self.arguments.join_delay_s)
         self.start_validator(1, f"--trusted-set={set_hash}")
-        print(f"the load is {'running' if load.poll() is None else 'over'}")
+        has_installed = "to load the snapshot" in self.get_log(self.nodes[1].name).read_text()
+        print(f"it joined by {'snapshot' if has_installed else 'replay'}; the load is running: {load.poll() is None}")
         self.observe_load(load)
 
 
@@ -157,5 +177,6 @@ if __name__ == "__main__":
     parser.add_argument("--join-delay-s", type=int, default=60)
     parser.add_argument("--rate", type=int, default=100_000)
     parser.add_argument("--seconds", type=int, default=600)
+    parser.add_argument("--tuning", action="append", default=[], metavar="KEY=VALUE", help="for `genesis`")
     parser.add_argument("--validators", type=int, default=1, help="`join` needs 2")
     run_step(parser.parse_args())

@@ -59,6 +59,7 @@ def run_loads(network: Network, arguments: argparse.Namespace) -> None:
         report = json.loads(output)
         keys = ("submitted", "confirmed", "refused", "timed_out", "confirm_ms", "violations")
         print(f"load {load_number}:", {key: report[key] for key in keys}, flush=True)
+        assert not report["violations"], "the report has violations"
         is_last = load_number == arguments.loads or not has_disk_space(network.directory, arguments)
         if is_last or load_number == arguments.loads // 10:
             measure_new_gateway(network, validator, range(1, int(validator.read_metric('height{level="confirmed"}'))))

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import secrets
+import struct
 import time
 from collections import Counter
 from pathlib import Path
@@ -17,6 +18,7 @@ from harness import Network, Node, create_network, wait_until
 
 SAMPLE_COUNT = 200
 PAGE_RECORDS = 100
+STATUSES_PER_CALL = 500
 CACHE_BYTES = 32 << 20
 
 
@@ -30,14 +32,32 @@ def evict_page_cache(paths: list[Path]) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def sample_records(gateway: Node, heights: range) -> list[Any]:
+def sample_records(gateway: Node, heights: range, count: int = SAMPLE_COUNT) -> list[Any]:
     """Returns the first transaction of random blocks."""
     records: list[Any] = []
-    while len(records) < SAMPLE_COUNT:
+    while len(records) < count:
         block = gateway.read_value("getRawBlocks", firstHeight=random.choice(heights), limit=1)[0]
         record = gateway.read_value("getTransaction", id=base64.b64decode(block["receipts"])[:32].hex())
         records += [record] if record else []
     return records
+
+
+def measure_statuses(gateway: Node, heights: range, paths: list[Path]) -> None:
+    """Asks for transactions of different blocks, of which every fifth is superseded."""
+    keys = []
+    for index, record in enumerate(sample_records(gateway, heights, STATUSES_PER_CALL)):
+        _, wallet, nonce, expiry_slot = struct.unpack_from("<BIQQ", base64.b64decode(record["transaction"]))
+        transaction_id = record["receipt"]["id"] if index % 5 else secrets.token_hex(32)
+        keys.append({"id": transaction_id, "wallet": wallet, "nonce": nonce, "expirySlot": expiry_slot})
+    evict_page_cache(paths)
+    start_time = time.perf_counter()
+    statuses = gateway.read_value("getTransactionStatuses", commitment="confirmed", transactions=keys)
+    counts = Counter(status["status"] for status in statuses)
+    print(f"  statuses {dict(counts)}: {1000 * (time.perf_counter() - start_time):.0f} ms", flush=True)
+
+
+def read_cpu_ms(node: Node) -> float:
+    return 1000 * node.read_metric("process_cpu_seconds_total")
 
 
 def measure_lookups(network: Network, gateway: Node, heights: range) -> None:
@@ -61,15 +81,19 @@ def measure_lookups(network: Network, gateway: Node, heights: range) -> None:
         ],
     }
     for (name, method), parameter_sets in requests.items():
-        durations_ms = []
+        durations_ms, record_count, start_cpu_ms = [], 0, read_cpu_ms(gateway)
         for index, params in enumerate(parameter_sets):
             if index % 50 == 0:
                 evict_page_cache(paths)
             start_time = time.perf_counter()
-            gateway.read_value(method, commitment="confirmed", **params)
+            value = gateway.read_value(method, commitment="confirmed", **params)
             durations_ms.append(1000 * (time.perf_counter() - start_time))
+            record_count += len(value["items"]) if method == "getHistory" else 0
         p50, p99 = (sorted(durations_ms)[len(durations_ms) * percent // 100] for percent in (50, 99))
-        print(f"  {name}: p50 {p50:.1f} ms, p99 {p99:.1f} ms", flush=True)
+        cpu_ms = (read_cpu_ms(gateway) - start_cpu_ms) / len(durations_ms)
+        means = f"{cpu_ms:.1f} ms of CPU and {record_count / len(durations_ms):.0f} page records"
+        print(f"  {name}: p50 {p50:.1f} ms, p99 {p99:.1f} ms, {means}", flush=True)
+    measure_statuses(gateway, heights, paths)
 
 
 def print_costs(network: Network, validator: Node, transaction_count: int) -> None:
@@ -79,7 +103,8 @@ def print_costs(network: Network, validator: Node, transaction_count: int) -> No
             print(f"{kind}: {byte_count / transaction_count:.1f} bytes per transaction")
     for task in Path(f"/proc/{validator.process.pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            if (name := (task / "comm").read_text().strip()) in ("storage-seal", "storage-merge"):
+            name = (task / "comm").read_text().strip()
+            if name in ("storage-seal", "storage-encode", "storage-poll", "storage-merge"):
                 cpu_ns = int((task / "schedstat").read_text().split()[0])
                 print(f"{name}: {cpu_ns / transaction_count:.0f} ns of CPU per transaction")
 
