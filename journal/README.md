@@ -96,6 +96,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Old history is in an object store, with one index across volumes](history-store.md)
 - [The cost of storage per transaction](storage-cost.md)
 - [Stored data that is zeroed, deleted or another node's](storage-identity.md)
+- [A full disk ends no validator](full-disk.md)
 - [The disk growth of an idle validator](idle-growth.md)
 
 ## Serving clients

@@ -83,3 +83,15 @@ The store had 193 bytes per transaction at the end, probably with replaced index
 **The last row misses 100 ms in the large store, and every p99 more than doubles.** A payee has more records there, so its page is fuller, and the SeaweedFS runs were writing to the same disk. We did not separate those causes.
 
 The earlier 233 ms from SeaweedFS suggested serial reads, but a page's records are already read on 32 threads. No code changed: that run had a dev build and a loaded host.
+
+## A slow writer and slow statuses
+
+In [the final check](final-check-five-sites.md) a gateway returned 27 batches of 500 statuses in 100 s, and the writer was up to 15,000 blocks behind. The gateway's counter of store failures stayed at 0, so the cause was time and not errors. Its logs have no time per step, so the causes below come from the code.
+
+| Cause | Fix |
+| --- | --- |
+| A fifth of those transactions had not executed. Each took its own search by id, one after another, through 7 to 10 segments | One batch of searches per 64 statuses |
+| Every lookup of a batch searched all segments | It starts in the segment of the last match, and ends at its record |
+| One thread read, verified, encoded and compressed each block, waited for each object, and also read blocks back | Four threads encode, four objects are written at once, and the read-back has its own thread |
+
+A gateway prunes regardless of the store, so the writer's lag also left it with gaps of up to 1,779 blocks, and 193 calls of `getTransaction` got `history_unavailable`.
