@@ -1,4 +1,15 @@
 //! A volume's manifest, which names everything that is durable, and its reconstruction from the rows.
+//!
+//! A volume has these files:
+//!
+//! - `manifest`: the durable lengths and runs. A start discards anything beyond them, and replay stores it again.
+//! - `rows`: per height: slot, time, block id, and offsets in `data` and the log.
+//! - `data`: header, result, confirmation and receipts, with the Merkle nodes of large blocks, and the payload if the
+//!   log lacks it. Most blocks that changed nothing are derived from their rows.
+//! - `trimmed`: only in a trimmed volume: its first block, and the first needed offset in `data`.
+//! - `*.run`: sorted `key:32 bits, receipt number:32 bits`, as a B+ tree of checksummed pages.
+//!
+//! A lookup costs a few page reads per run, and merges keep a volume at 32 runs or fewer.
 
 use std::ops::Range;
 use std::path::Path;

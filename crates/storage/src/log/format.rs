@@ -1,4 +1,15 @@
 //! The encoding of log segments: a header sector, then batches of records that each start on a sector.
+//!
+//! ```text
+//! segment = header, padded to 512 bytes || batch ...          named SEQUENCE-HEIGHT.segment, about 128 MiB
+//! batch   = length:u32 || crc(salt, offset, length):u32 || record ... , padded to 512 bytes
+//! record  = length:u32 || crc:u32 || tag:u8 || fields
+//! ```
+//!
+//! The header holds the chain id, a random salt and the previous segment's length. No earlier segment has a record
+//! above `HEIGHT`, and each segment starts with the latest signer state, so a start reads only the segments above its
+//! snapshot. The unsynced file `watermark` holds the end of the last synced batch. A start rewrites and syncs the bytes
+//! beyond it, because after a failed `fdatasync` they may exist only in the page cache.
 
 use std::path::{Path, PathBuf};
 

@@ -3,6 +3,12 @@
 //! An interrupted write leaves each sector of the last batch either complete or absent (zero, or beyond the end
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
 //! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
+//!
+//! Anything else is **damage**: the readable batches are kept, those after a damaged header only if the first one is
+//! intact, and the log continues in a new segment, whose header declares the earlier damage as known.
+//!
+//! A running validator keeps its signer state. A start keeps it only if all damage precedes it, only zeros follow the
+//! last batch, and the watermark names that batch or the one before, which a power loss can prevent.
 
 use std::io::ErrorKind;
 use std::path::Path;
