@@ -1,12 +1,15 @@
 //! Measures how many reads one node serves, beside a load from `mesa bench` (`docs/benchmarking.md`).
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use clap::Parser;
 use futures_util::future::try_join_all;
 use mesa_client::api::methods::{GetBalance, GetHistory, GetPostings, GetSlot};
-use mesa_client::api::{Commitment, PostingFilter, ReadOptions};
+use mesa_client::api::{Commitment, Posting, PostingFilter, ReadOptions};
 use mesa_client::{Client, ClientOptions, Connection, Cursor, StreamEvent, open_read_pipeline, open_stream};
 use mesa_testnet::{StateLayout, derive_wallet_key};
 use mesa_types::{AccountId, Envelope, Instruction, ShortList, Slot, TransactionBody, WalletId};
@@ -15,6 +18,9 @@ use rayon::prelude::*;
 
 const BANK: WalletId = WalletId(0);
 const FOLLOW_SECONDS: f64 = 2.0;
+const SAMPLED_BLOCK_COUNT: usize = 128;
+/// A page ends up to this many blocks after its sampled posting, so that pages rarely repeat.
+const MAX_HEIGHT_OFFSET: u64 = 200;
 
 #[derive(Parser)]
 struct Arguments {
@@ -32,8 +38,11 @@ struct Arguments {
 enum Measurement {
     /// Sends confirmed `getBalance` calls for random accounts, open loop.
     Balances { rate: u64, account_count: u32 },
-    /// Reads pages of 100 records of active accounts below random heights, closed loop.
+    /// Reads the pages of up to 100 records that end shortly after random postings of the whole chain, closed loop.
     History,
+    /// The same for the accounts of the latest postings, below random heights. Each seed of `mesa bench` has other busy
+    /// accounts, so most of these pages are nearly empty.
+    SparseHistory,
     /// Makes wallet 0 the guardian of the last wallets of a new chain.
     AddCustomers { customer_count: u32, wallet_count: u32, account_count: u64 },
     /// Lets those customers' postings accumulate, catches up with them, and then follows them.
@@ -76,31 +85,53 @@ async fn read_balances(
     Ok(tokio::try_join!(send_reads, receive_responses)?.1)
 }
 
-/// Returns the latency of each record's page.
+/// An account, and the range from which the `max_height` of its pages is drawn.
+type HistoryTarget = (AccountId, RangeInclusive<u64>);
+
+/// Returns one target per posting of some blocks, so an account is read in proportion to its activity.
+async fn sample_history_targets(client: &Client, is_sparse: bool) -> anyhow::Result<Vec<HistoryTarget>> {
+    let height = client.call(&GetSlot {}).await?.context.height;
+    let read_block = async |after_height: u64, block_count: u64| {
+        let params =
+            serde_json::json!({"afterHeight": after_height, "maxHeight": after_height + block_count});
+        anyhow::Ok(client.call(&serde_json::from_value::<GetPostings>(params)?).await?.value.items)
+    };
+    if is_sparse {
+        let postings = read_block(height.saturating_sub(10), 10).await?;
+        return Ok(postings.iter().map(|posting| (posting.account, height / 2..=height)).collect());
+    }
+    let reads = (0..SAMPLED_BLOCK_COUNT).map(|_| read_block(rand::random_range(0..height), 1));
+    let postings = try_join_all(reads).await?.concat();
+    let build_target = |posting: &Posting| {
+        (posting.account, posting.height..=height.min(posting.height + MAX_HEIGHT_OFFSET))
+    };
+    Ok(postings.iter().map(build_target).collect())
+}
+
+/// Returns the latency of each record's page, and adds the number of pages to `page_count`.
 async fn read_history(
     address: String,
     seconds: u64,
-    accounts: Vec<AccountId>,
-    height: u64,
+    targets: Arc<[HistoryTarget]>,
+    page_count: Arc<AtomicU64>,
 ) -> anyhow::Result<Vec<Duration>> {
     let (connection, mut latencies) = (Connection::connect(&address).await?, Vec::new());
     let end_time = Instant::now() + Duration::from_secs(seconds);
     while let start_time = Instant::now()
         && start_time < end_time
     {
-        let (account, max_height) =
-            (accounts.choose(&mut rand::rng()), Some(rand::random_range(height / 2..=height)));
-        let account = *account.expect("the chain has postings");
+        let (account, heights) = targets.choose(&mut rand::rng()).expect("the chain has postings").clone();
         let request = GetHistory {
             account,
             min_height: None,
-            max_height,
+            max_height: Some(rand::random_range(heights)),
             oldest_first: false,
             cursor: None,
             limit: None,
         };
         let page = connection.read(&request, ReadOptions::CONFIRMED).await?.value;
-        latencies.extend(page.items.iter().map(|_| start_time.elapsed()));
+        latencies.extend(std::iter::repeat_n(start_time.elapsed(), page.items.len()));
+        page_count.fetch_add(1, Ordering::Relaxed);
     }
     Ok(latencies)
 }
@@ -173,6 +204,7 @@ async fn read_postings(client: &Client, seconds: u64) -> anyhow::Result<()> {
 async fn main() -> anyhow::Result<()> {
     let Arguments { address, seconds, connections, measurement } = Arguments::parse();
     let client = Client::connect(&[&address], ClientOptions::default()).await?;
+    let page_count = Arc::<AtomicU64>::default();
     let (name, tasks) = match measurement {
         Measurement::AddCustomers { customer_count, wallet_count, account_count } => {
             return add_customers(&client, customer_count, StateLayout::new(wallet_count, account_count)?)
@@ -184,15 +216,11 @@ async fn main() -> anyhow::Result<()> {
                 |_| tokio::spawn(read_balances(address.clone(), rate / connections, seconds, account_count));
             ("balances", Vec::from_iter((0..connections).map(start_reader)))
         }
-        Measurement::History => {
-            let height = client.call(&GetSlot {}).await?.context.height;
-            let request: GetPostings =
-                serde_json::from_value(serde_json::json!({"afterHeight": height.saturating_sub(10)}))?;
-            let accounts = Vec::from_iter(
-                client.call(&request).await?.value.items.iter().map(|posting| posting.account),
-            );
+        Measurement::History | Measurement::SparseHistory => {
+            let is_sparse = matches!(measurement, Measurement::SparseHistory);
+            let targets: Arc<[_]> = sample_history_targets(&client, is_sparse).await?.into();
             let start_reader =
-                |_| tokio::spawn(read_history(address.clone(), seconds, accounts.clone(), height));
+                |_| tokio::spawn(read_history(address.clone(), seconds, targets.clone(), page_count.clone()));
             ("history", Vec::from_iter((0..connections).map(start_reader)))
         }
     };
@@ -202,6 +230,10 @@ async fn main() -> anyhow::Result<()> {
     let rate = latencies.len() as f64 / (start_time.elapsed().as_secs_f64() - f64::from(name == "balances"));
     latencies.sort_unstable();
     let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
-    println!("{name}: {rate:.0} per second, p50 {p50:.1?}, p99 {p99:.1?}");
+    print!("{name}: {rate:.0} per second, p50 {p50:.1?}, p99 {p99:.1?}");
+    match page_count.load(Ordering::Relaxed) {
+        0 => println!(),
+        page_count => println!(", {:.1} records per page", latencies.len() as f64 / page_count as f64),
+    }
     Ok(())
 }
