@@ -18,7 +18,7 @@ use crate::client::{ClientConnection, Resource};
 use crate::client_table::ClientTable;
 use crate::freshness::StallDetector;
 use crate::read_pool::ReadPool;
-use crate::records::ReceiptCache;
+use crate::records::{GroupCache, ReceiptCache};
 use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
@@ -46,7 +46,7 @@ pub(crate) struct Backend {
     pub reference: Arc<Reference>,
     /// The old blocks and the groups of receipts that were hashed last.
     pub verified_blocks: ReceiptCache,
-    pub verified_groups: ReceiptCache,
+    pub verified_groups: GroupCache,
     /// The methods and topics of which a sampled answer was wrong.
     pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use mesa_storage::{BlockTimeRule, ChainStore, StorageError};
+use mesa_storage::{BlockTimeRule, ChainPosition, ChainStore, StorageError};
 use mesa_types::{BlockHeader, Genesis};
 use parking_lot::Mutex;
 
@@ -57,6 +57,18 @@ impl BlockClock {
         };
         self.cache_time(height, time_ms);
         Ok(time_ms)
+    }
+
+    /// Like [`Self::get_time`]. From rules version 5, `position` has the time, so this reads nothing.
+    pub fn get_position_time(
+        &self,
+        store: &ChainStore,
+        position: &ChainPosition,
+    ) -> mesa_storage::Result<u64> {
+        match store.find_median_end(position.height..position.height + 1)? == position.height {
+            true => Ok(position.timestamp_ms),
+            false => self.get_time(store, position.height),
+        }
     }
 
     fn cache_time(&self, height: u64, time_ms: u64) {

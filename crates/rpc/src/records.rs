@@ -7,12 +7,12 @@ use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
 use mesa_api::{Commitment, TransactionRecord};
-use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
+use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedGroups, VerifiedReceipts};
 use mesa_storage::{BlockSummary, ReadLevel, ReceiptGroup, ReceiptLocation};
 use mesa_types::{
     BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, SequenceId, Slot, Transaction, WalletId,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
 use crate::history::PAGE_HASHED_RECEIPT_TARGET;
@@ -20,7 +20,26 @@ use crate::history::PAGE_HASHED_RECEIPT_TARGET;
 /// Each takes 8 bytes per receipt.
 const MAX_CACHE_ENTRIES: usize = 64;
 
-/// The receipts that were verified last, newest first.
+/// A block's nodes take half a byte per receipt.
+const CACHED_NODE_BLOCK_COUNT: usize = 8192;
+const CACHED_GROUP_COUNT: usize = 1024;
+
+/// Direct-mapped caches of what verifies single records.
+pub(crate) struct GroupCache {
+    nodes: Vec<Mutex<Option<Arc<VerifiedGroups>>>>,
+    groups: Vec<Mutex<Option<Arc<VerifiedReceipts>>>>,
+}
+
+impl Default for GroupCache {
+    fn default() -> Self {
+        Self {
+            nodes: (0..CACHED_NODE_BLOCK_COUNT).map(|_| Mutex::default()).collect(),
+            groups: (0..CACHED_GROUP_COUNT).map(|_| Mutex::default()).collect(),
+        }
+    }
+}
+
+/// The blocks that were verified last, newest first.
 #[derive(Default)]
 pub(crate) struct ReceiptCache(RwLock<VecDeque<Arc<VerifiedReceipts>>>);
 
@@ -147,7 +166,13 @@ impl Backend {
         }
         let is_finalized = height <= self.store.get_position(ReadLevel::Finalized).height;
         let commitment = if is_finalized { Commitment::Finalized } else { Commitment::Confirmed };
-        Ok(self.locate_block(slot, height, commitment)?.build_record(record.index, &record.entry, receipt))
+        let time = self.block_clock.get_position_time(&self.store, &record.block);
+        let timestamp_ms = time.map_err(|error| self.convert_storage_error(error))?;
+        Ok(RecordPosition { slot, height, timestamp_ms, commitment }.build_record(
+            record.index,
+            &record.entry,
+            receipt,
+        ))
     }
 
     /// Checks that the history's `record` consumed the nonce of `submission`. Also returns the number of receipts
@@ -185,19 +210,33 @@ impl Backend {
 
     /// Hashes the stored group of the receipt at `location`, if its block has valid Merkle nodes. This may read the disk.
     fn load_verified_group(&self, location: ReceiptLocation) -> Option<Arc<VerifiedReceipts>> {
-        self.verified_groups.find_receipts(location).or_else(|| {
-            let ReceiptGroup { summary, receipts, nodes } = self.store.read_receipt_group(location)?;
-            let (header, receipts) =
-                (summary.header.encode(), Vec::from_iter(receipts.iter().map(Vec::as_slice)));
-            let verified = self.reference.verify_receipt_group(
-                &header,
-                &summary.result,
-                location.index,
-                &receipts,
-                nodes,
-            )?;
-            Some(self.verified_groups.insert_receipts(verified))
-        })
+        let (ReceiptLocation { height, index }, GroupCache { nodes, groups }) =
+            (location, &self.verified_groups);
+        let group_key = (height as usize)
+            .wrapping_mul(0x9E37_79B9)
+            .wrapping_add(index as usize / ReceiptGroup::RECEIPT_COUNT);
+        let (nodes_element, group_element) =
+            (&nodes[height as usize % nodes.len()], &groups[group_key % groups.len()]);
+        if let Some(verified) =
+            group_element.lock().clone().filter(|group| group.contains_receipt(height, index))
+        {
+            return Some(verified);
+        }
+        let cached_nodes = nodes_element.lock().clone().filter(|nodes| nodes.get_height() == height);
+        let (nodes, receipts) = match cached_nodes
+            .and_then(|nodes| Some((nodes, self.store.read_group_receipts(location)?)))
+        {
+            Some(parts) => parts,
+            None => {
+                let ReceiptGroup { summary, receipts, nodes } = self.store.read_receipt_group(location)?;
+                let nodes =
+                    self.reference.verify_group_nodes(&summary.header.encode(), &summary.result, nodes)?;
+                (nodes_element.lock().insert(nodes.into()).clone(), receipts)
+            }
+        };
+        let receipts = Vec::from_iter(receipts.iter().map(Vec::as_slice));
+        let verified = self.reference.verify_receipt_group(&nodes, index, &receipts)?;
+        Some(group_element.lock().insert(verified.into()).clone())
     }
 
     /// Hashes all stored receipts of the block at `height`. This may read the disk.

@@ -103,6 +103,19 @@ impl VerifiedReceipts {
     }
 }
 
+/// The Merkle nodes above the groups of receipts of such a block.
+pub struct VerifiedGroups {
+    head: Head,
+    node_hashes: Vec<u64>,
+}
+
+impl VerifiedGroups {
+    /// Returns the block's height.
+    pub fn get_height(&self) -> u64 {
+        self.head.height
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Outcome {
     Open,
@@ -202,28 +215,41 @@ impl Reference {
         })
     }
 
-    /// Does the same for the group of 16 `receipts` that has the one at `index`, given the Merkle node above each group.
-    /// `None` is no mismatch, because `nodes` may be arbitrary bytes. The caller then verifies the whole block.
-    pub fn verify_receipt_group(
+    /// Does the same for the Merkle `nodes` above each group of 16 receipts. `None` is no mismatch, because `nodes` may be
+    /// arbitrary bytes. The caller then verifies the whole block.
+    pub fn verify_group_nodes(
         &self,
         header_bytes: &[u8],
         result: &BlockResult,
-        index: u32,
-        receipts: &[&[u8]],
-        mut nodes: Vec<Hash>,
-    ) -> Option<VerifiedReceipts> {
-        let leaves = receipts.iter().map(|receipt| blake3::hash(receipt).into()).collect();
-        let (group_index, [group_node]) =
-            (index >> (2 * GROUP_DEPTH), hash_levels(leaves, GROUP_DEPTH).try_into().ok()?);
-        *nodes.get_mut(group_index as usize)? = group_node;
+        nodes: Vec<Hash>,
+    ) -> Option<VerifiedGroups> {
+        let node_hashes = nodes.iter().map(|node| self.hasher.hash_one(node)).collect();
         let [receipts_hash] = hash_levels(nodes, TREE_DEPTH - GROUP_DEPTH).try_into().ok()?;
         let hashes = [result.parent_result_hash.0, result.state_hash.0, receipts_hash];
         let head = self.verify_head(header_bytes, hashes, &[], result.compute_hash().0).ok()?;
-        let first_index = group_index << (2 * GROUP_DEPTH);
-        Some(VerifiedReceipts { head, receipt_hashes: vec![self.hash_receipts(receipts)], first_index })
+        Some(VerifiedGroups { head, node_hashes })
     }
 
-    /// Does the same for the receipts in a peer's `proof`.
+    /// Hashes the group of `receipts` that has the one at `index`. Returns `None` unless that yields its node in `groups`.
+    pub fn verify_receipt_group(
+        &self,
+        groups: &VerifiedGroups,
+        index: u32,
+        receipts: &[&[u8]],
+    ) -> Option<VerifiedReceipts> {
+        let leaves = receipts.iter().map(|receipt| blake3::hash(receipt).into()).collect();
+        let [node] = hash_levels(leaves, GROUP_DEPTH).try_into().ok()?;
+        let group_index = index >> (2 * GROUP_DEPTH);
+        (*groups.node_hashes.get(group_index as usize)? == self.hasher.hash_one(node)).then(|| {
+            VerifiedReceipts {
+                head: groups.head,
+                receipt_hashes: vec![self.hash_receipts(receipts)],
+                first_index: group_index << (2 * GROUP_DEPTH),
+            }
+        })
+    }
+
+    /// Like [`Self::verify_receipts`], for the receipts in a peer's `proof`.
     pub fn verify_receipt_proof(
         &self,
         header_bytes: &[u8],

@@ -33,7 +33,7 @@ mod window;
 pub use budget::get_thread_cpu_time;
 pub use checker::Checker;
 pub use clock::Clock;
-pub use endings::{AuditedStatus, Execution, Submission, VerifiedReceipts};
+pub use endings::{AuditedStatus, Execution, Submission, VerifiedGroups, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};
 pub use postings::AuditedOwner;
 pub use reference::{AuditedSeat, MismatchHandler, Reference};

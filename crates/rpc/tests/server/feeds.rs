@@ -112,13 +112,10 @@ async fn old_record_is_verified_with_its_group_of_receipts() {
             change(&mut group);
             let (summary, receipts) =
                 (group.summary, Vec::from_iter(group.receipts.iter().map(Vec::as_slice)));
-            fixture.chain.reference.verify_receipt_group(
-                &summary.header.encode(),
-                &summary.result,
-                index,
-                &receipts,
-                group.nodes,
-            )
+            let reference = &fixture.chain.reference;
+            let nodes =
+                reference.verify_group_nodes(&summary.header.encode(), &summary.result, group.nodes)?;
+            reference.verify_receipt_group(&nodes, index, &receipts)
         };
         let verified = verify_group(|_| {}).unwrap();
         assert!(verified.contains_receipt(height, index) && !verified.contains_receipt(height, index ^ 16));
@@ -126,6 +123,11 @@ async fn old_record_is_verified_with_its_group_of_receipts() {
         assert!(verify_group(|group| group.receipts[3][50] ^= 1).is_none());
         assert!(verify_group(|group| group.receipts.swap(0, 1)).is_none());
         assert!(verify_group(|group| group.nodes[5][0] ^= 1).is_none());
+        let (store, location) = (&fixture.chain.store, ReceiptLocation { height, index });
+        assert_eq!(
+            store.read_group_receipts(location),
+            Some(store.read_receipt_group(location).unwrap().receipts)
+        );
     }
     let request: GetHistory = serde_json::from_value(json!({"account": 3, "limit": 1000})).unwrap();
     assert_eq!(fixture.connect_client().await.call(&request).await.unwrap().value.items.len(), 300);

@@ -6,17 +6,18 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Zeroable;
 use bytes::Bytes;
 use mesa_types::block::Entries;
-use mesa_types::{Block, BlockResult, ChainId, Confirmation, ReceiptList, ReceiptView};
+use mesa_types::{Block, BlockResult, ChainId, Confirmation, Hash, ReceiptList};
 
 use super::chunk_cache::{ChunkCache, ChunkContent};
 use super::data_file::DataFile;
 use super::derivation::build_empty_receipts;
-use super::receipt_groups::compute_group_nodes;
+use super::receipt_groups::{compute_group_nodes, count_groups};
 use super::row::{CHUNK_RECEIPTS, Chunk, Extent, ROW_BYTES, ROWS_FILE, Row, compute_chunks};
 use crate::checksum::compute_checksum;
 use crate::direct_io::reset_unreadable_blocks;
@@ -68,6 +69,10 @@ pub(super) struct BlockFiles {
     rows: NamedFile,
     chain_id: ChainId,
     log: LogReader,
+}
+
+fn is_same_chunk(left_index: &u32, right_index: &u32) -> bool {
+    *left_index as usize / CHUNK_RECEIPTS == *right_index as usize / CHUNK_RECEIPTS
 }
 
 impl BlockFiles {
@@ -288,24 +293,64 @@ impl BlockFiles {
         Ok(StoredBlock { block, result: summary.result, receipts: ReceiptList::default(), confirmation })
     }
 
-    pub fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
-        if row.derivation.is_some() {
-            let receipts = build_empty_receipts(row.block_id).as_bytes().to_vec();
-            return Ok(ChunkContent { receipts, entries: Vec::new() });
-        }
+    fn locate_chunk(&self, row: &Row, chunk_index: usize) -> Result<Chunk> {
         let mut chunk = Chunk::zeroed();
         let chunk_offset = row.get_chunks_offset() + (chunk_index * size_of::<Chunk>()) as u64;
-        self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset)?;
+        self.data.read_into(bytemuck::bytes_of_mut(&mut chunk), chunk_offset).map(|()| chunk)
+    }
+
+    /// Has the disk read concurrently what [`Self::read_records`] needs for each of `blocks`. That call reports the errors.
+    pub fn prefetch_records<'a>(&self, blocks: impl Iterator<Item = &'a (Row, Vec<u32>)> + Clone) {
+        // A simulated disk must see the same reads in every run.
+        let blocks = blocks
+            .filter(|(row, _)| row.derivation.is_none() && self.data.reader.file.get_descriptor().is_some());
+        for (row, _) in blocks.clone() {
+            let start = row.data_offset.saturating_sub((count_groups(row) * size_of::<Hash>()) as u64);
+            self.data.prefetch_range(start, row.get_receipts_offset() - start);
+        }
+        for (row, indexes) in blocks {
+            for indexes in indexes.chunk_by(is_same_chunk) {
+                let Ok(chunk) = self.locate_chunk(row, indexes[0] as usize / CHUNK_RECEIPTS) else { return };
+                let prefetch_extent = |section_offset, extent: Extent, section_bytes| {
+                    self.data.prefetch_range(
+                        section_offset + u64::from(extent.offset),
+                        extent.length.min(section_bytes).into(),
+                    )
+                };
+                prefetch_extent(row.get_receipts_offset(), chunk.receipts, row.receipts_bytes);
+                if !row.is_payload_in_log {
+                    prefetch_extent(
+                        row.get_receipts_offset() + u64::from(row.receipts_bytes),
+                        chunk.entries,
+                        row.payload_bytes,
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn load_chunk(&self, row: &Row, chunk_index: usize, cache: &ChunkCache) -> Result<Arc<ChunkContent>> {
+        cache.get_or_read((row.height, chunk_index, row.data_offset), || {
+            self.read_chunk(row.height, row, chunk_index)
+        })
+    }
+
+    fn read_chunk(&self, height: u64, row: &Row, chunk_index: usize) -> Result<ChunkContent> {
+        if row.derivation.is_some() {
+            return Ok(ChunkContent { receipts: build_empty_receipts(row.block_id), entries: Vec::new() });
+        }
+        let chunk = self.locate_chunk(row, chunk_index)?;
         let read_receipts = |start, length| self.data.read_at(row.get_receipts_offset() + start, length);
         let read_entries = |start, length| self.read_payload(row, start, length);
+        let receipts = self.read_extent(height, chunk.receipts, row.receipts_bytes, read_receipts)?;
         let content = ChunkContent {
-            receipts: self.read_extent(height, chunk.receipts, row.receipts_bytes, read_receipts)?,
+            receipts: ReceiptList::decode(receipts).unwrap_or_default(),
             entries: self.read_extent(height, chunk.entries, row.payload_bytes, read_entries)?,
         };
         // A zeroed extent is a valid empty one, so only the row's count shows that it is damaged.
         let remaining_count = row.receipt_count as usize - chunk_index * CHUNK_RECEIPTS;
         let expected = [remaining_count, remaining_count - 1].map(|count| count.min(CHUNK_RECEIPTS));
-        let actual = [iter_receipts(&content.receipts).count(), Entries::new(&content.entries).count()];
+        let actual = [content.receipts.len(), Entries::new(&content.entries).count()];
         if actual != expected {
             let reason = format!(
                 "chunk {chunk_index} of block {height} has {actual:?} receipts and entries, expected {expected:?}"
@@ -324,27 +369,23 @@ impl BlockFiles {
         indexes: &[u32],
         cache: &ChunkCache,
     ) -> Result<Vec<TransactionRecord>> {
-        let get_chunk_index = |index: &u32| *index as usize / CHUNK_RECEIPTS;
         let mut records = Vec::with_capacity(indexes.len());
-        for indexes in indexes.chunk_by(|left, right| get_chunk_index(left) == get_chunk_index(right)) {
-            let chunk_index = get_chunk_index(&indexes[0]);
-            let content = cache.get_or_read((height, chunk_index, row.data_offset), || {
-                self.read_chunk(height, row, chunk_index)
-            })?;
-            // The block receipt, which is the last, has an empty entry.
-            let entries: Vec<_> = Entries::new(&content.entries).chain([&[][..]]).collect();
-            let receipts: Vec<_> = iter_receipts(&content.receipts).collect();
-            records.extend(indexes.iter().map(|&index| TransactionRecord {
-                block: row.get_position(height),
-                index,
-                entry: Bytes::copy_from_slice(entries[index as usize % CHUNK_RECEIPTS]),
-                receipt: receipts[index as usize % CHUNK_RECEIPTS].as_bytes().to_vec(),
+        for indexes in indexes.chunk_by(is_same_chunk) {
+            let content = self.load_chunk(row, indexes[0] as usize / CHUNK_RECEIPTS, cache)?;
+            records.extend(indexes.iter().map(|&index| {
+                let offset = index as usize % CHUNK_RECEIPTS;
+                let receipt = content.receipts.get(offset).expect("the chunk has the row's receipt count");
+                TransactionRecord {
+                    block: row.get_position(height),
+                    index,
+                    // The block receipt, which is the last, has an empty entry.
+                    entry: Bytes::copy_from_slice(
+                        Entries::new(&content.entries).nth(offset).unwrap_or_default(),
+                    ),
+                    receipt: receipt.as_bytes().to_vec(),
+                }
             }));
         }
         Ok(records)
     }
-}
-
-pub(super) fn iter_receipts(mut bytes: &[u8]) -> impl Iterator<Item = ReceiptView<'_>> {
-    std::iter::from_fn(move || ReceiptView::decode_prefix(&mut bytes).ok())
 }

@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
+use mesa_types::ReceiptList;
 use parking_lot::Mutex;
 
 use crate::error::Result;
 
-const ELEMENT_COUNT: usize = 1024;
-/// Larger chunks are not kept, so the cache holds at most 32 MiB.
+/// A page's chunks are used again when its records are verified, so this exceeds those of all concurrent pages.
+const ELEMENT_COUNT: usize = 4096;
+/// Larger chunks are not kept, so the cache holds at most 128 MiB.
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 
 /// The verified receipts and entries of one chunk.
 pub(super) struct ChunkContent {
-    pub receipts: Vec<u8>,
+    pub receipts: ReceiptList,
     pub entries: Vec<u8>,
 }
 
@@ -41,8 +43,8 @@ impl ChunkCache {
             return Ok(content.clone());
         }
         let content = Arc::new(read_chunk()?);
-        if content.receipts.len() + content.entries.len() <= MAX_CHUNK_BYTES {
-            *element.lock() = Some((key, content.clone()));
+        if content.receipts.as_bytes().len() + content.entries.len() <= MAX_CHUNK_BYTES {
+            let _evicted = element.lock().replace((key, content.clone()));
         }
         Ok(content)
     }

@@ -1,5 +1,7 @@
 //! An append-only file that is written with direct I/O, and whose newest bytes are read from its write buffer.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::Mutex;
 
 use crate::background::WRITE_PIECE_BYTES;
@@ -12,6 +14,8 @@ pub(super) struct DataFile {
     pub reader: NamedFile,
     writer: NamedFile,
     tail: Mutex<AppendBuffer>,
+    /// At most the offset of `tail`, so that a read below it does not wait for a write.
+    written_length: AtomicU64,
 }
 
 impl DataFile {
@@ -24,7 +28,7 @@ impl DataFile {
             let _ = rustix::fs::fadvise(descriptor, 0, None, rustix::fs::Advice::Random);
         }
         tail.attach_file(&writer, length)?;
-        Ok(Self { reader, writer, tail: tail.into() })
+        Ok(Self { reader, writer, tail: tail.into(), written_length: 0.into() })
     }
 
     pub fn get_length(&self) -> u64 {
@@ -54,8 +58,12 @@ impl DataFile {
     }
 
     pub fn read_into(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        if offset.saturating_add(buffer.len() as u64) <= self.written_length.load(Ordering::Acquire) {
+            return self.reader.read_into(buffer, offset);
+        }
         let mut tail = self.tail.lock();
         let tail_start = tail.get_offset() - tail.get_buffered_length() as u64;
+        self.written_length.store(tail_start, Ordering::Release);
         // A range that ends beyond the tail is read from the file, which reports that.
         let file_byte_count = match offset.saturating_add(buffer.len() as u64) {
             end if end <= tail_start || end > tail.get_offset() => buffer.len(),
@@ -68,6 +76,17 @@ impl DataFile {
         };
         drop(tail);
         self.reader.read_into(&mut buffer[..file_byte_count], offset)
+    }
+
+    /// Starts reading `length` bytes at `offset` into the page cache, if they are below the tail.
+    pub fn prefetch_range(&self, offset: u64, length: u64) {
+        #[cfg(target_os = "linux")]
+        if let Some((descriptor, length)) =
+            self.reader.file.get_descriptor().zip(std::num::NonZero::new(length))
+            && offset.saturating_add(length.get()) <= self.written_length.load(Ordering::Acquire)
+        {
+            let _ = rustix::fs::fadvise(descriptor, offset, Some(length), rustix::fs::Advice::WillNeed);
+        }
     }
 
     pub fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>> {

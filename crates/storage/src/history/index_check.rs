@@ -64,7 +64,9 @@ impl Volume {
         // One build has indexed the whole block, so one key decides.
         if let Some((key, index)) = find_extended_key(&receipts)
             && let (start, end) = (first_ordinal + index, first_ordinal + index + 1)
-            && self.find_ordinals(&IndexScan { start, end, ..IndexScan::for_key(key) }, height)?.is_empty()
+            && self
+                .find_ordinals(&IndexScan { start, end, ..IndexScan::for_key(key) }, &(height..height + 1))?
+                .is_empty()
             && let Some(run) = self.list_runs().iter().find(|run| run.info.heights.contains(&height))
         {
             let reason = format!("its index lacks a fill or a hold ending of block {height}");

@@ -149,19 +149,19 @@ impl Source<'_> {
         }
     }
 
-    /// Adds the records from `scan`, which starts at `first_height` or above, to `page` until that is finished.
+    /// Adds the records from `scan`, which is within `heights`, to `page` until that is finished.
     fn collect_records(
         &self,
         query: Query<'_>,
         mut scan: IndexScan,
-        first_height: u64,
+        heights: Range<u64>,
         page: &mut PageScan,
     ) -> Result<()> {
         loop {
             scan.limit = page.get_search_limit();
             let ordinals = match self {
                 Self::Recent(entry) => entry.get_index().find_ordinals(&scan),
-                Self::Stored(volume) => volume.find_ordinals(&scan, first_height)?,
+                Self::Stored(volume) => volume.find_ordinals(&scan, &heights)?,
                 Self::Sealed(_) | Self::Missing => Vec::new(),
             };
             page.add_records(query, &ordinals, |batch| self.read_records(batch))?;
@@ -382,7 +382,7 @@ impl ChainStore {
         let (start, end) = (source.count_receipts_before(start)?, source.count_receipts_before(end)?);
         let scan = IndexScan { key: query.compute_key(), start, end, is_descending, limit: page.limit };
         source
-            .collect_records(query, scan, bounds.start.height, page)
+            .collect_records(query, scan, bounds.start.height..bounds.end.height + 1, page)
             .inspect_err(|_| self.shared.history.request_maintenance())?;
         source.check_untrimmed(heights)
     }

@@ -7,8 +7,9 @@
 use mesa_types::merkle::{ARITY, hash_node};
 use mesa_types::{Hash, ReceiptList};
 
-use super::block_file::iter_receipts;
-use super::row::CHUNK_RECEIPTS;
+use super::row::{CHUNK_RECEIPTS, Row};
+use super::volume::Volume;
+use crate::error::Result;
 use crate::{BlockSummary, ChainStore, ReceiptLocation};
 
 /// Hashing a whole block with fewer receipts takes as long as reading a group.
@@ -29,6 +30,10 @@ impl ReceiptGroup {
     pub const RECEIPT_COUNT: usize = ARITY * ARITY;
 }
 
+pub(super) fn count_groups(row: &Row) -> usize {
+    (row.receipt_count as usize).div_ceil(ReceiptGroup::RECEIPT_COUNT)
+}
+
 /// Returns the nodes to store for a block with `receipts`.
 pub(super) fn compute_group_nodes(receipts: &ReceiptList) -> Vec<Hash> {
     if receipts.len() < MIN_BLOCK_RECEIPTS {
@@ -43,7 +48,29 @@ pub(super) fn compute_group_nodes(receipts: &ReceiptList) -> Vec<Hash> {
     hash_level(hash_level(receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect()))
 }
 
+impl Volume {
+    /// `index` must be below the row's `receipt_count`.
+    fn read_group_receipts(&self, row: &Row, index: usize) -> Result<Vec<Vec<u8>>> {
+        let chunk = self.files.load_chunk(row, index / CHUNK_RECEIPTS, &self.context.chunk_cache)?;
+        let first_index = index % CHUNK_RECEIPTS - index % ReceiptGroup::RECEIPT_COUNT;
+        let receipts = chunk.receipts.iter().skip(first_index).take(ReceiptGroup::RECEIPT_COUNT);
+        Ok(receipts.map(|receipt| receipt.as_bytes().to_vec()).collect())
+    }
+}
+
 impl ChainStore {
+    /// Reads only the `receipts` of [`Self::read_receipt_group`]. Returns `None` unless the local disk has them.
+    pub fn read_group_receipts(
+        &self,
+        ReceiptLocation { height, index }: ReceiptLocation,
+    ) -> Option<Vec<Vec<u8>>> {
+        (height <= self.shared.get_history_height()).then_some(())?;
+        let read_receipts = |volume: &Volume, row: &Row| {
+            (index < row.receipt_count).then(|| volume.read_group_receipts(row, index as usize)).transpose()
+        };
+        self.shared.read_linked_row(height, read_receipts).ok()?
+    }
+
     /// Reads the group of the receipt at `location`. Returns `None` if the block is small, only in memory or unreadable.
     pub fn read_receipt_group(
         &self,
@@ -52,20 +79,13 @@ impl ChainStore {
         (height <= self.shared.get_history_height()).then_some(())?;
         let group = self.shared.read_linked_row(height, |volume, row| {
             let (index, receipt_count) = (index as usize, row.receipt_count as usize);
-            let mut nodes = vec![[0; 32]; receipt_count.div_ceil(ReceiptGroup::RECEIPT_COUNT)];
+            let mut nodes = vec![[0; 32]; count_groups(row)];
             let offset = row.data_offset.checked_sub(size_of_val(&nodes[..]) as u64);
             let read_nodes = |offset| volume.files.data.read_into(nodes.as_flattened_mut(), offset).is_ok();
             if receipt_count < MIN_BLOCK_RECEIPTS.max(index + 1) || !offset.is_some_and(read_nodes) {
                 return Ok(None);
             }
-            let chunk_index = index / CHUNK_RECEIPTS;
-            let chunk =
-                volume.context.chunk_cache.get_or_read((height, chunk_index, row.data_offset), || {
-                    volume.files.read_chunk(height, row, chunk_index)
-                })?;
-            let first_index = index % CHUNK_RECEIPTS - index % ReceiptGroup::RECEIPT_COUNT;
-            let receipts = iter_receipts(&chunk.receipts).skip(first_index).take(ReceiptGroup::RECEIPT_COUNT);
-            let receipts = receipts.map(|receipt| receipt.as_bytes().to_vec()).collect();
+            let receipts = volume.read_group_receipts(row, index)?;
             Ok(Some(ReceiptGroup { summary: volume.files.read_metadata(row)?.summary, receipts, nodes }))
         });
         group.unwrap_or_else(|_| {

@@ -4,7 +4,9 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -31,6 +33,10 @@ const MAX_RUN_COUNT: usize = 32;
 /// At 500,000 tx/s, the three levels of merges write 60 MB/s.
 const MERGE_BYTES_PER_SECOND: u64 = 128 << 20;
 const FLUSH_BYTES_PER_SECOND: u64 = 256 << 20;
+/// A read that takes this long has probably missed the page cache. Prefetching what is cached only costs system calls.
+const MIN_DISK_READ_TIME: Duration = Duration::from_micros(50);
+/// The cache takes 256 KiB in each volume that is read.
+const CACHED_ORDINAL_BITS: u32 = 15;
 
 pub(super) struct WriterState {
     /// The manifest that is on the disk.
@@ -58,6 +64,8 @@ pub(super) struct Volume {
     pub damaged_heights: Mutex<HeightSet>,
     pub writer: Mutex<WriterState>,
     visible: RwLock<VisibleState>,
+    /// A direct-mapped cache of `(height - files.first_height) << 32 | first_ordinal`. A repair changes neither value.
+    first_ordinals: OnceLock<Box<[AtomicU64]>>,
 }
 
 impl Volume {
@@ -112,6 +120,7 @@ impl Volume {
             files,
             context: context.clone(),
             damaged_heights: Mutex::default(),
+            first_ordinals: OnceLock::new(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         };
         volume.delete_hidden_blocks()?;
@@ -364,12 +373,12 @@ impl Volume {
         })
     }
 
-    /// `scan` starts at `first_height` or above, so a damaged run below that height does not fail it.
-    pub fn find_ordinals(&self, scan: &IndexScan, first_height: u64) -> Result<Vec<u32>> {
+    /// `scan` is within `heights`, so the runs of other heights are not read, and their damage does not fail it.
+    pub fn find_ordinals(&self, scan: &IndexScan, heights: &Range<u64>) -> Result<Vec<u32>> {
         let visible = self.visible.read();
         let (mut runs, in_memory) = (visible.runs.clone(), visible.memory.find_ordinals(scan));
         drop(visible);
-        runs.retain(|run| run.info.heights.end > first_height);
+        runs.retain(|run| run.info.heights.end > heights.start && run.info.heights.start < heights.end);
         let (mut ordinals, trailing) =
             if scan.is_descending { (in_memory, Vec::new()) } else { (Vec::new(), in_memory) };
         if scan.is_descending {
@@ -399,32 +408,70 @@ impl Volume {
 
     /// Reads the receipts at `ordinals`. Adjacent ordinals in one block share the search for it.
     pub fn read_records(&self, ordinals: &[u32]) -> Vec<Result<TransactionRecord>> {
-        let mut records = Vec::with_capacity(ordinals.len());
-        while let [first, ..] = ordinals[records.len()..] {
-            let (height, row) = match self.find_row(first) {
-                Ok(found) => found,
-                Err(error) => {
-                    records.push(Err(error));
-                    continue;
+        let (mut blocks, mut remainder) = (Vec::new(), ordinals);
+        while let [first, ..] = *remainder {
+            let block = self.find_row(first).map(|row| {
+                let indexes = remainder.iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
+                (row, Vec::from_iter(indexes.take_while(|index| *index < row.receipt_count)))
+            });
+            remainder = &remainder[block.as_ref().map_or(1, |(_, indexes)| indexes.len())..];
+            blocks.push(block);
+        }
+        let (mut records, mut is_prefetched) = (Vec::with_capacity(ordinals.len()), false);
+        for (position, block) in blocks.iter().enumerate() {
+            let start_time = Instant::now();
+            match block {
+                Ok((row, indexes)) => {
+                    let result = self.files.read_records(row.height, row, indexes, &self.context.chunk_cache);
+                    match self.note_damage(row.height, result) {
+                        Ok(block_records) => records.extend(block_records.into_iter().map(Ok)),
+                        Err(error) => records.extend(std::iter::repeat_n(Err(error), indexes.len())),
+                    }
                 }
-            };
-            let indexes =
-                ordinals[records.len()..].iter().map(|ordinal| ordinal.wrapping_sub(row.first_ordinal));
-            let indexes: Vec<_> = indexes.take_while(|index| *index < row.receipt_count).collect();
-            match self.note_damage(
-                height,
-                self.files.read_records(height, &row, &indexes, &self.context.chunk_cache),
-            ) {
-                Ok(block_records) => records.extend(block_records.into_iter().map(Ok)),
-                Err(error) => records.extend(std::iter::repeat_n(Err(error), indexes.len())),
+                Err(error) => records.push(Err(error.clone())),
+            }
+            if !is_prefetched && start_time.elapsed() >= MIN_DISK_READ_TIME {
+                self.files.prefetch_records(blocks[position + 1..].iter().flatten());
+                is_prefetched = true;
             }
         }
         records
     }
 
-    /// Returns the height and the row of the block that has the receipt at `ordinal`.
-    fn find_row(&self, ordinal: u32) -> Result<(u64, Row)> {
-        let (mut heights, mut unavailable_error) = (self.get_heights(), None);
+    /// Returns the `first_ordinal` of the row that is `offset` after the files' first, unless that is unreadable.
+    fn load_first_ordinal(&self, offset: u64) -> Option<u32> {
+        let cache =
+            self.first_ordinals.get_or_init(|| (0..1 << CACHED_ORDINAL_BITS).map(|_| 0.into()).collect());
+        let element =
+            &cache[(offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - CACHED_ORDINAL_BITS)) as usize];
+        let mut value = element.load(Ordering::Relaxed);
+        if value >> 32 != offset {
+            value = offset << 32
+                | u64::from(self.files.read_row(self.files.first_height + offset).ok()?.first_ordinal);
+            element.store(value, Ordering::Relaxed);
+        }
+        Some(value as u32)
+    }
+
+    /// Returns the height of the receipt at `ordinal`, or a wider range if the search meets an unreadable row.
+    fn narrow_heights(&self, ordinal: u32) -> Range<u64> {
+        let (Range { start, end }, first_height) = (self.get_heights(), self.files.first_height);
+        let (mut low, mut high) = (start - first_height, end.saturating_sub(first_height + 1));
+        while low < high {
+            // The offset with the most trailing zeros, so that the probes stay cached while the volume grows.
+            let middle = high & (u64::MAX << (low ^ high).ilog2());
+            match self.load_first_ordinal(middle) {
+                Some(first_ordinal) if ordinal < first_ordinal => high = middle - 1,
+                Some(_) => low = middle,
+                None => break,
+            }
+        }
+        first_height + low..end.min(first_height + high + 1)
+    }
+
+    /// Returns the row of the block that has the receipt at `ordinal`.
+    fn find_row(&self, ordinal: u32) -> Result<Row> {
+        let (mut heights, mut unavailable_error) = (self.narrow_heights(ordinal), None);
         while !heights.is_empty() {
             let middle = heights.start.midpoint(heights.end);
             let (row, error) = self.find_valid_row(middle..heights.end)?;
@@ -432,7 +479,7 @@ impl Volume {
                 Some(row) if ordinal >= row.first_ordinal + row.receipt_count => {
                     heights.start = row.height + 1
                 }
-                Some(row) if ordinal >= row.first_ordinal => return Ok((row.height, row)),
+                Some(row) if ordinal >= row.first_ordinal => return Ok(row),
                 _ => (heights.end, unavailable_error) = (middle, error),
             }
         }
