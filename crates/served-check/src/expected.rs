@@ -70,30 +70,22 @@ pub(crate) fn encode_book(orders: &[Order], depth: usize) -> Value {
         "asks": Value::from_iter(asks.iter().take(depth).map(encode_level))})
 }
 
-fn encode_order_event(order: &OrderEvent) -> Value {
-    json!({"market": order.market, "wallet": order.wallet, "clientOrderId": order.client_order_id.to_string(),
-        "side": encode_side(order.side), "price": order.price.to_string(), "quantity": order.quantity.to_string()})
-}
-
 pub(crate) fn encode_event(event: Event) -> Value {
     let (name, mut fields) = match event {
-        Event::Fee(_) | Event::Debit(_) | Event::Credit(_) => return json!(ExpectedEvent::from(event)),
+        Event::Fee(_)
+        | Event::Debit(_)
+        | Event::Credit(_)
+        | Event::OrderPlaced(_)
+        | Event::OrderCancelled(_)
+        | Event::OrderExpired(_)
+        | Event::Fill { .. }
+        | Event::OrderReduced { .. } => return json!(ExpectedEvent::from(event)),
         Event::WalletOpened { wallet } => ("wallet_opened", json!({"wallet": wallet})),
         Event::AccountOpened { account, wallet, asset } => {
             ("account_opened", json!({"account": account, "wallet": wallet, "asset": asset}))
         }
         Event::AssetCreated { asset } => ("asset_created", json!({"asset": asset})),
         Event::MarketCreated { market } => ("market_created", json!({"market": market})),
-        Event::OrderPlaced(order) => ("order_placed", encode_order_event(&order)),
-        Event::OrderCancelled(order) => ("order_cancelled", encode_order_event(&order)),
-        Event::Fill { order, remaining } => {
-            ("fill", json!({"maker": encode_order_event(&order), "remaining": remaining.to_string()}))
-        }
-        Event::OrderReduced { order, remaining } => (
-            "order_reduced",
-            json!({"order": encode_order_event(&order), "remaining": remaining.to_string()}),
-        ),
-        Event::OrderExpired(order) => ("order_expired", encode_order_event(&order)),
         Event::SetScheduled { number, start_slot } => {
             ("set_scheduled", json!({"number": number, "startSlot": start_slot}))
         }

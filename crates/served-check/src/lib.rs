@@ -25,6 +25,7 @@ mod records;
 mod reference;
 mod session;
 mod targets;
+mod tokens;
 #[cfg(test)]
 mod vector_tests;
 mod verdict;

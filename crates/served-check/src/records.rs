@@ -1,21 +1,18 @@
 //! The JSON of a record, in a form that is compared without building a tree of values.
 
-use std::cell::RefCell;
 use std::fmt::Display;
 
 use base64::display::Base64Display;
 use base64::prelude::BASE64_STANDARD;
 use mesa_auditor::transaction::TransactionView;
-use mesa_auditor::{Event, Posting, Receipt, get_code_name};
+use mesa_auditor::{Event, OrderEvent, Posting, Receipt, get_code_name};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use crate::block::Position;
-use crate::expected::encode_event;
+use crate::expected::{encode_event, encode_side};
+use crate::tokens::has_same_tokens;
 use crate::verdict::{CheckResult, compare_json};
-
-/// The capacity that a thread keeps of each comparison buffer.
-const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 /// A value whose JSON is its text in a string.
 pub(crate) struct Text<T>(pub T);
@@ -32,26 +29,10 @@ pub(crate) fn compare_serialized(
     actual: &impl Serialize,
     expected: &impl Serialize,
 ) -> CheckResult {
-    match has_same_text(actual, expected) {
+    match has_same_tokens(actual, expected) {
         true => Ok(()),
         false => compare_json(path, &json!(actual), &json!(expected)),
     }
-}
-
-fn has_same_text(actual: &impl Serialize, expected: &impl Serialize) -> bool {
-    thread_local! {
-        static BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default();
-    }
-    BUFFERS.with_borrow_mut(|buffers| {
-        let is_equal = serde_json::to_writer(&mut buffers[0], actual).is_ok()
-            && serde_json::to_writer(&mut buffers[1], expected).is_ok()
-            && buffers[0] == buffers[1];
-        for buffer in buffers {
-            buffer.clear();
-            buffer.shrink_to(RETAINED_BUFFER_BYTES);
-        }
-        is_equal
-    })
 }
 
 /// Returns the name and the fields of `event` if it changes a balance.
@@ -65,19 +46,73 @@ pub(crate) fn get_posting(event: Event) -> Option<(&'static str, Posting)> {
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct ExpectedOrder {
+    market: u32,
+    wallet: u32,
+    client_order_id: Text<u64>,
+    side: &'static str,
+    price: Text<u64>,
+    quantity: Text<u64>,
+}
+
+impl From<OrderEvent> for ExpectedOrder {
+    fn from(order: OrderEvent) -> Self {
+        Self {
+            market: order.market,
+            wallet: order.wallet,
+            client_order_id: Text(order.client_order_id),
+            side: encode_side(order.side),
+            price: Text(order.price),
+            quantity: Text(order.quantity),
+        }
+    }
+}
+
+#[derive(Serialize)]
 #[serde(untagged)]
 pub(crate) enum ExpectedEvent {
-    Posting { r#type: &'static str, account: u32, amount: Text<u64>, balance: Text<u64> },
+    Posting {
+        r#type: &'static str,
+        account: u32,
+        amount: Text<u64>,
+        balance: Text<u64>,
+    },
+    Order {
+        r#type: &'static str,
+        #[serde(flatten)]
+        order: ExpectedOrder,
+    },
+    Fill {
+        r#type: &'static str,
+        maker: ExpectedOrder,
+        remaining: Text<u64>,
+    },
+    Reduction {
+        r#type: &'static str,
+        order: ExpectedOrder,
+        remaining: Text<u64>,
+    },
+    /// Its fields are not in the server's order, so a record that has one takes the slow comparison.
     Other(Value),
 }
 
 impl From<Event> for ExpectedEvent {
     fn from(event: Event) -> Self {
-        match get_posting(event) {
-            Some((name, Posting { account, amount, balance })) => {
-                Self::Posting { r#type: name, account, amount: Text(amount), balance: Text(balance) }
+        if let Some((name, Posting { account, amount, balance })) = get_posting(event) {
+            return Self::Posting { r#type: name, account, amount: Text(amount), balance: Text(balance) };
+        }
+        match event {
+            Event::OrderPlaced(order) => Self::Order { r#type: "order_placed", order: order.into() },
+            Event::OrderCancelled(order) => Self::Order { r#type: "order_cancelled", order: order.into() },
+            Event::OrderExpired(order) => Self::Order { r#type: "order_expired", order: order.into() },
+            Event::Fill { order, remaining } => {
+                Self::Fill { r#type: "fill", maker: order.into(), remaining: Text(remaining) }
             }
-            None => Self::Other(encode_event(event)),
+            Event::OrderReduced { order, remaining } => {
+                Self::Reduction { r#type: "order_reduced", order: order.into(), remaining: Text(remaining) }
+            }
+            _ => Self::Other(encode_event(event)),
         }
     }
 }
@@ -142,7 +177,7 @@ impl<'a> ExpectedRecord<'a> {
         (self.timestamp_ms, self.commitment) = (Some(actual.timestamp_ms), Some(actual.commitment));
         let sponsor = self.sponsor;
         self.sponsor = sponsor.filter(Option::is_some);
-        match has_same_text(actual, &self) {
+        match has_same_tokens(actual, &self) {
             true => Ok(()),
             false => compare_json("record", &json!(actual), &json!(Self { sponsor, ..self })),
         }

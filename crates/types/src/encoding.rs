@@ -78,6 +78,16 @@ pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl BorshSerialize) 
     value.serialize(buffer).expect("writing to a Vec cannot fail");
 }
 
+/// Has the output of `hex::serialize`, which allocates and appends one character at a time.
+pub fn serialize_hex<const LENGTH: usize, S: serde::Serializer>(
+    bytes: &[u8; LENGTH],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let digits =
+        bytes.map(|byte| [byte >> 4, byte & 15].map(|value| b"0123456789abcdef"[usize::from(value)]));
+    serializer.serialize_str(str::from_utf8(digits.as_flattened()).expect("the digits are ASCII"))
+}
+
 /// Defines a byte-array newtype whose text and JSON form is hexadecimal.
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
@@ -86,7 +96,9 @@ macro_rules! define_bytes {
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize)]
         #[derive(bytemuck::Pod, bytemuck::Zeroable)]
         #[repr(transparent)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(
+            #[serde(serialize_with = "crate::encoding::serialize_hex", deserialize_with = "hex::deserialize")] pub [u8; $length],
+        );
 
         impl $name {
             /// All bytes zero.
