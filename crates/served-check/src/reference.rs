@@ -32,6 +32,9 @@ const ID_QUEUE_CAPACITY: usize = 1 << 16;
 const MAX_EARLIER_BLOCKS: usize = 1 << 14;
 const EARLIER_ID_TARGET: usize = 1 << 20;
 
+/// The retained blocks write about 70,000 accounts at 100,000 tx/s, so few others share an element with one of those.
+const WRITE_HEIGHT_COUNT: usize = 1 << 19;
+
 const SEAT_SUBJECT: &str = "a deposit";
 
 /// The auditor's seat of one wallet in one market, if it has one.
@@ -75,6 +78,8 @@ pub struct Reference {
     base: RwLock<Base>,
     /// The confirmed blocks above the base, oldest first. A reader clones the `Arc`, so its search holds no lock.
     blocks: Mutex<Arc<VecDeque<Arc<AuditedBlock>>>>,
+    /// By account id modulo the length, the last height that wrote such an account. It is set before `blocks` has that block.
+    write_heights: Vec<AtomicU64>,
     finalized_height: AtomicU64,
     /// The height of the first head, or 0 after [`Self::load_earlier_ids`].
     unloaded_height: Mutex<u64>,
@@ -175,6 +180,7 @@ impl Reference {
             base: Base { head, account_hashes, nonces, trade_sequences, account_counts, id_hashes, seats }
                 .into(),
             blocks: Mutex::default(),
+            write_heights: (0..WRITE_HEIGHT_COUNT).map(|_| 0.into()).collect(),
             finalized_height: head.height.into(),
             unloaded_height: head.height.into(),
             handle_mismatch,
@@ -185,12 +191,15 @@ impl Reference {
         self.base.read().head.height
     }
 
-    /// Appends a confirmed block. After a gap, no later height can be checked.
+    /// Appends a confirmed block, on one thread at a time. After a gap, no later height can be checked.
     pub(crate) fn push_block(&self, block: &Arc<AuditedBlock>) {
-        let mut blocks = self.blocks.lock();
-        let tip = blocks.back().map_or_else(|| self.base.read().head, |tip| tip.head);
+        let tip = self.blocks.lock().back().map_or_else(|| self.base.read().head, |tip| tip.head);
         if block.header.parent_id == tip.block_id {
-            Arc::make_mut(&mut blocks).push_back(block.clone());
+            for id in find_changes(block, Table::Accounts).map_or(&[][..], |changes| changes.indexes) {
+                self.write_heights[*id as usize % WRITE_HEIGHT_COUNT]
+                    .store(block.head.height, Ordering::Relaxed);
+            }
+            Arc::make_mut(&mut self.blocks.lock()).push_back(block.clone());
         }
     }
 
@@ -377,11 +386,12 @@ impl Reference {
     }
 
     fn find_account_hash(&self, height: u64, id: u32) -> CheckResult<Option<u32>> {
-        self.find_value(
-            height,
-            |block| Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?))),
-            |base| base.account_hashes.get(id as usize).copied(),
-        )
+        let write_height = &self.write_heights[id as usize % WRITE_HEIGHT_COUNT];
+        let find_in_block = |block: &AuditedBlock| {
+            (block.head.height <= write_height.load(Ordering::Relaxed)).then_some(())?;
+            Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?)))
+        };
+        self.find_value(height, find_in_block, |base| base.account_hashes.get(id as usize).copied())
     }
 
     /// Checks that `actual` lists exactly the accounts of `wallet` at `height`, by ascending asset.
