@@ -1,7 +1,5 @@
 //! The postings feed: one decoded row for each change of a balance (`journal/postings.md`).
 
-use std::collections::hash_map::Entry;
-
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::GetPostings;
 use mesa_api::{
@@ -31,41 +29,60 @@ struct CachedAccount {
     audit: Option<AuditedOwner>,
 }
 
-/// Reads each account of one block once.
+/// The accounts that have a posting in some receipts of one block.
 struct AccountCache<'a> {
     backend: &'a Backend,
-    filter: PostingFilter,
-    /// The auditor's record at this height is found faster than a later one.
-    finalized: StateView<'a>,
-    /// The state at the requested commitment.
-    latest: StateView<'a>,
     accounts: FxHashMap<AccountId, CachedAccount>,
 }
 
-impl AccountCache<'_> {
-    fn load_account(&mut self, id: AccountId) -> RpcResult<&mut CachedAccount> {
-        let entry = match self.accounts.entry(id) {
-            Entry::Occupied(entry) => return Ok(entry.into_mut()),
-            Entry::Vacant(entry) => entry,
-        };
-        let read_account = |view: &StateView| Some((view.get_account(id)?, view.get_position().height));
-        let (record, height) =
-            read_account(&self.finalized).or_else(|| read_account(&self.latest)).ok_or_else(|| {
-                self.backend.report_contradiction(format!("account {id} has a posting but no record"))
-            })?;
-        let has_guardian = |guardian| {
-            let policy =
-                self.latest.get_wallet(record.wallet).and_then(|wallet| self.latest.get_policy(&wallet));
-            policy.is_some_and(|policy| policy.get_guardians().contains(&guardian))
-        };
-        let is_selected = self.filter.asset.is_none_or(|asset| asset == record.asset)
-            && self.filter.guardian.is_none_or(has_guardian);
-        Ok(entry.insert(CachedAccount { record, height, is_selected, audit: None }))
+impl<'a> AccountCache<'a> {
+    /// Reads each table in a short loop of its own, so that its cache misses overlap.
+    fn load_accounts<'r>(
+        backend: &'a Backend,
+        filter: PostingFilter,
+        commitment: Commitment,
+        receipts: impl Iterator<Item = ReceiptView<'r>>,
+    ) -> RpcResult<Self> {
+        let mut ids = Vec::new();
+        for event in receipts.flat_map(|receipt| receipt.iter_events()) {
+            if let Event::Fee(change) | Event::Debit(change) | Event::Credit(change) = event {
+                ids.push(change.account);
+            }
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        // The auditor's record at the finalized height is found faster than a later one.
+        let [finalized, latest] =
+            [ReadLevel::Finalized, to_level(commitment)].map(|level| backend.store.read_state(level));
+        let mut records = Vec::with_capacity(ids.len());
+        for &id in &ids {
+            let read_account = |view: &StateView| Some((view.get_account(id)?, view.get_position().height));
+            let build_error =
+                || backend.report_contradiction(format!("account {id} has a posting but no record"));
+            records.push(read_account(&finalized).or_else(|| read_account(&latest)).ok_or_else(build_error)?);
+        }
+        let wallets = Vec::from_iter(
+            records.iter().map(|(record, _)| filter.guardian.and_then(|_| latest.get_wallet(record.wallet))),
+        );
+        let accounts = records.into_iter().zip(wallets).map(|((record, height), wallet)| {
+            let has_guardian = |guardian| {
+                let policy = wallet.and_then(|wallet| latest.get_policy(&wallet));
+                policy.is_some_and(|policy| policy.get_guardians().contains(&guardian))
+            };
+            let is_selected = filter.asset.is_none_or(|asset| asset == record.asset)
+                && filter.guardian.is_none_or(has_guardian);
+            CachedAccount { record, height, is_selected, audit: None }
+        });
+        Ok(Self { backend, accounts: ids.into_iter().zip(accounts).collect() })
+    }
+
+    fn get_account(&mut self, id: AccountId) -> &mut CachedAccount {
+        self.accounts.get_mut(&id).expect("the account of every posting is loaded")
     }
 
     fn load_audited_account(&mut self, id: AccountId) -> RpcResult<Account> {
         let reference = &self.backend.reference;
-        let account = self.load_account(id)?;
+        let account = self.get_account(id);
         if account.audit.is_none() {
             account.audit =
                 Some(reference.audit_owner(account.height, &AccountInfo::new(id, &account.record))?);
@@ -102,7 +119,7 @@ impl AccountCache<'_> {
                 (Event::Credit(change), previous) => (PostingKind::Credit, change, previous),
                 _ => continue,
             };
-            if !self.load_account(change.account)?.is_selected {
+            if !self.get_account(change.account).is_selected {
                 continue;
             }
             let own_cause = body.as_ref().map(|body| (&body.instruction, body.instruction.get_reference()));
@@ -162,12 +179,9 @@ impl IndexedBlock {
         retry_outdated(|| {
             let verify = || verify_receipts(reference, header, result, receipts, result.compute_hash());
             let verified = reference.needs_verified_receipts(height).then(verify).transpose()?;
-            let [finalized, latest] =
-                [ReadLevel::Finalized, to_level(commitment)].map(|level| backend.store.read_state(level));
-            let accounts =
-                FxHashMap::with_capacity_and_hasher(2 * receipts.len().min(row_limit), Default::default());
+            let unread_receipts = receipts.iter().skip(first_index as usize);
             let (mut cache, mut rows) =
-                (AccountCache { backend, filter, finalized, latest, accounts }, Vec::new());
+                (AccountCache::load_accounts(backend, filter, commitment, unread_receipts)?, Vec::new());
             for (entry_index, receipt) in (0..).zip(receipts.iter()).skip(first_index as usize) {
                 let (entry, start) = (self.get_entry(entry_index), rows.len());
                 let execution =
