@@ -74,7 +74,7 @@ That reason ranks below every other fault, so slow leaders cannot displace a pro
 | **Sampled at the window's first block** | 45 to 98 ms, and censors lead none | 177 and 137 ms |
 
 Every censor still leads one window, at first and after each penalty. In five sites that is 13 windows in the first 1.5 s. Two distant censors led later, once the suspects had filled half of the stake.
-The penalties of consecutive windows differ by hundreds of windows, so that the censors do not return in a row.
+In the real run, W7 needed 24 s to find the censors, and they all returned 44 s after the start. The penalties of consecutive windows now differ by hundreds of windows, so that the censors do not return in a row.
 Not built: reporting a leader that omits its own lane. It has no false positive, but a censor evades it for free.
 
 ## Flooding censors
@@ -99,3 +99,8 @@ If they flood, equivocate or forward forgeries it is 1 to 2 s. The flood gives 1
 A forger that sent each leader its own batch ended about two blocks per leader, because the others only requested that batch, and a reply does not prove its origin.
 Banning the named origin would let a faulty leader ban any lane, and a quorum wait for every batch would cost a round trip. So each leader's accusation only makes the others verify that one lane before they pack it, and they ban it when that finds a forgery.
 Faulty leaders can thereby cause the verification of a third of the lanes.
+
+## Equivocating leaders
+
+The real run's p99 of 221 ms comes from its first eight seconds, after which it was 112 to 127. Each equivocator fails two windows before S6 replaces it.
+Half of the validators hold both blocks after the first, which is not a majority. Not built: suspecting a leader after one failure if over 1/3 of stake already does. It would halve that time, but a leader that withholds its blocks costs the same and leaves no proof.

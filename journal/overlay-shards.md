@@ -96,6 +96,6 @@ A sampled machine was 38 to 63% busy, about as much as among 300 validators.
 After the loss, each second's p99 stayed at 2 to 5 s for 15 s, although no gap exceeded 1.1 s. The busiest wallet was not affected, and half of the slowest transactions' time was in their lane. We presume that one or two origins had lost their relays to the leaders, and did not verify it.
 
 Those 15 s match the overlay's `idle_timeout_ms` of 12 s. Until then a dead machine counted as connected, and each batch chose one of its two relays at random. A lost batch waits for the next leader, and so do its wallets' later nonces.
-With 30 consecutive ids down in a row of 36, an origin in that row lost over 40% of its batches. An origin now uses the relay that it heard last, or a random one of those heard within four slots. Every neighbor aggregates within a third of a row's length in slots, so a dead relay is avoided after at most 3 s among 1,500.
+With 30 consecutive ids down in a row of 36, an origin in that row lost over 40% of its batches. An origin now uses the relay that it heard last, or a random one of those heard within four slots. Three of 36 columns aggregate each statement, so a live relay is heard within about 12 slots, or 3 s, among 1,500.
 The test `transactions_avoid_silent_relays` has that row among 144 simulated validators. **This was not run on real machines**, so the cause of the real seconds remains inferred.
 Rejected on paper: sending each batch through both relays, which doubles the leader's frames, and a shorter idle timeout, which needs more heartbeats on shared cores.
