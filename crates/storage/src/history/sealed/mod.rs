@@ -4,6 +4,7 @@
 
 mod blocks;
 mod catalog;
+mod concurrency;
 mod index;
 pub(crate) mod merge;
 pub(crate) mod objects;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 
 pub(super) use self::blocks::BlockReader;
 use self::catalog::{Catalog, Segment};
+use self::concurrency::ThreadBudget;
 use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
 use self::tree::{PageStore, TreeCursor};
 use crate::ChainStore;
@@ -38,7 +40,7 @@ pub(crate) struct HistoryStore {
     chain_id: ChainId,
     compute_receipts_hash: Option<ReceiptsHasher>,
     pages: PageStore,
-    read_threads: rayon::ThreadPool,
+    read_threads: ThreadBudget,
     write_threads: rayon::ThreadPool,
     /// The height of the record that a lookup found last. The next one starts in its segment.
     last_match_height: AtomicU64,
@@ -59,21 +61,14 @@ impl HistoryStore {
         chain_id: ChainId,
         compute_receipts_hash: Option<ReceiptsHasher>,
     ) -> Result<Self> {
-        let start_threads = |builder: rayon::ThreadPoolBuilder| {
-            let pool = builder.build().map_err(std::io::Error::other);
-            pool.add_context("start the threads of", "the history store".as_ref())
-        };
-        let read_threads = start_threads(
-            rayon::ThreadPoolBuilder::new()
-                .num_threads(if config.serves_reads { config.read_thread_count } else { 1 })
-                .thread_name(|_| "storage-lookup".into()),
-        )?;
-        let write_threads = start_threads(
-            rayon::ThreadPoolBuilder::new()
-                .num_threads(if config.is_writer { config.write_thread_count } else { 1 })
-                .thread_name(|_| "storage-encode".into())
-                .start_handler(|_| lower_thread_priority()),
-        )?;
+        let read_threads = ThreadBudget::new(config.read_thread_count);
+        let write_threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(if config.is_writer { config.write_thread_count } else { 1 })
+            .thread_name(|_| "storage-encode".into())
+            .start_handler(|_| lower_thread_priority())
+            .build()
+            .map_err(std::io::Error::other)
+            .add_context("start the threads of", "the history store".as_ref())?;
         let catalog = Arc::new(Catalog::new(chain_id));
         Ok(Self {
             chain_id,

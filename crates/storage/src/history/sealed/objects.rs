@@ -43,7 +43,7 @@ pub struct HistoryStoreConfig {
     pub pack_bytes: usize,
     /// The capacity of the cache of uncompressed pages.
     pub cache_bytes: u64,
-    /// The limit on the concurrent requests of lookups.
+    /// The limit on the concurrent requests of one lookup. Each further lookup adds one.
     pub read_thread_count: usize,
     /// The number of threads that encode blocks, and of the packs that are written at once.
     pub write_thread_count: usize,

@@ -4,8 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rayon::prelude::*;
-
 use super::HistoryStore;
 use super::blocks::BlockReader;
 use super::catalog::{Catalog, Segment};
@@ -54,7 +52,7 @@ impl SealedView<'_> {
     }
 
     fn map_concurrently<T: Sync, R: Send>(&self, items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
-        self.store.read_threads.install(|| items.par_iter().with_max_len(1).map(&map).collect())
+        self.store.read_threads.map_items(items, map)
     }
 
     /// Calls `read` with a reader of the block at `height`.
@@ -164,7 +162,7 @@ impl SealedView<'_> {
             select_outcome(records.map(|record| query.check_candidate(record?)))
         };
         // A single query searches all segments at once. A batch occupies the threads anyway, so it saves requests.
-        let group_size = (self.store.read_threads.current_num_threads() / queries.len().max(1)).max(1);
+        let group_size = (self.store.get_config().read_thread_count / queries.len().max(1)).max(1);
         self.map_concurrently(queries, |query| {
             // A client asks for transactions of about the same time, and otherwise the earlier segments are larger.
             let (mut segments, mut outcome) = (Vec::from_iter(&self.catalog.segments), Ok(None));

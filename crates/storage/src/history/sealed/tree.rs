@@ -2,7 +2,6 @@
 //!
 //! The pages that one writer produces are concatenated into **packs**, the objects `PREFIX/NUMBER`.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
@@ -15,8 +14,9 @@ use mesa_types::Hash;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::bulk::Compressor;
 
+use super::concurrency::ThreadBudget;
 use super::objects::HistoryStoreConfig;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::encode;
@@ -84,13 +84,7 @@ impl PageReference {
         if actual != self.hash {
             return Err(self.describe_damage(format!("its hash is {actual}, expected {}", self.hash)));
         }
-        thread_local! {
-            /// A new one costs about as much as a page.
-            static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-        }
-        let content =
-            DECOMPRESSOR.with_borrow_mut(|context| context.decompress(bytes, self.content_length as usize));
-        let page = content.and_then(|content| {
+        let page = zstd::bulk::decompress(bytes, self.content_length as usize).and_then(|content| {
             Ok(match self.is_leaf {
                 true => Page::Leaf(content.into()),
                 false => Page::Inner(Arc::new(borsh::from_slice(&content)?)),
@@ -327,19 +321,11 @@ impl<'a> TreeWriter<'a> {
 
     /// Writes them concurrently, because one request at a time is slower than the chain.
     fn write_queued_packs(&mut self) -> Result<()> {
-        let objects = &self.pages.config.objects;
-        let write_pack = |(name, bytes): (String, Bytes)| {
-            objects.create_object(&name, bytes).add_context("write", Path::new(&name))
+        let (objects, packs) = (&self.pages.config.objects, std::mem::take(&mut self.queued_packs));
+        let write_pack = |(name, bytes): &(String, Bytes)| {
+            objects.create_object(name, bytes.clone()).add_context("write", Path::new(name))
         };
-        let Some(last_pack) = self.queued_packs.pop() else { return Ok(()) };
-        std::thread::scope(|scope| {
-            let spawn_write =
-                |pack| std::thread::Builder::new().spawn_scoped(scope, move || write_pack(pack));
-            let threads: std::io::Result<Vec<_>> = self.queued_packs.drain(..).map(spawn_write).collect();
-            let threads = threads.add_context("start a thread for", Path::new("a pack"))?;
-            write_pack(last_pack)?;
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a write does not panic"))
-        })
+        ThreadBudget::new(packs.len()).map_items(&packs, write_pack).into_iter().collect()
     }
 
     fn append_page(&mut self, page: CompressedPage, is_leaf: bool) -> Result<PageReference> {
