@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{AssetInfo, Commitment, ReadOptions};
-use mesa_client::{Client, Wallet};
+use mesa_client::{Client, SignedTransaction, Wallet};
 use mesa_types::{AccountId, Instruction, PublicKey, Transaction, WalletId};
 
 use super::arguments::parse_duration;
@@ -140,6 +140,10 @@ impl Sender {
             let body = Transaction::decode(&transaction.bytes)?.body;
             self.state.check_unproven(self.get_client(), &body, None).await?;
         }
+        self.submit_transaction(transaction).await
+    }
+
+    async fn submit_transaction(&self, transaction: SignedTransaction) -> anyhow::Result<ExecutionReport> {
         ExecutionReport::submit_transaction(
             self.get_client(),
             &self.state,
@@ -155,17 +159,8 @@ impl Sender {
         &self,
         instructions: Vec<Instruction>,
     ) -> anyhow::Result<Vec<ExecutionReport>> {
-        let submit_transaction = |transaction| {
-            ExecutionReport::submit_transaction(
-                self.get_client(),
-                &self.state,
-                transaction,
-                self.commitment,
-                false,
-            )
-        };
-        try_join_all(self.wallet.sign_instructions(instructions).await?.into_iter().map(submit_transaction))
-            .await
+        let transactions = self.wallet.sign_instructions(instructions).await?;
+        try_join_all(transactions.into_iter().map(|transaction| self.submit_transaction(transaction))).await
     }
 
     /// Submits `instruction`, prints the report, and fails unless it applied. With a draft, it only writes that.
