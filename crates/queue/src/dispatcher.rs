@@ -21,7 +21,9 @@ const MAX_ROUND_PAYMENTS: usize = 2_040;
 /// The shortest time between two rounds that are not full. A longer one saves fees and commits, and adds latency.
 const ROUND_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_OPEN_TRANSACTIONS: usize = 4_096;
-const MAX_OPEN_ROUNDS: usize = 32;
+/// A round is open until it is finalized. With fewer than that time divided by [`ROUND_INTERVAL`], payments wait for one.
+const MAX_OPEN_ROUNDS: usize = 256;
+const MAX_OPEN_PAYMENTS: usize = 65_536;
 /// The interval of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_NOOP_EXPONENT: u32 = 6;
@@ -124,11 +126,12 @@ impl Dispatcher<'_> {
                 continue;
             }
             round_time = Instant::now();
-            let is_full = payments.len() == MAX_ROUND_PAYMENTS;
+            let payment_count = payments.len();
             let uses_batches = worker.read_rules_version().await? >= BATCH_RULES_VERSION;
             let mut groups = vec![(Instruction::Noop, Vec::new()); self.contention.lock().take_noop_count()];
             groups.extend(group_payments(payments, uses_batches, self.wallet.count_cosigners()));
-            let weight = groups.len().max(MAX_OPEN_TRANSACTIONS / MAX_OPEN_ROUNDS);
+            let weight = (groups.len().max(MAX_OPEN_TRANSACTIONS / MAX_OPEN_ROUNDS))
+                .max(payment_count * MAX_OPEN_TRANSACTIONS / MAX_OPEN_PAYMENTS);
             let permit =
                 capacity.clone().acquire_many_owned(weight as u32).await.expect("it is never closed");
             let bindings = self.sign_groups(groups).await?;
@@ -137,7 +140,7 @@ impl Dispatcher<'_> {
             rounds.spawn(async move {
                 sender.send((submit_bindings(&wallet, bindings).await, permit)).await.ok()
             });
-            if !is_full {
+            if payment_count < MAX_ROUND_PAYMENTS {
                 sleep_until(round_time + ROUND_INTERVAL).await;
             }
         }

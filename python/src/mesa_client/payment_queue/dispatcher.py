@@ -16,7 +16,9 @@ BATCH_RULES_VERSION = 5
 _RULES_VERSION_LIFETIME_SECONDS = 10
 _MAX_ROUND_PAYMENTS = 1020
 """The payments of one round are signed in one call of the signer, and bound in one commit."""
-_MAX_OPEN_ROUNDS = 16
+_MAX_OPEN_ROUNDS = 128
+"""Times `_ROUND_SECONDS`, it must exceed the time to finality, or payments wait for a round to end."""
+_MAX_OPEN_PAYMENTS = 16_384
 _MAX_OPEN_TRANSACTIONS = 2048
 _ROUND_SECONDS = 0.008
 """The shortest time between two rounds."""
@@ -119,7 +121,7 @@ class Dispatcher:
             ]
             await store.bind_payments(bindings)
             task = tasks.create_task(self._finish_round(wallet, bindings))
-            round_sizes[task] = len(bindings)
+            round_sizes[task] = max(len(bindings), len(rows) * _MAX_OPEN_TRANSACTIONS // _MAX_OPEN_PAYMENTS)
             task.add_done_callback(round_sizes.pop)
             await asyncio.sleep(round_time + _ROUND_SECONDS - time.monotonic())
 
