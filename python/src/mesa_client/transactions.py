@@ -64,6 +64,10 @@ class SignedTransaction:
         body = encoding[: -_AUTHORIZATION_BYTES * (1 + cosigner_count)]
         return cls(hash_keyed(chain_id, body).hex(), wallet, nonce, expiry_slot, encoding)
 
+    def get_body(self) -> bytes:
+        """Returns `encoding` without its authorizations."""
+        return self.encoding[: -_AUTHORIZATION_BYTES * (1 + self.encoding[_ENVELOPE.size - 1])]
+
     def has_invalid_signature(self) -> bool:
         signer_count = 1 + self.encoding[_ENVELOPE.size - 1]
         authorizations = struct.iter_unpack("32s64s", self.encoding[-_AUTHORIZATION_BYTES * signer_count :])
@@ -102,10 +106,10 @@ class TransactionBody:
         """Returns the signers after the sender, with the sponsor first."""
         return self.cosigners if self.sponsor is None else [self.sponsor, *self.cosigners]
 
-    def compute_required_fee(self, min_fee: int) -> int:
-        """Returns the lowest `fee` that every rules version accepts."""
+    def compute_required_fee(self, min_fee: int, encoding: bytes = b"") -> int:
+        """Returns the lowest `fee` that every rules version accepts. Pass `encoding` if you have it."""
         cosigner_count = len(self.list_cosigners())
-        length = len(self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
+        length = len(encoding or self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
         surcharge = {FREEZE_WALLET_TAG: 50, ATOMIC_BATCH_TAG: 1}.get(self.instruction.encoding[0], 0)
         surcharge += count_payments(self.instruction) // 8
         return min_fee * (1 + length // 1024 + cosigner_count // 4 + surcharge)

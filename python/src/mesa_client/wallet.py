@@ -153,8 +153,8 @@ class Wallet:
         await self._check_exit_funds([instruction], expiry_slot)
         # The validator that answers may lag behind an outcome that another one reported.
         nonce = max((await self._refresh_nonce()).value, self._nonces.outcome_nonce)
-        body = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
-        draft = Draft(self.client.genesis.chain_id, body.encode())
+        _, encoding = self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=False)
+        draft = Draft(self.client.genesis.chain_id, encoding)
         for wallet in self._keys.keys() & draft.list_missing_signers():
             await draft.request_signature(self._keys[wallet])
         return draft
@@ -240,8 +240,10 @@ class Wallet:
 
     async def _check_exit_funds(self, instructions: Sequence[Instruction], expiry_slot: int) -> None:
         """Before a fee increase, records whether an exit needs the current fee, which can go unpaid."""
+        if not any(map(_is_exit, instructions)):
+            return
         first_fee, last_fee = self.client.list_min_fees(expiry_slot)
-        if first_fee < last_fee and any(map(_is_exit, instructions)):
+        if first_fee < last_fee:
             account = self._sponsor[1] if self._sponsor else self._fee_account
             funds = (await self.client.get_balance(account, commitment="confirmed")).value
             max_fees = _MAX_EXIT_FEE_UNITS * last_fee * len(instructions)
@@ -449,7 +451,7 @@ class Wallet:
             if min_slot > previous_slot:
                 continue
             if time.monotonic() >= deadline:
-                first_noop = self._build_body(unconsumed[0], expiry_slot, _NOOP, omits_remote_signers=True)
+                first_noop, _ = self._build_body(unconsumed[0], expiry_slot, _NOOP, omits_remote_signers=True)
                 noop_id = first_noop.compute_id(self.client.genesis.chain_id)
                 raise OutcomeUnknownError(noops, noop_id, f"waiting for nonce {state.value}")
             await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -518,10 +520,10 @@ class Wallet:
             unsigned, ids_by_signer = [], dict[int, list[str]]()
             for nonce, instruction in instructions.items():
                 # A noop must not wait for another machine.
-                body = self._build_body(
+                body, encoding = self._build_body(
                     nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP
                 )
-                encoding, signers = body.encode(), (self.id, *body.list_cosigners())
+                signers = (self.id, *body.list_cosigners())
                 transaction_id = hash_keyed(chain_id, encoding).hex()
                 unsigned.append((transaction_id, nonce, encoding, signers))
                 for wallet in signers:
@@ -542,7 +544,8 @@ class Wallet:
 
     def _build_body(
         self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool
-    ) -> TransactionBody:
+    ) -> tuple[TransactionBody, bytes]:
+        """Returns the body with the required fee, and its encoding."""
         # A trade key and an unpaid exit must pay exactly the current minimum fee.
         min_fees = self.client.list_min_fees(expiry_slot)
         is_exact = self._is_trade_key or (self._lacks_increased_fee and _is_exit(instruction))
@@ -572,6 +575,8 @@ class Wallet:
             has_fields,
         )
         hold_fee = self.hold_fee if instruction.encoding[0] in HOLD_FEE_TAGS else 0
-        if (fee := max(body.compute_required_fee(min_fee), hold_fee)) != body.fee:
+        encoding = body.encode()
+        if (fee := max(body.compute_required_fee(min_fee, encoding), hold_fee)) != body.fee:
             body = replace(body, fee=fee)
-        return body
+            encoding = body.encode()
+        return body, encoding
