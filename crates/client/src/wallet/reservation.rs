@@ -25,6 +25,13 @@ const MIN_SEARCH_BLOCKS: u64 = 128;
 /// A search that takes this long to find pruned history may have waited for a faulty node.
 const SLOW_SEARCH_DURATION: Duration = Duration::from_secs(1);
 const CONCURRENT_LOOKUPS: usize = 16;
+/// A page of history costs about as much as this many lookups.
+const MIN_NONCES_PER_PAGE: usize = 100;
+
+/// Returns the nonces whose transactions could reserve the next one of `wallet`.
+fn list_reserving_nonces(wallet: &WalletInfo) -> std::ops::Range<u64> {
+    wallet.nonce.saturating_sub(MAX_BATCH_TRANSACTIONS as u64 - 1)..wallet.nonce
+}
 
 /// Whether a search of the last `block_count` blocks that failed with `error` may succeed with fewer.
 fn can_narrow_search(error: &ClientError, block_count: u64) -> bool {
@@ -97,8 +104,8 @@ impl Client {
     ) -> Result<bool, ClientError> {
         let Response { context, value: wallet } = state;
         let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
-        let first_nonce = wallet.nonce.saturating_sub(MAX_BATCH_TRANSACTIONS as u64 - 1);
-        let mut listed_nonces = HashSet::new();
+        let first_nonce = list_reserving_nonces(wallet).start;
+        let (mut listed_nonces, mut may_skip_history) = (HashSet::new(), true);
         for account in wallet.accounts.iter().filter(|_| wallet.nonce > 0) {
             let mut request = GetHistory {
                 account: account.id,
@@ -118,6 +125,7 @@ impl Client {
                     }
                     response => response?.value,
                 };
+                let listed_count = listed_nonces.len();
                 let records = page.items.into_iter().filter(|record| record.wallet == Some(wallet.id));
                 for record in records.filter(|record| !record.nonce.is_some_and(is_trade_nonce)) {
                     if record.nonce < Some(first_nonce) {
@@ -132,26 +140,48 @@ impl Client {
                 if request.cursor.is_none() {
                     break;
                 }
+                // Trades or credits fill the history, so a lookup per nonce is faster.
+                if listed_nonces.len() - listed_count < MIN_NONCES_PER_PAGE
+                    && std::mem::take(&mut may_skip_history)
+                {
+                    let lookup = self.look_up_reservation(state, first_height, &listed_nonces, |_| true);
+                    if let Some(is_reserved) = lookup.await? {
+                        return Ok(is_reserved);
+                    }
+                }
             }
         }
         // A `noop` is in none of these histories if its fee is sponsored or 0.
-        let nonces =
-            Vec::from_iter((first_nonce..wallet.nonce).rev().filter(|nonce| !listed_nonces.contains(nonce)));
-        let mut records = futures_util::stream::iter(nonces)
-            .map(|nonce| {
-                self.read_unpruned_record(GetTransactionByNonce { wallet: wallet.id, nonce }, options)
-            })
+        let is_noop = |record: &TransactionRecord| {
+            Transaction::decode(&record.transaction.0)
+                .is_ok_and(|transaction| transaction.body.instruction == Instruction::Noop)
+        };
+        Ok(self.look_up_reservation(state, first_height, &listed_nonces, is_noop).await? == Some(true))
+    }
+
+    /// Whether a record from `first_height` on reserves the next nonce and satisfies `is_candidate`. It omits
+    /// `listed_nonces`, and returns `None` if it reaches a pruned record.
+    async fn look_up_reservation(
+        &self,
+        state: &Response<WalletInfo>,
+        first_height: u64,
+        listed_nonces: &HashSet<u64>,
+        is_candidate: fn(&TransactionRecord) -> bool,
+    ) -> Result<Option<bool>, ClientError> {
+        let (wallet, options) = (state.value.id, ReadOptions::CONFIRMED.with_min_slot(state.context.slot));
+        let nonces = list_reserving_nonces(&state.value).rev().filter(|nonce| !listed_nonces.contains(nonce));
+        let mut records = futures_util::stream::iter(Vec::from_iter(nonces))
+            .map(|nonce| self.read_unpruned_record(GetTransactionByNonce { wallet, nonce }, options))
             .buffered(CONCURRENT_LOOKUPS);
-        while let Some(record) =
-            records.try_next().await?.flatten().filter(|record| record.height >= first_height)
-        {
-            let is_noop = Transaction::decode(&record.transaction.0)
-                .is_ok_and(|transaction| transaction.body.instruction == Instruction::Noop);
-            if is_noop && self.reserves_next_nonce(&record, state) {
-                return Ok(true);
+        while let Some(record) = records.try_next().await? {
+            let Some(record) = record else { return Ok(None) };
+            if record.height < first_height {
+                break;
+            } else if is_candidate(&record) && self.reserves_next_nonce(&record, state) {
+                return Ok(Some(true));
             }
         }
-        Ok(false)
+        Ok(Some(false))
     }
 
     /// Returns `None` once one node has pruned the record, so that a frozen node does not delay each search.

@@ -1,9 +1,9 @@
 //! A payout starts at no nonce that another payout has reserved, even if the history does not show the reservation.
 
-use mesa_api::ReadOptions;
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{GetBlock, GetTransactionByNonce, Submit};
-use mesa_client::{Client, ClientOptions};
+use mesa_api::{Commitment, ReadOptions};
+use mesa_client::{Client, ClientOptions, Wallet};
 use mesa_testnet::TestNetwork;
 use mesa_types::*;
 use serde_json::json;
@@ -45,6 +45,40 @@ fn validator_cannot_hide_a_reservation() {
     let command = format!("payout pay.csv --key alice --rpc {}", proxy.address);
     shell.assert_failure(&command, "omitted the running payout");
     assert_eq!(shell.run_json("wallet show alice")["nonce"], 1);
+}
+
+#[test]
+fn reservation_behind_many_credits_is_found_without_reading_them_all() {
+    let shell = Shell::start(1);
+    let (runtime, client) = connect_client(&shell);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let open_wallet = async |id, name| {
+        let key = shell.cluster.get_directory().read_wallet(name).unwrap().key;
+        Wallet::open(client.clone(), id, key).await.unwrap()
+    };
+    let build_transfers = |from, to, count| {
+        let leg = Leg { from: AccountId(from), to: AccountId(to), amount: 1 };
+        vec![Instruction::Transfer { leg, reference: Default::default() }; count]
+    };
+    runtime.block_on(async {
+        let (alice, bob) = (open_wallet(ALICE, "alice").await, open_wallet(WalletId(2), "bob").await);
+        let batch = alice.sign_batch(build_transfers(3, 6, 2)).await.unwrap();
+        let credits = bob.sign_instructions(build_transfers(6, 3, 1_100)).await.unwrap();
+        alice.submit_transactions(&batch[..1], Commitment::Confirmed).await.unwrap();
+        bob.submit_transactions(&credits, Commitment::Finalized).await.unwrap();
+        let observer = Client::connect(&[&proxy.address], ClientOptions::default()).await.unwrap();
+        // The batch ends only after a second search has shown that the first one found its reservation.
+        let end_batch = async {
+            while proxy.list_parameters("getWallet").len() < 2 {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+            alice.submit_transactions(&batch[1..], Commitment::Confirmed).await.unwrap();
+            std::future::pending().await
+        };
+        let state = tokio::select! { state = observer.wait_until_unreserved(ALICE) => state, state = end_batch => state };
+        assert_eq!(state.unwrap().value.nonce, 2);
+    });
+    assert!(proxy.list_parameters("getHistory").iter().all(|request| request["cursor"].is_null()));
 }
 
 #[test]
