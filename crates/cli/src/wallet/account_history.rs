@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use anyhow::{Context, anyhow, ensure};
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, try_join};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
@@ -121,15 +123,16 @@ impl AccountHistory<'_> {
         opening_balance: i128,
         mut visit: impl AsyncFnMut(Vec<Posting<'_>>) -> anyhow::Result<()>,
     ) -> anyhow::Result<i128> {
-        let (account, mut balance, mut cursor) = (self.latest.value.id, opening_balance, None);
+        let (account, mut balance) = (self.latest.value.id, opening_balance);
         let mut unknown_event_id = None;
         let add_cause = |error: anyhow::Error, unknown_event_id| match unknown_event_id {
             Some(id) => error
                 .context(format!("cannot account for an unknown event of transaction {id}; upgrade mesa")),
             None => error,
         };
-        loop {
-            let page = self.read_page(heights.clone(), true, MAX_PAGE_ITEMS, cursor).await;
+        let read_page = |cursor| self.read_page(heights.clone(), true, MAX_PAGE_ITEMS, cursor);
+        let mut next_page = Some(read_page(None).await);
+        while let Some(page) = next_page {
             let page = page.with_context(|| format!("cannot read the history of account {account}"))?;
             let postings: Vec<_> =
                 page.items.iter().flat_map(|record| list_postings(record, account)).collect();
@@ -138,11 +141,8 @@ impl AccountHistory<'_> {
             unknown_event_id = unknown_event_id.or(unknown_record.map(|record| record.receipt.id));
             balance = check_running_balance(balance, &postings)
                 .map_err(|error| add_cause(error, unknown_event_id))?;
-            visit(postings).await?;
-            cursor = page.next_cursor;
-            if cursor.is_none() {
-                break;
-            }
+            let read_next_page = OptionFuture::from(page.next_cursor.map(|cursor| read_page(Some(cursor))));
+            (next_page, ()) = try_join(read_next_page.map(Ok), visit(postings)).await?;
         }
         let closing_balance = self.read_closing_balance(heights.end).await?;
         ensure!(
