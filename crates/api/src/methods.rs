@@ -364,6 +364,14 @@ define_read_methods! {
         pub account: AccountId,
     } -> AccountProofInfo;
 
+    /// Returns the accounts of several wallets with one proof. It omits a wallet that has no such account.
+    "getAccountListProof": GetAccountListProof {
+        /// Up to 1,000 wallets.
+        pub wallets: Vec<WalletId>,
+        /// The asset of the accounts.
+        pub asset: AssetId,
+    } -> crate::AccountListProofInfo;
+
     /// Returns a transaction's receipt with a proof that links it to a confirmation.
     "getReceiptProof": GetReceiptProof {
         /// The transaction id.

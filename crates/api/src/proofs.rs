@@ -3,6 +3,7 @@
 use mesa_types::catalog::CatalogOpening;
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::merkle::MerklePath;
+use mesa_types::state::AccountListProof;
 use mesa_types::{AccountId, BlockHeader, BlockResult, Hash, PublicKey, Slot, ValidatorId, ValidatorSet};
 
 use crate::encoding::{Base64, Canonical, Decimal};
@@ -47,6 +48,18 @@ define_objects! {
         /// Present if the account's wallet has a trade sequence.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub trade_sequence: Option<EncodedTradeSequence>,
+    }
+
+    /// Several account records with one inclusion proof.
+    pub struct AccountListProofInfo {
+        /// A `u32` count and each account's `u32` id and record, by ascending id. Then a `u32` count and the siblings that
+        /// those do not determine, level by level from the leaves, by ascending index.
+        #[serde(with = "Canonical")]
+        pub list: AccountListProof,
+        /// As in an account proof.
+        pub state: Base64,
+        /// The block whose state holds the records.
+        pub block: ResultProof,
     }
 
     /// The fields of an account proof that link the global record, a wallet and the catalog to `state_hash`.

@@ -10,7 +10,7 @@ use mesa_node::api::{collect_process_status, request_proof};
 use mesa_node::feed::BlockFeed;
 use mesa_rpc::{Admission, FollowerSocket, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
-use mesa_types::state::AccountProof;
+use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -61,10 +61,10 @@ impl Node for GatewayNode {
         })
     }
 
-    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+    fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         Box::pin(async move {
             self.freshness.check_readable()?;
-            request_proof(&self.guard, &self.proof_permits, account).await
+            request_proof(&self.guard, &self.proof_permits, query).await
         })
     }
 

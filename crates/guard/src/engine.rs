@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
-use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId};
+use mesa_types::state::{AccountProof, ProofQuery};
+use mesa_types::{Block, BlockId};
 use parking_lot::Mutex;
 
 use crate::decisions::{Arbiter, HaltReason};
@@ -125,12 +125,12 @@ impl Engine {
         self.arbiter.resolve_outcome(outcome)
     }
 
-    pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {
-        self.arbiter.runner.executors.prove_account(account_id)
+    pub(crate) fn prove_account(&self, query: ProofQuery) -> Option<AccountProof> {
+        self.arbiter.runner.executors.prove_account(query)
     }
 
     /// Queues a proof against the last started block. It is void unless that block is agreed.
-    pub(crate) fn start_proof(&self, account_id: AccountId) -> Receiver<Option<AccountProof>> {
-        self.arbiter.runner.executors.start_proof(account_id)
+    pub(crate) fn start_proof(&self, query: ProofQuery) -> Receiver<Option<AccountProof>> {
+        self.arbiter.runner.executors.start_proof(query)
     }
 }

@@ -7,8 +7,8 @@ use crossbeam_channel::{Receiver, Select, Sender, bounded};
 use mesa_auditor::{Auditor, BlockChecker, GenesisValidators, Table};
 use mesa_executor::{ExecutionReport, Executor, PreparedBlock};
 use mesa_ledger::State;
-use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
+use mesa_types::state::{AccountProof, ProofQuery};
+use mesa_types::{Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use crate::comparison::{Audit, compare_outputs};
@@ -256,15 +256,15 @@ impl Executors {
     }
 
     /// Queues a proof against the last queued block.
-    pub(crate) fn start_proof(&self, account_id: AccountId) -> Receiver<Option<AccountProof>> {
+    pub(crate) fn start_proof(&self, query: ProofQuery) -> Receiver<Option<AccountProof>> {
         let ((sender, proof), executor) = (bounded(1), self.primary.clone());
-        let job = move || drop(sender.send(build_proof(&executor.lock(), account_id)));
+        let job = move || drop(sender.send(build_proof(&executor.lock(), query)));
         self.primary_jobs.send(Box::new(job)).expect("the primary's thread outlives its queue");
         proof
     }
 
-    pub(crate) fn prove_account(&self, account_id: AccountId) -> Option<AccountProof> {
-        build_proof(&self.primary.lock(), account_id)
+    pub(crate) fn prove_account(&self, query: ProofQuery) -> Option<AccountProof> {
+        build_proof(&self.primary.lock(), query)
     }
 
     /// Undoes the primary's blocks after `block_id`, and passes both executors to `inspect`.
@@ -328,6 +328,6 @@ impl Executors {
     }
 }
 
-fn build_proof(executor: &Executor, account_id: AccountId) -> Option<AccountProof> {
-    executor.as_state().prove_account(account_id, *executor.get_tip()).filter(AccountProof::verify)
+fn build_proof(executor: &Executor, query: ProofQuery) -> Option<AccountProof> {
+    executor.as_state().prove_account(query, *executor.get_tip()).filter(AccountProof::verify)
 }

@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
-use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId, ChainId, Slot};
+use mesa_types::state::{AccountProof, ProofQuery};
+use mesa_types::{Block, BlockId, ChainId, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
@@ -130,13 +130,13 @@ impl Guard {
     /// Calls `reply` with a proof against the latest executed block, or `None` if the account does not exist.
     pub fn prove_account(
         &self,
-        account_id: AccountId,
+        query: impl Into<ProofQuery>,
         reply: impl FnOnce(Option<AccountProof>) + Send + 'static,
     ) -> Result<(), CommandError> {
         if self.commands.as_ref().is_some_and(|commands| commands.len() >= PROOF_QUEUE_LIMIT) {
             return Err(CommandError::QueueFull);
         }
-        self.send_command(Command::Prove(ProofRequest { account_id, reply: Box::new(reply) }))
+        self.send_command(Command::Prove(ProofRequest { query: query.into(), reply: Box::new(reply) }))
     }
 
     /// Returns the checker with which the auditor verifies signatures.

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
 use mesa_executor::Strategy;
-use mesa_types::state::AccountProof;
-use mesa_types::{AccountId, Block, BlockId};
+use mesa_types::state::{AccountProof, ProofQuery};
+use mesa_types::{Block, BlockId};
 
 use crate::division::{ChainRate, DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
@@ -27,7 +27,7 @@ const MAX_WAITING_COMMANDS: usize = 64;
 const MAX_CONFIRMED_DISTANCE: u64 = MAX_BLOCKS_IN_PIPELINE as u64 - 3;
 
 pub(crate) struct ProofRequest {
-    pub(crate) account_id: AccountId,
+    pub(crate) query: ProofQuery,
     pub(crate) reply: Box<dyn FnOnce(Option<AccountProof>) + Send>,
 }
 
@@ -260,10 +260,10 @@ impl Pipeline {
             Command::Finalize(block_id) => engine.finalize_ancestor(block_id),
             Command::Prove(request) => match running.back_mut() {
                 Some(last) => {
-                    let proof = engine.start_proof(request.account_id);
+                    let proof = engine.start_proof(request.query.clone());
                     last.proofs.push((request, proof));
                 }
-                None => (request.reply)(engine.prove_account(request.account_id)),
+                None => (request.reply)(engine.prove_account(request.query.clone())),
             },
             Command::Control(Control::Recheck(block_id)) => {
                 engine.run_operation(|engine| engine.recheck_block(block_id))

@@ -2,10 +2,9 @@
 
 use mesa_memory::{MappedVec, Record};
 use mesa_types::Hash;
-use mesa_types::merkle::{ARITY, DEPTH, MerklePath};
+use mesa_types::merkle::{ARITY, DEPTH, MerklePath, hash_node};
 use mesa_types::state::TableCommitment;
 
-use crate::commitment::compute_ancestors;
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 use crate::merkle::{MerkleTree, Window, replace_with_parents};
 use crate::table::Table;
@@ -87,17 +86,22 @@ impl RecordTree {
 
     /// Returns the path of the existing record at `index`.
     pub(crate) fn get_path<R: Record>(&self, table: &Table<R>, index: u32) -> MerklePath {
-        let parent_count = count_descendants(self.group_depth - 1);
-        let first_parent = index / count_descendants(self.group_depth) * parent_count;
-        let mut leaves = vec![[Hash::ZERO; ARITY]; parent_count as usize];
-        compute_leaves(table, &Vec::from_iter(first_parent..first_parent + parent_count), &mut leaves);
-        let low_levels =
-            Vec::from_iter((0..self.group_depth).map(|level| compute_ancestors(leaves.concat(), level)));
-        MerklePath::collect_siblings(index, |level, node_index| match level.checked_sub(self.group_depth) {
-            None => low_levels[level][node_index % low_levels[level].len()],
-            Some(0) => self.group_roots[node_index],
-            Some(stored_level) => self.tree.get_node(stored_level, node_index),
-        })
+        MerklePath::collect_siblings(index, |level, node_index| self.get_node(table, level, node_index))
+    }
+
+    /// Returns a node whose parent is an ancestor of an existing record. Level 0 holds the leaves.
+    pub(crate) fn get_node<R: Record>(&self, table: &Table<R>, level: usize, index: usize) -> Hash {
+        let read_leaves = |parent: usize| {
+            let mut leaves = [[Hash::ZERO; ARITY]];
+            compute_leaves(table, &[parent as u32], &mut leaves);
+            leaves[0]
+        };
+        match level.checked_sub(self.group_depth) {
+            None if level == 0 => read_leaves(index / ARITY)[index % ARITY],
+            None => hash_node(&read_leaves(index)),
+            Some(0) => self.group_roots[index],
+            Some(stored_level) => self.tree.get_node(stored_level, index),
+        }
     }
 }
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use mesa_memory::StateSource;
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
+use mesa_types::merkle::compute_list_root;
 use mesa_types::state::{
-    Account, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof, StateCommitment,
-    StateTables, TableDelta, TradeSequence, Wallet,
+    Account, AccountListProof, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof,
+    ProofQuery, StateCommitment, StateTables, TableDelta, TradeSequence, Wallet,
 };
 use mesa_types::{
     AccountId, BlockResult, GenesisValidators, Governance, Hash, MarketId, ScheduledSet, SetOpening,
@@ -176,7 +177,8 @@ impl State {
     }
 
     /// Proves an account against `result`, the latest block's. Returns `None` if it does not exist.
-    pub fn prove_account(&self, account_id: AccountId, result: BlockResult) -> Option<AccountProof> {
+    pub fn prove_account(&self, query: impl Into<ProofQuery>, result: BlockResult) -> Option<AccountProof> {
+        let ProofQuery { account_id, listed_ids } = query.into();
         let account = self.accounts.get(account_id.0)?;
         let path = self.account_tree.get_path(&self.accounts, account_id.0);
         let wallet = self.wallets.read(account.wallet.0);
@@ -202,7 +204,18 @@ impl State {
             policy,
             catalog,
             trade_sequence,
+            list: self.prove_account_list(&listed_ids),
         })
+    }
+
+    fn prove_account_list(&self, ids: &[AccountId]) -> AccountListProof {
+        let read_leaf = |id: &AccountId| Some((id.0, bytemuck::cast(self.accounts.get(id.0)?)));
+        let (leaves, mut siblings) = (Vec::from_iter(ids.iter().filter_map(read_leaf)), Vec::new());
+        compute_list_root(leaves.clone(), |level, index| {
+            siblings.push(self.account_tree.get_node(&self.accounts, level, index));
+            siblings.last().copied()
+        });
+        AccountListProof { leaves, siblings }
     }
 
     fn open_catalog(&self) -> CatalogOpening {

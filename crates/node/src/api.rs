@@ -6,8 +6,7 @@ use std::time::Duration;
 use mesa_api::{AuditorState, Condition, NodeStatus};
 use mesa_guard::{Guard, GuardStatus};
 use mesa_rpc::{RpcConfig, Unavailable};
-use mesa_types::AccountId;
-use mesa_types::state::AccountProof;
+use mesa_types::state::{AccountProof, ProofQuery};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -30,16 +29,16 @@ pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
     }
 }
 
-/// Asks `guard` for a proof of `account`, unless `permits` are exhausted.
+/// Asks `guard` for a proof of `query`, unless `permits` are exhausted.
 pub async fn request_proof(
     guard: &Guard,
     permits: &Arc<Semaphore>,
-    account: AccountId,
+    query: ProofQuery,
 ) -> Result<Option<AccountProof>, Unavailable> {
-    let permit = permits.clone().try_acquire_owned().map_err(|_| OVERLOADED)?;
+    let permit = permits.clone().try_acquire_many_owned(query.count_permits()).map_err(|_| OVERLOADED)?;
     let (sender, receiver) = oneshot::channel();
     let reply = move |proof| drop((sender.send(proof), permit));
-    guard.prove_account(account, reply).map_err(|_| OVERLOADED)?;
+    guard.prove_account(query, reply).map_err(|_| OVERLOADED)?;
     receiver.await.map_err(|_| OVERLOADED)
 }
 

@@ -337,17 +337,23 @@ impl Route<'_> {
             GetHeaders::NAME => self.read_on_thread::<GetHeaders>(read_history).await,
             GetStateProof::NAME => {
                 let (GetStateProof { account }, commitment) = self.prepare_read().await?;
-                let proof =
-                    Box::pin(proofs::prove_account(backend, client, GetAccountProof { account }, commitment))
-                        .await;
+                let proof = Box::pin(proofs::prove_account(backend, client, account, commitment)).await;
                 let proof =
                     proof.map(|Response { context, value }| Response { context, value: value.into() });
                 Ok(responder.encode_read::<GetStateProof>(backend, None, || proof))
             }
             GetAccountProof::NAME => {
-                let (method, commitment) = self.prepare_read().await?;
-                let proof = Box::pin(proofs::prove_account(backend, client, method, commitment)).await;
+                let (GetAccountProof { account }, commitment) = self.prepare_read().await?;
+                let proof = Box::pin(proofs::prove_account(backend, client, account, commitment)).await;
                 Ok(responder.encode_read::<GetAccountProof>(backend, None, || proof))
+            }
+            GetAccountListProof::NAME => {
+                let ((method, commitment), responder) = (self.prepare_read().await?, responder.clone());
+                let proof = Box::pin(proofs::prove_account_list(backend, client, method, commitment)).await;
+                let encode_proof = move |backend: &Backend| {
+                    Ok(responder.encode_read::<GetAccountListProof>(backend, None, || proof))
+                };
+                backend.run_read(client, encode_proof).await
             }
             name @ (StreamTransactions::NAME | Subscribe::NAME | Unsubscribe::NAME) => Err(RpcError::new(
                 ErrorCode::MethodNotFound,

@@ -185,7 +185,7 @@ macro_rules! define_semantics {
 define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
     GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
-    GetValidators, GetStateProof: immutable false;
+    GetValidators, GetStateProof, GetAccountListProof: immutable false;
     GetOrders: immutable false, absent Option::is_none;
     GetHold: immutable false, absent |state| state.hold.is_none() && state.ending.is_none();
     FindWallets: immutable false, absent |page| page.items.is_empty();

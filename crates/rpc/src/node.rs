@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{ErrorCode, NodeStatus, RpcError};
-use mesa_types::state::AccountProof;
+use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, Envelope, PublicKey, SequenceId, Slot, TransactionId, WalletId};
 
 /// The validator behind a server. The server applies its own timeout to each future.
@@ -19,8 +19,8 @@ pub trait Node: Send + Sync + 'static {
     /// The server calls it for each read or batch of reads, so concurrent calls should share quorum rounds.
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>>;
 
-    /// Proves `account` in the state after the last executed block, or returns `None` if it does not exist there.
-    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>>;
+    /// Proves `query` in the state after the last executed block, or returns `None` if its account does not exist there.
+    fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>>;
 
     /// Reads the balance of `account` in the genesis state, or `None` if it is not in it. This may read the disk.
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>>;

@@ -1,21 +1,23 @@
 //! The methods that return proofs and validator sets.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
-use mesa_api::methods::{GetAccountProof, GetReceiptProof, GetSetProofs, GetValidators};
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{GetAccountListProof, GetReceiptProof, GetSetProofs, GetValidators};
 use mesa_api::{
-    AccountProofInfo, Commitment, Context, EncodedCatalog, ErrorCode, OwnerProofInfo, PolicyProofInfo,
-    ReceiptProofInfo, Response, ResultProof, RpcError, SetInfo, Validators,
+    AccountListProofInfo, AccountProofInfo, Commitment, Context, EncodedCatalog, ErrorCode, OwnerProofInfo,
+    PolicyProofInfo, ReceiptProofInfo, Response, ResultProof, RpcError, SetInfo, Validators,
 };
-use mesa_storage::StateView;
+use mesa_storage::{ReadLevel, StateView};
 use mesa_types::merkle::MerklePath;
-use mesa_types::state::AccountProof;
-use mesa_types::{BlockResult, Hash, ValidatorSet};
+use mesa_types::state::{AccountProof, ProofQuery, StateCommitment};
+use mesa_types::{AccountId, BlockResult, Hash, ValidatorSet};
 
-use crate::backend::{Backend, RpcResult, build_not_found_error};
-use crate::client::ClientConnection;
+use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit};
+use crate::client::{ClientConnection, Resource};
 use crate::ended_chain::prove_result;
 use crate::history::HistoryRead;
 use crate::state::StateRead;
@@ -24,6 +26,8 @@ use crate::state::StateRead;
 const MAX_SET_PROOF_BYTES: usize = 256 << 10;
 /// A proven block that is not among this many newly confirmed blocks counts as abandoned.
 const ABANDONMENT_BLOCK_COUNT: u64 = 16;
+/// About the most that one account adds to the proof of a full list.
+const LISTED_ACCOUNT_BYTES: usize = 1024;
 
 /// Links the block at `height`, which has reached `commitment`, to a confirmation that shows this.
 pub(crate) fn prove_by_confirmation(
@@ -102,15 +106,17 @@ impl HistoryRead for GetReceiptProof {
 async fn wait_for_confirmed_proof(
     backend: &Backend,
     client: &ClientConnection,
-    method: &GetAccountProof,
+    query: &ProofQuery,
 ) -> RpcResult<(u64, AccountProof)> {
     loop {
-        let permits =
-            (client.proof_permits.acquire().await, client.get_source().proof_permits.acquire().await);
+        let permits = (
+            client.proof_permits.acquire_many(query.count_permits()).await,
+            client.get_source().proof_permits.acquire_many(query.count_permits()).await,
+        );
         let first_height = backend.get_context(Commitment::Confirmed).height;
-        let proof = backend.node.prove_account(method.account).await?;
+        let proof = backend.node.prove_account(query.clone()).await?;
         drop(permits);
-        let proof = proof.ok_or_else(|| build_not_found_error("account", method.account))?;
+        let proof = proof.ok_or_else(|| build_not_found_error("account", query.account_id))?;
         if backend.node.get_chain_end().is_some() {
             return Ok((first_height, proof));
         }
@@ -125,14 +131,15 @@ async fn wait_for_confirmed_proof(
     }
 }
 
-pub(crate) async fn prove_account(
+/// Proves `query` in a block that has reached `commitment`.
+async fn prove_query(
     backend: &Arc<Backend>,
     client: &Arc<ClientConnection>,
-    method: GetAccountProof,
+    query: ProofQuery,
     commitment: Commitment,
-) -> RpcResult<Response<AccountProofInfo>> {
+) -> RpcResult<(Context, AccountProof, ResultProof)> {
     let wait = async {
-        let (height, proof) = wait_for_confirmed_proof(backend, client, &method).await?;
+        let (height, proof) = wait_for_confirmed_proof(backend, client, &query).await?;
         backend.wait_for_tip(commitment, |tip| tip.height >= height).await;
         RpcResult::Ok((height, proof))
     };
@@ -141,13 +148,46 @@ pub(crate) async fn prove_account(
         RpcError::new(ErrorCode::Timeout, format!("the proven block was not {commitment} within {timeout:?}"))
     })??;
     let block = backend.run_read(client, move |backend| prove_result(backend, height, commitment)).await?;
-    let state = &proof.commitment;
+    Ok((Context { slot: block.header.slot, height, commitment }, proof, block))
+}
+
+fn encode_state(state: &StateCommitment) -> Base64 {
     let tables = [state.wallets, state.accounts, state.assets, state.holds, state.markets];
-    let context = Context { slot: block.header.slot, height, commitment };
+    Base64([bytemuck::bytes_of(&state.global), bytemuck::cast_slice(&tables)].concat().into())
+}
+
+pub(crate) async fn prove_account_list(
+    backend: &Arc<Backend>,
+    client: &Arc<ClientConnection>,
+    GetAccountListProof { wallets, asset }: GetAccountListProof,
+    commitment: Commitment,
+) -> RpcResult<Response<AccountListProofInfo>> {
+    check_limit("the wallet count", wallets.len(), MAX_PAGE_ITEMS)?;
+    let _charge = client.try_charge(Resource::RequestBytes, wallets.len() * LISTED_ACCOUNT_BYTES)?;
+    let find_accounts = move |backend: &Backend| {
+        let view = backend.store.read_state(ReadLevel::Confirmed);
+        let accounts = wallets.iter().flat_map(|wallet| view.list_accounts(*wallet));
+        Ok(BTreeSet::from_iter(accounts.filter(|(_, account)| account.asset == asset).map(|(id, _)| id)))
+    };
+    let listed_ids = Arc::from_iter(backend.run_read(client, find_accounts).await?);
+    // Every chain has account 0.
+    let query = ProofQuery { account_id: listed_ids.last().copied().unwrap_or(AccountId(0)), listed_ids };
+    let (context, proof, block) = prove_query(backend, client, query, commitment).await?;
+    let value = AccountListProofInfo { list: proof.list, state: encode_state(&proof.commitment), block };
+    Ok(Response { context, value })
+}
+
+pub(crate) async fn prove_account(
+    backend: &Arc<Backend>,
+    client: &Arc<ClientConnection>,
+    account: AccountId,
+    commitment: Commitment,
+) -> RpcResult<Response<AccountProofInfo>> {
+    let (context, proof, block) = prove_query(backend, client, account.into(), commitment).await?;
     let value = AccountProofInfo {
         account: proof.account_id,
         record: Base64(Bytes::copy_from_slice(bytemuck::bytes_of(&proof.account))),
-        state: Base64([bytemuck::bytes_of(&state.global), bytemuck::cast_slice(&tables)].concat().into()),
+        state: encode_state(&proof.commitment),
         path: proof.path,
         block,
         owner: proof.owner.map(|owner| OwnerProofInfo {

@@ -320,6 +320,46 @@ impl StateCommitment {
     }
 }
 
+/// What an [`AccountProof`] must show.
+#[derive(Clone, Debug)]
+pub struct ProofQuery {
+    pub account_id: AccountId,
+    /// The ascending ids for [`AccountProof::list`].
+    pub listed_ids: Arc<[AccountId]>,
+}
+
+impl ProofQuery {
+    /// Returns how many of a node's queued proofs it counts as: 16 with 1,000 listed accounts.
+    pub fn count_permits(&self) -> u32 {
+        1 + self.listed_ids.len() as u32 / 64
+    }
+}
+
+impl From<AccountId> for ProofQuery {
+    fn from(account_id: AccountId) -> Self {
+        Self { account_id, listed_ids: Default::default() }
+    }
+}
+
+/// Several accounts, with the nodes that link them to the root of their table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountListProof {
+    /// The ascending ids, each with its [`Account`] record.
+    pub leaves: Vec<(u32, Hash)>,
+    /// In the order of [`crate::merkle::compute_list_root`].
+    pub siblings: Vec<Hash>,
+}
+
+impl AccountListProof {
+    /// Returns the accounts if they are part of the table `accounts`.
+    pub fn verify_accounts(&self, accounts: TableCommitment) -> Option<Vec<(AccountId, Account)>> {
+        let mut siblings = self.siblings.iter().copied();
+        let root = crate::merkle::compute_list_root(self.leaves.clone(), |_, _| siblings.next())?;
+        (root == accounts.root && self.leaves.last()?.0 < accounts.length)
+            .then(|| self.leaves.iter().map(|(id, leaf)| (AccountId(*id), bytemuck::cast(*leaf))).collect())
+    }
+}
+
 /// An account with the evidence that it is part of the state after one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AccountProof {
@@ -336,6 +376,8 @@ pub struct AccountProof {
     pub catalog: Option<Box<crate::catalog::CatalogOpening>>,
     /// That of the account's wallet, if it has one. [`Self::verify`] does not cover it.
     pub trade_sequence: Option<Box<crate::sequence::TradeSequenceProof>>,
+    /// Those of [`ProofQuery::listed_ids`] that exist. [`Self::verify`] does not cover them.
+    pub list: AccountListProof,
 }
 
 impl AccountProof {

@@ -8,7 +8,7 @@ use mesa_api::NodeStatus;
 use mesa_node::api::request_proof;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
-use mesa_types::state::AccountProof;
+use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
 use tokio::sync::Semaphore;
 
@@ -85,10 +85,10 @@ impl Node for ValidatorNode {
         })
     }
 
-    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+    fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         Box::pin(async move {
             self.health.check_writable(self.get_confirmed_slot())?;
-            request_proof(&self.execution.guard, &self.proof_permits, account).await
+            request_proof(&self.execution.guard, &self.proof_permits, query).await
         })
     }
 

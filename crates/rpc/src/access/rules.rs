@@ -55,7 +55,7 @@ define_rules! {
         // `check_topic` has the rule of each topic.
         Subscribe;
     // A proof holds neighboring records, or hashes from which a payer can find its payee's balance by trial.
-    Participants: GetRawBlocks, GetAccountProof, GetReceiptProof;
+    Participants: GetRawBlocks, GetAccountProof, GetAccountListProof, GetReceiptProof;
     TokenHolders:
         GetNonces, FindWallets, GetStateProof,
         GetBalance { request: |viewer, request| viewer.check_account(request.account); },

@@ -125,6 +125,7 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
         ),
         (&["getHistory", "getAccountProof", "getStateProof"], json!({"account": leg.from})),
         (&["getAccountProof", "getStateProof"], json!({"account": 0})),
+        (&["getAccountListProof"], json!({"wallets": [OWNER], "asset": 1})),
         (&["getWallet", "getFills"], json!({"wallet": OWNER})),
         (&["getTransaction", "getReceiptProof"], json!({"id": key.id})),
         (&["getTransaction", "getReceiptProof"], json!({"id": probe_key.id})),
@@ -251,7 +252,7 @@ async fn each_method_and_topic_shows_a_wallet_only_to_its_owner_its_guardian_and
          submitAndWait trades",
         ),
         (GUARDIAN, "getPostings postings"),
-        (PARTICIPANT, "blocks getAccountProof getBlock getRawBlocks getReceiptProof"),
+        (PARTICIPANT, "blocks getAccountListProof getAccountProof getBlock getRawBlocks getReceiptProof"),
     ] {
         expected.extend(further_subjects.split(' '));
         assert_eq!(

@@ -15,7 +15,7 @@ use mesa_storage::{
     BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
 };
 use mesa_types::state::{
-    Account, AccountProof, Asset, Global, Market, MarketTables, Seat, StateTables, Wallet,
+    Account, AccountProof, Asset, Global, Market, MarketTables, ProofQuery, Seat, StateTables, Wallet,
 };
 use mesa_types::*;
 use parking_lot::Mutex;
@@ -472,7 +472,7 @@ impl Node for TestChain {
         Box::pin(async { receiver.await.map_err(|_| Unavailable::QuorumUnavailable) })
     }
 
-    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+    fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         if let Some(counter) = self.controls.lock().stalled_proofs.clone() {
             return Box::pin(async move {
                 let _counter = counter;
@@ -485,7 +485,7 @@ impl Node for TestChain {
         if let Some(entries) = abandoned_entries {
             self.execute_block(&mut executor, &entries);
         }
-        let proof = executor.as_state().prove_account(account, *executor.get_tip());
+        let proof = executor.as_state().prove_account(query, *executor.get_tip());
         executor.roll_back_to(confirmed_id);
         Box::pin(async { Ok(proof) })
     }

@@ -112,6 +112,7 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("findHeight", json!({ "timestampMs": 1000 })),
         ("getRawBlocks", json!({ "firstHeight": 1 })),
         ("getAccountProof", json!({ "account": 7, "commitment": "confirmed" })),
+        ("getAccountListProof", json!({ "wallets": [1, 2], "asset": 0, "commitment": "confirmed" })),
         ("getReceiptProof", json!({ "id": key.id })),
         ("getStateProof", json!({ "account": 0, "commitment": "confirmed" })),
         ("getHeaders", json!({ "firstHeight": 1, "limit": 2 })),

@@ -16,7 +16,7 @@ use mesa_executor::{Executor, PreparedBlock, Strategy};
 use mesa_rpc::{Admission, InternalSession, Node, PendingStatus, Refusal, RpcConfig, RpcServer, Unavailable};
 use mesa_served_check::{Checker, Connection, Feed, Reference};
 use mesa_storage::{BlockLog, ChainStore, DataDirectory, Snapshot, SnapshotHeader, StoreConfig, StoreHooks};
-use mesa_types::state::{AccountProof, StateTables};
+use mesa_types::state::{AccountProof, ProofQuery, StateTables};
 use mesa_types::*;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -263,9 +263,9 @@ impl Node for TestNode {
         Box::pin(async { Ok(()) })
     }
 
-    fn prove_account(&self, account: AccountId) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
+    fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>> {
         let executor = self.executor.lock();
-        let proof = executor.as_state().prove_account(account, *executor.get_tip());
+        let proof = executor.as_state().prove_account(query, *executor.get_tip());
         Box::pin(async { Ok(proof) })
     }
 
