@@ -186,15 +186,11 @@ async def test_payments_have_client_fields_only_on_request(cluster: Cluster, ali
         assert draft.has_instruction(payment) and draft.body.has_client_fields and draft.body.sponsor == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidProofError, reason="no proof shows that a trade sequence is absent"
-)
-async def test_known_issue_an_unsent_first_revocation_resolves_after_a_recovery(
-    cluster: Cluster, alice: Wallet
-) -> None:
+async def test_an_unsent_first_revocation_resolves_after_a_recovery(cluster: Cluster, alice: Wallet) -> None:
     await open_trader(alice, instructions.set_trade_key)
     signer, instruction = await alice.prepare_revocation()
-    [revocation] = await signer.sign_instructions([instruction])
+    other_instruction = instructions.revoke_trade_key(SigningKey.generate().public_key)
+    revocation, other_revocation = await signer.sign_instructions([instruction, other_instruction])
     with reserve_ports() as archive_port:
         write_successor(cluster, archive_port)
         address, archive = cluster.addresses[0], f"http://127.0.0.1:{archive_port}"
@@ -205,3 +201,6 @@ async def test_known_issue_an_unsent_first_revocation_resolves_after_a_recovery(
         ):
             wallet = await Wallet.open(client, cluster.read_key("alice"))
             assert not (await wallet.resolve_transaction(revocation)).is_applied
+            # The wallet's record does not show that this one had no effect.
+            with pytest.raises(InvalidProofError, match="tradeSequence is missing"):
+                await wallet.resolve_transaction(other_revocation)

@@ -7,12 +7,13 @@ use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::methods::{GetTransactionByNonce, GetWallet};
 use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, Receipt, Response, TransactionRecord};
 use mesa_types::predecessor::PredecessorTip;
-use mesa_types::{AssetId, ChainId, Envelope, SequenceId, Slot, WalletId};
+use mesa_types::sequence::FIRST_TRADE_NONCE;
+use mesa_types::{AssetId, ChainId, Envelope, Instruction, SequenceId, Slot, Transaction, WalletId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::chain_selection::SelectedChain;
-use crate::proof::require_condition;
+use crate::proof::{build_missing_sequence_error, require_condition};
 use crate::tracker::CONCURRENT_PROOFS;
 use crate::{Client, ClientError, ClientOptions, Resolution, SignedTransaction};
 
@@ -135,7 +136,7 @@ impl Client {
         for sequence in
             BTreeSet::from_iter(transactions.iter().map(|transaction| transaction.envelope.get_sequence()))
         {
-            next_nonces.insert(sequence, self.prove_final_nonce(sequence).await?);
+            next_nonces.insert(sequence, self.prove_final_nonce(sequence, transactions).await?);
         }
         let find_expiry = |transaction: &SignedTransaction| {
             let Response { context, value: next_nonce } = &next_nonces[&transaction.envelope.get_sequence()];
@@ -215,16 +216,34 @@ impl Client {
     }
 
     /// Returns a nonce of `sequence` from which on this ended chain has consumed none.
-    async fn prove_final_nonce(&self, sequence: SequenceId) -> Result<Response<u64>, ClientError> {
+    ///
+    /// That a trade sequence is absent has no proof. The archive's report counts if the user trusts it, or if each of
+    /// that sequence's `transactions` revokes the wallet's proven trade key, so that it is proven to have no effect.
+    async fn prove_final_nonce(
+        &self,
+        sequence: SequenceId,
+        transactions: &[SignedTransaction],
+    ) -> Result<Response<u64>, ClientError> {
         let Response { context, value: wallet } = self.get_verified_final_wallet(sequence.wallet).await?;
         let Some(wallet) = wallet.filter(|_| sequence.is_trade) else {
             return Ok(Response { context, value: wallet.map_or(0, |wallet| wallet.nonce) });
         };
+        let is_pending_revocation = |transaction: &SignedTransaction| {
+            Transaction::decode(&transaction.bytes).is_ok_and(|decoded| {
+                decoded.body.instruction == Instruction::RevokeTradeKey { key: wallet.trade_key }
+            })
+        };
+        let mut own_transactions =
+            transactions.iter().filter(|item| item.envelope.get_sequence() == sequence);
+        let accepts_absence =
+            !self.get_options().requires_proofs || own_transactions.all(is_pending_revocation);
         self.retry_call(|connection| async move {
-            let nonce = self
+            let Response { context, value } = self
                 .read_proven_nonce(connection, sequence, wallet.last_account, ReadOptions::FINALIZED)
                 .await?;
-            self.check_final_state(nonce.context).map(|()| nonce)
+            self.check_final_state(context)?;
+            let value = value.or(accepts_absence.then_some(FIRST_TRADE_NONCE));
+            Ok(Response { context, value: value.ok_or_else(build_missing_sequence_error)? })
         })
         .await
     }

@@ -1,7 +1,12 @@
 //! Checks balances and receipts against a quorum's signatures, so that one validator cannot forge them.
 
+use std::collections::HashSet;
+
 use futures_util::{StreamExt, TryStreamExt};
-use mesa_api::methods::{GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet};
+use mesa_api::limits::MAX_PAGE_ITEMS;
+use mesa_api::methods::{
+    GetAccountListProof, GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet,
+};
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
     StateProofInfo, TransactionRecord,
@@ -15,9 +20,16 @@ use crate::result_proof::verify_result;
 use crate::{Client, ClientError, Connection, ProofRoot};
 
 const CONCURRENT_PROOFS: usize = 256;
+const CONCURRENT_LIST_PROOFS: usize = 8;
 
 pub(crate) fn require_condition(condition: bool, failure: &str) -> Result<(), ClientError> {
     condition.then_some(()).ok_or_else(|| ClientError::InvalidProof(failure.to_owned()))
+}
+
+pub(crate) fn build_missing_sequence_error() -> ClientError {
+    ClientError::InvalidProof(
+        "the node shows no trade sequence, and no proof shows that one is absent".into(),
+    )
 }
 
 pub(crate) fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
@@ -71,6 +83,7 @@ fn verify_account_inclusion(
         policy: None,
         catalog: None,
         trade_sequence: None,
+        list: Default::default(),
     };
     require_condition(inclusion.verify(), "the account is not part of the block's state")?;
     let value = AccountInfo::new(account_id, &account);
@@ -180,6 +193,51 @@ impl Client {
         .await
     }
 
+    /// Returns proven accounts of `wallets` in `asset`, with one request per 1,000 wallets. No absence is proven, and a
+    /// private node or an earlier release returns none, so pass the omitted wallets to [`Self::get_verified_account`].
+    pub async fn list_verified_accounts(
+        &self,
+        wallets: &[WalletId],
+        asset: AssetId,
+    ) -> Result<Vec<AccountInfo>, ClientError> {
+        let prove_accounts = |wallets: &[WalletId]| {
+            let method = GetAccountListProof { wallets: wallets.to_vec(), asset };
+            async move { self.retry_call(|connection| self.read_account_list(connection, &method)).await }
+        };
+        let lists = futures_util::stream::iter(wallets.chunks(MAX_PAGE_ITEMS)).map(prove_accounts);
+        match lists.buffer_unordered(CONCURRENT_LIST_PROOFS).try_concat().await {
+            Err(error) if self.is_withheld(&error) || error.is_unsupported() => Ok(Vec::new()),
+            accounts => accounts,
+        }
+    }
+
+    async fn read_account_list(
+        &self,
+        connection: Connection,
+        method: &GetAccountListProof,
+    ) -> Result<Vec<AccountInfo>, ClientError> {
+        let proof = connection.read(method, ReadOptions::CONFIRMED).await?.value;
+        if proof.list.leaves.is_empty() {
+            return Ok(Vec::new());
+        }
+        let verify = |root: ProofRoot<'_>| verify_result(root, &proof.block, ReadOptions::CONFIRMED);
+        let (result, _) = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?;
+        let accounts = decode_state_commitment(&proof.state.0)
+            .filter(|state| state.compute_hash() == result.state_hash)
+            .and_then(|state| proof.list.verify_accounts(state.accounts))
+            .ok_or_else(|| {
+                ClientError::InvalidProof("the accounts are not part of the block's state".into())
+            })?;
+        let wallets = HashSet::<_>::from_iter(&method.wallets);
+        require_condition(
+            accounts
+                .iter()
+                .all(|(_, account)| account.asset == method.asset && wallets.contains(&account.wallet)),
+            "an account has another wallet or asset",
+        )?;
+        Ok(accounts.iter().map(|(id, account)| AccountInfo::new(*id, account)).collect())
+    }
+
     /// Proves that each of `accounts` has the wallet and the asset that are given with it, which never change.
     pub async fn verify_owners(
         &self,
@@ -218,26 +276,26 @@ impl Client {
     }
 
     /// Returns the next nonce of `sequence`, whose wallet owns `account`, and checks its proof.
-    /// No proof shows that a trade sequence is absent.
+    /// It is `None` if the node shows no such trade sequence, which has no proof.
     pub(crate) async fn read_proven_nonce(
         &self,
         connection: Connection,
         sequence: SequenceId,
         account: AccountId,
         options: ReadOptions,
-    ) -> Result<Response<u64>, ClientError> {
+    ) -> Result<Response<Option<u64>>, ClientError> {
         if !sequence.is_trade {
             let Response { context, value } =
                 self.read_proven_wallet(&connection, sequence.wallet, account, options).await?;
-            return Ok(Response { context, value: value.record.nonce });
+            return Ok(Response { context, value: Some(value.record.nonce) });
         }
         let (context, proof, state) = self.read_account_proof(&connection, account, options).await?;
-        let proven = proof
-            .trade_sequence
-            .filter(|proven| proven.0.record.wallet == sequence.wallet && proven.0.verify(&state));
-        let error =
-            || ClientError::InvalidProof("the trade sequence is not part of the block's state".into());
-        Ok(Response { context, value: proven.ok_or_else(error)?.0.record.nonce })
+        let proven = proof.trade_sequence.map(|proven| proven.0);
+        require_condition(
+            proven.iter().all(|proven| proven.record.wallet == sequence.wallet && proven.verify(&state)),
+            "the trade sequence is not part of the block's state",
+        )?;
+        Ok(Response { context, value: proven.map(|proven| proven.record.nonce) })
     }
 
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.

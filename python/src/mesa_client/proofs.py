@@ -259,6 +259,11 @@ def _verify_policy_proof(index: int, proof: AccountProof | StateProof) -> Policy
     return Policy(guardians[:guardian_count], threshold, requires_approval) if threshold else None
 
 
+def verify_trade_key_proof(wallet: int, proof: AccountProof | StateProof) -> str:
+    """Like `verify_owner_proof` for the trade key, which is all zero if there is none."""
+    return bytes(_WALLET_CONTROL.unpack_from(_verify_owner_record(wallet, proof))[1]).hex()
+
+
 def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof | StateProof) -> None:
     """Checks the keys and guardians of `wallet` against a `proof` that `verify_account_proof` accepted."""
     key, trade_key, policy_number = _WALLET_CONTROL.unpack_from(_verify_owner_record(wallet.id, proof))

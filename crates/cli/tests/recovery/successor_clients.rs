@@ -445,6 +445,42 @@ fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
 }
 
 #[test]
+fn an_unsent_first_revocation_resolves_after_a_recovery() {
+    let mut first = start_validator();
+    let (address, directory) = (first.cluster.get_rpc_address(0), first.cluster.get_directory().clone());
+    let open_wallet = async |trusts_node| {
+        let key_file = directory.read_wallet("alice").unwrap();
+        let options = ClientOptions { trusts_node, ..ClientOptions::default() };
+        let client = Client::connect(&[&address], options).await.unwrap();
+        Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap()
+    };
+    let [key, other_key] = [0, 1].map(|_| mesa_crypto::SigningKey::generate().get_public_key());
+    let revocations = first.runtime.block_on(async {
+        let wallet = open_wallet(false).await;
+        wallet.execute_instruction(Instruction::SetTradeKey { key }, Commitment::Finalized).await.unwrap();
+        let signer = wallet.prepare_revocation().await.unwrap().trade_signer.unwrap();
+        signer
+            .sign_instructions([key, other_key].map(|key| Instruction::RevokeTradeKey { key }))
+            .await
+            .unwrap()
+    });
+    let second_directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&second_directory, &second_directory, &[]).unwrap();
+    let resolve_revocation = |index: usize, trusts_node| {
+        first.runtime.block_on(async {
+            let wallet = open_wallet(trusts_node).await;
+            wallet.get_client().set_old_archives(&[&archive.address]);
+            wallet.resolve_transaction(&revocations[index], Commitment::Confirmed).await
+        })
+    };
+    assert!(matches!(resolve_revocation(0, false), Ok(Resolution::Expired(_))));
+    // The wallet's record does not show that the second one had no effect.
+    assert!(matches!(resolve_revocation(1, false), Err(ClientError::InvalidProof(_))));
+    assert!(matches!(resolve_revocation(1, true), Ok(Resolution::Expired(_))));
+}
+
+#[test]
 fn an_archive_ends_at_the_block_that_the_successor_names() {
     let mut network = start_validator();
     let address = network.cluster.get_rpc_address(0);

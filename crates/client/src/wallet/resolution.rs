@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::Wallet;
 use crate::failover::RETRY_DELAY;
+use crate::proof::build_missing_sequence_error;
 use crate::tracker::CONCURRENT_PROOFS;
 use crate::{ClientError, Outcome, Resolution, SignedTransaction};
 
@@ -139,11 +140,15 @@ impl Wallet {
     ) -> Option<Vec<Resolution>> {
         let proven = self
             .client
-            .retry_call(|connection| {
-                self.client.read_proven_nonce(connection, self.sequence, self.fee_account, commitment.into())
+            .retry_call(|connection| async move {
+                let Response { context, value } = self
+                    .client
+                    .read_proven_nonce(connection, self.sequence, self.fee_account, commitment.into())
+                    .await?;
+                Ok((context, value.ok_or_else(build_missing_sequence_error)?))
             })
             .await;
-        let Response { context, value: chain_nonce } = proven.ok()?;
+        let (context, chain_nonce) = proven.ok()?;
         self.nonces.lock().observe_state(chain_nonce, context.slot);
         let is_consumed = |transaction: &SignedTransaction| transaction.envelope.nonce < chain_nonce;
         let consumed =
