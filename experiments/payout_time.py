@@ -2,7 +2,7 @@
 
 Usage: payout_time.py BASE_PORT RUN_COUNT CASE,... PROGRAM...
 
-The first program runs the cluster. The cases are `aged`, and any number of distinct payees for 100,000 rows.
+The first program runs the cluster. The cases are `aged`, `requotes`, and any number of distinct payees for 100,000 rows.
 It needs the `mesa-client` package.
 """
 
@@ -24,7 +24,8 @@ BASE_PORT, RUN_COUNT, CASES = sys.argv[1], int(sys.argv[2]), sys.argv[3].split("
 PROGRAMS = [os.path.abspath(path) for path in sys.argv[4:]]
 ADDRESS = f"127.0.0.1:{BASE_PORT}"
 AGED_TRANSACTION_COUNT = 1_000_000
-ALICE_USD, BOB_USD = 3, 6
+REQUOTE_COUNT = 200_000
+ALICE_USD, BOB_USD, CAROL_USD = 3, 6, 9
 FILE_NUMBERS = itertools.count()
 
 
@@ -52,11 +53,13 @@ def create_payer() -> str:
     return path
 
 
-def time_payout(label: str, program: str, payees: list[str], row_count: int, options: str) -> None:
+def time_payout(
+    label: str, program: str, payees: list[str], row_count: int, options: str, asset: str = "USD"
+) -> None:
     number = next(FILE_NUMBERS)
     # A list with the payees and amounts of a recent one would count as a copy.
     name, amount = f"list-{number}", "0.03" if row_count > 10 else f"{number + 1}.00"
-    rows = (f"{payees[index % len(payees)]},{amount},USD,{name}-{index}\n" for index in range(row_count))
+    rows = (f"{payees[index % len(payees)]},{amount},{asset},{name}-{index}\n" for index in range(row_count))
     Path(f"{name}.csv").write_text("wallet,amount,asset,reference\n" + "".join(rows))
     summary = time_command(label, program, f"payout {name}.csv {options}")
     assert summary["paid"] == row_count, summary
@@ -71,6 +74,24 @@ async def execute_all(wallet: Wallet, instruction: instructions.Instruction, cou
             yield outcome
 
 
+async def run_requotes(client: Client) -> None:
+    carol = await Wallet.open(client, SigningKey.read_file("mesa-data/wallets/carol.json"))
+    key = SigningKey.generate()
+    key.wallet = carol.id
+    for instruction in (
+        instructions.grant_trade_key(key.public_key),
+        instructions.deposit(0, CAROL_USD, 100),
+    ):
+        assert is_applied(await carol.execute_instruction(instruction))
+    async for _ in execute_all(
+        await Wallet.open(client, key), instructions.replace_quotes(0, []), REQUOTE_COUNT
+    ):
+        pass
+    for program, asset in itertools.product(PROGRAMS * RUN_COUNT, ("EUR", "USD")):
+        payees = [client.get_wallet_address(2)]
+        time_payout(f"2 rows in {asset} after requotes", program, payees, 2, "--key carol", asset)
+
+
 async def run_case(case: str) -> None:
     async with await Client.connect(ADDRESS) as client:
         alice = await Wallet.open(client, SigningKey.read_file("mesa-data/wallets/alice.json"))
@@ -80,6 +101,8 @@ async def run_case(case: str) -> None:
             ):
                 pass
             payees = [client.get_wallet_address(3)]
+        elif case == "requotes":
+            return await run_requotes(client)
         else:
             outcomes = execute_all(
                 alice, instructions.open_wallet(SigningKey.generate().public_key), int(case)
@@ -98,7 +121,8 @@ async def run_case(case: str) -> None:
         else:
             time_payout(f"100,000 rows, {case} payees", program, payees, 100_000, f"--key {create_payer()}")
     if case == "aged":
-        time_payout("1 row, aged wallet, whole history", PROGRAMS[0], payees, 1, "--key alice")
+        for program in PROGRAMS * RUN_COUNT:
+            time_payout("10 rows, aged wallet, whole history", program, payees, 10, "--key alice")
 
 
 with tempfile.TemporaryDirectory() as directory:

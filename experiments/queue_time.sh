@@ -7,7 +7,7 @@ directory=$(mktemp -d)
 "$mesa" cluster --data-dir "$directory/cluster" --base-port "$base_port" --tuning core_count=2 >"$directory/log" 2>&1 &
 cluster_id=$!
 trap 'kill "$cluster_id"; wait; rm -rf "$directory"' EXIT
-until grep -q 'is ready' "$directory/log"; do
+until grep -qs 'is ready' "$directory/log"; do
     kill -0 "$cluster_id"
     sleep 0.2
 done

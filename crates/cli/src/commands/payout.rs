@@ -1,17 +1,16 @@
 //! `mesa payout`: pays the rows of a CSV file. Interrupted, copied or run again, it pays each row once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt};
-use indicatif::{ProgressBar, ProgressStyle};
-use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
-use mesa_api::{AccountInfo, Commitment, ErrorCode, ReadOptions, WalletInfo};
+use mesa_api::methods::{GetSlot, GetStatus};
+use mesa_api::{Commitment, ReadOptions};
+use mesa_types::Leg;
 use mesa_types::batch::BATCH_RULES_VERSION;
-use mesa_types::{AssetId, Leg, WalletId};
 
 use crate::output::OutputFormat;
+use crate::payout::accounts::{Accounts, check_funds};
 use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_chains::EarlierChains;
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
@@ -21,19 +20,16 @@ use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::results::{
     Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary, has_unresolved_row,
-    write_results,
+    start_progress_bar, write_results,
 };
-use crate::payout::rounds::{Rounds, build_instruction, estimate_fees};
+use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::account_history::parse_time;
-use crate::wallet::catalog::{describe_missing_account, verify_owners};
 use crate::wallet::journal::{Cutoff, Entry, Journal, JournalState, Record, RowKey};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{KeyArguments, Sender};
 use crate::wallet::text_file::EncodingArguments;
-
-const CONCURRENT_LOOKUPS: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,9 +71,6 @@ pub struct Arguments {
     #[command(flatten)]
     network: NetworkArguments,
 }
-
-/// The wallets that a run has read. `None` means that the wallet does not exist.
-type Wallets = HashMap<WalletId, Option<WalletInfo>>;
 
 struct Payout<'a> {
     arguments: &'a Arguments,
@@ -147,12 +140,6 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         );
         Ok(())
     })
-}
-
-fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} left")
-        .expect("the template is valid");
-    ProgressBar::new(count as u64).with_style(style).with_message(action)
 }
 
 impl<'a> Payout<'a> {
@@ -225,61 +212,34 @@ impl<'a> Payout<'a> {
             let Payment { wallet, asset, amount, reference } = &row.payment;
             bail!(
                 "an earlier run sent {} to wallet {wallet} with reference {reference:?}, and the file no longer has that row; \
-                 restore the row, or give a new payout a new --id",
+                 a sent row cannot be changed or removed, so undo that edit of the file, or give a new payout a new --id",
                 self.sender.catalog.format_funds(*asset, *amount)
             );
         }
         Ok(())
     }
 
-    async fn read_wallets(&self, ids: BTreeSet<WalletId>) -> anyhow::Result<Wallets> {
-        let progress = start_progress_bar("Checking recipients", ids.len());
-        let read_wallet = async |wallet| match self
-            .sender
-            .get_client()
-            .read(&GetWallet { wallet }, ReadOptions::CONFIRMED)
-            .await
-        {
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok((wallet, None)),
-            response => response.map(|response| (wallet, Some(response.value))),
-        };
-        let lookups = futures_util::stream::iter(ids).map(read_wallet).buffer_unordered(CONCURRENT_LOOKUPS);
-        Ok(lookups.inspect(|_| progress.inc(1)).try_collect().await?)
-    }
-
-    /// Reads the wallets that the unsent rows need, and returns those rows too.
+    /// Reads the accounts that the unsent rows need, and returns those rows too.
     async fn read_unsent_rows(
         &self,
         journal_state: &JournalState,
-    ) -> anyhow::Result<(Vec<&(u64, RowKey)>, Wallets)> {
-        let (attempts, wallet) = (journal_state.index_rows(), &self.sender.wallet);
+    ) -> anyhow::Result<(Vec<&(u64, RowKey)>, Accounts<'_>)> {
+        let attempts = journal_state.index_rows();
         let is_sent = |row: &RowKey| attempts.get(row).is_some_and(|attempt| attempt.may_have_applied());
         let rows = Vec::from_iter(self.rows.iter().filter(|(_, row)| !is_sent(row)));
-        let ids =
-            rows.iter().map(|(_, row)| row.payment.wallet).chain([wallet.get_id(), wallet.get_fee_payer()]);
-        let wallets = if rows.is_empty() { Wallets::new() } else { self.read_wallets(ids.collect()).await? };
-        Ok((rows, wallets))
-    }
-
-    fn find_account<'w>(
-        &self,
-        wallets: &'w Wallets,
-        wallet: WalletId,
-        asset: AssetId,
-    ) -> anyhow::Result<&'w AccountInfo> {
-        let info = wallets[&wallet].as_ref().with_context(|| format!("wallet {wallet} does not exist"))?;
-        let asset = self.sender.catalog.get_asset(asset)?;
-        info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
+        let payees = rows.iter().map(|(_, row)| (row.payment.wallet, row.payment.asset));
+        let accounts = Accounts::read_accounts(&self.sender, payees).await?;
+        Ok((rows, accounts))
     }
 
     fn build_transfer<'r>(
         &self,
-        wallets: &Wallets,
+        accounts: &Accounts<'_>,
         (line, row): &'r (u64, RowKey),
     ) -> anyhow::Result<Transfer<'r>> {
         let Payment { wallet, asset, amount, .. } = row.payment;
         let [from, to] =
-            [self.sender.wallet.get_id(), wallet].map(|wallet| self.find_account(wallets, wallet, asset));
+            [self.sender.wallet.get_id(), wallet].map(|wallet| accounts.find_account(wallet, asset));
         Ok(Transfer { line: *line, row, leg: Leg { from: from?.id, to: to?.id, amount } })
     }
 
@@ -289,10 +249,10 @@ impl<'a> Payout<'a> {
         journal_state: &JournalState,
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, Totals, Checkpoint)> {
-        let (rows, wallets) = self.read_unsent_rows(journal_state).await?;
+        let (rows, accounts) = self.read_unsent_rows(journal_state).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
-            match self.build_transfer(&wallets, row) {
+            match self.build_transfer(&accounts, row) {
                 Ok(transfer) => transfers.push(transfer),
                 Err(error) => errors.push((row.0, error.to_string())),
             }
@@ -303,15 +263,15 @@ impl<'a> Payout<'a> {
             let Payment { wallet, asset, .. } = row.payment;
             [(leg.to, wallet, asset), (leg.from, self.sender.wallet.get_id(), asset)]
         };
-        verify_owners(self.sender.get_client(), transfers.iter().flat_map(list_owners)).await?;
+        accounts.verify_owners(transfers.iter().flat_map(list_owners)).await?;
         let (plan, checkpoint) = self.check_ledger(&transfers, journal_state, choices).await?;
-        self.check_transfers(&plan.transfers, &wallets)?;
-        let totals = self.check_funds(&plan.transfers, &wallets).await?;
+        self.check_transfers(&plan.transfers, &accounts)?;
+        let totals = check_funds(&self.sender, &plan.transfers, self.uses_batches, 0).await?;
         Ok((plan, totals, checkpoint))
     }
 
     /// Refuses the `transfers` that may name an unintended wallet, or that the network would not execute.
-    fn check_transfers(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<()> {
+    fn check_transfers(&self, transfers: &[Transfer<'_>], accounts: &Accounts<'_>) -> anyhow::Result<()> {
         let rules_version = self.rules_version;
         let check_transfer = |transfer: &Transfer<'_>| {
             let Payment { wallet, asset, ref reference, .. } = transfer.row.payment;
@@ -320,7 +280,7 @@ impl<'a> Payout<'a> {
             }
             for wallet in [self.sender.wallet.get_id(), wallet] {
                 ensure!(
-                    !self.find_account(wallets, wallet, asset)?.is_frozen,
+                    !accounts.find_account(wallet, asset)?.is_frozen,
                     "the {} account of wallet {wallet} is frozen",
                     self.sender.catalog.get_asset(asset)?.symbol
                 );
@@ -338,33 +298,6 @@ impl<'a> Payout<'a> {
         let mut errors = Vec::from_iter(transfers.iter().filter_map(find_error));
         errors.sort();
         report_line_errors(&errors)
-    }
-
-    /// Checks that the payer and the sponsor can afford `transfers`, and returns their totals.
-    async fn check_funds(&self, transfers: &[Transfer<'_>], wallets: &Wallets) -> anyhow::Result<Totals> {
-        let Sender { catalog, wallet, .. } = &self.sender;
-        let fees = estimate_fees(transfers, self.uses_batches, wallet).await?;
-        let mut totals = Totals { fees, ..Totals::default() };
-        for transfer in transfers {
-            totals.add_row(transfer.row);
-        }
-        let mut debits = BTreeMap::from_iter(
-            totals.amounts.iter().map(|(asset, total)| ((wallet.get_id(), *asset), *total)),
-        );
-        if fees > 0 {
-            *debits.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
-        }
-        for ((payer, asset), total) in debits {
-            let account = self.find_account(wallets, payer, asset)?;
-            let available = i128::from(account.balance.saturating_sub(account.held));
-            let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
-            // A private node hides the balance of a sponsor with an external signer.
-            ensure!(
-                available >= total || account.is_hidden,
-                "wallet {payer} has {actual} available, expected at least {expected} for the unpaid rows and fees"
-            );
-        }
-        Ok(totals)
     }
 
     /// Returns the lowest height that a search needs for rows with `cutoffs`.
@@ -409,7 +342,7 @@ impl<'a> Payout<'a> {
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, Checkpoint)> {
         const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
-                                    or pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
+                                    or, for rows without a payment_id, pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
         let checkpoint = Checkpoint::read_unreserved(&self.sender).await?;
         let (end_height, options) = (checkpoint.end_height, checkpoint.get_options());
         let build_plan = |payments: &[_]| {
@@ -427,21 +360,28 @@ impl<'a> Payout<'a> {
         let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
         let earlier =
             EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
-        // Proofs take most of a search's time, and a refusal needs none.
-        build_plan(&earlier.list_with(search.list_unproven_payments().await.context(SEARCH_ERROR)?))?;
-        check_node_count(search.client).await?;
-        earlier.check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
-        let first_nonce = first_nonce.max(earlier.next_nonce);
-        let bounds =
-            NonceBounds { first_nonce, end_nonce: checkpoint.nonce, slot: checkpoint.slot, is_exact: false };
-        ensure!(
-            first_nonce <= bounds.end_nonce,
-            "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {}",
-            bounds.end_nonce
-        );
-        match search.list_all_payments(bounds).await {
-            Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
-            payments => Ok((build_plan(&earlier.list_with(payments.context(SEARCH_ERROR)?))?, checkpoint)),
+        let prove_payments = async {
+            check_node_count(search.client).await?;
+            earlier
+                .check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
+            let (first_nonce, end_nonce) = (first_nonce.max(earlier.next_nonce), checkpoint.nonce);
+            ensure!(
+                first_nonce <= end_nonce,
+                "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {end_nonce}"
+            );
+            let bounds = NonceBounds { first_nonce, end_nonce, slot: checkpoint.slot, is_exact: false };
+            match search.list_all_payments(bounds).await {
+                Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
+                payments => payments.context(SEARCH_ERROR),
+            }
+        };
+        match prove_payments.await {
+            Ok(payments) => Ok((build_plan(&earlier.list_with(payments))?, checkpoint)),
+            Err(error) => {
+                // A refusal needs no proof, and names the rows.
+                build_plan(&earlier.list_with(search.list_unproven_payments().await.context(SEARCH_ERROR)?))?;
+                Err(error)
+            }
         }
     }
 
@@ -468,9 +408,9 @@ impl<'a> Payout<'a> {
     /// Describes, by line, the payment that matches each unsent row and is not confirmed, such as another run's.
     async fn search_unpaid_rows(&self, journal_state: &JournalState) -> anyhow::Result<HashMap<u64, String>> {
         ensure!(journal_state.list_unresolved().is_empty(), "the payout's own transactions have no outcome");
-        let (rows, wallets) = self.read_unsent_rows(journal_state).await?;
+        let (rows, accounts) = self.read_unsent_rows(journal_state).await?;
         let transfers =
-            Vec::from_iter(rows.into_iter().filter_map(|row| self.build_transfer(&wallets, row).ok()));
+            Vec::from_iter(rows.into_iter().filter_map(|row| self.build_transfer(&accounts, row).ok()));
         if transfers.is_empty() {
             return Ok(HashMap::new());
         }

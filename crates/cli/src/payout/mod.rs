@@ -1,6 +1,7 @@
 //! The parts of `mesa payout`: reading the CSV file, the ledger search and the rule that prevent a second payment, the
 //! rounds that send the rows, and the results.
 
+pub mod accounts;
 mod cell;
 mod columns;
 mod conditions;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
 use std::path::Path;
 
+use indicatif::{ProgressBar, ProgressStyle};
 use mesa_types::{AssetId, Slot, TransactionId, WalletId};
 
 use crate::wallet::PendingFile;
@@ -179,4 +180,10 @@ pub fn write_results(
     writer.flush()?;
     drop(writer);
     file.commit_file()
+}
+
+pub fn start_progress_bar(action: &'static str, count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len}, {eta} left")
+        .expect("the template is valid");
+    ProgressBar::new(count as u64).with_style(style).with_message(action)
 }

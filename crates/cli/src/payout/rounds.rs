@@ -15,6 +15,7 @@ use mesa_client::{Outcome, Resolution, SignedTransaction, TransactionState, Wall
 use mesa_types::batch::{self, split_payments};
 use mesa_types::{Instruction, Reference};
 
+use super::accounts::check_funds;
 use super::earlier_payments::Transfer;
 use super::later_payments::LaterPayments;
 use super::results::{Summary, Totals};
@@ -128,6 +129,9 @@ impl Rounds<'_> {
                     stalled_count < MAX_STALLED_ROUNDS,
                     "other payers consumed the nonces of {stalled_count} consecutive rounds; slow them, or use another wallet"
                 );
+                if noop_count > 0 {
+                    check_funds(sender, &unpaid, self.uses_batches, noop_count).await?;
+                }
                 next_nonce =
                     self.later_payments.advance_checkpoint(&unpaid, self.journal.get_state()).await?;
                 // The previous wallet still assigns nonces to the transactions that were signed and not sent.

@@ -2,13 +2,16 @@
 
 use std::sync::OnceLock;
 
+use mesa_api::Commitment;
 use mesa_api::encoding::Base64;
 use mesa_client::SignedTransaction;
-use mesa_types::ChainId;
+use mesa_crypto::SigningKey;
+use mesa_types::{ChainId, Instruction};
 use serde_json::{Value, json};
 
+use super::other_payers::open_wallet;
 use super::write_list;
-use crate::proxy::Proxy;
+use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
 #[test]
@@ -114,4 +117,47 @@ fn control_total_detects_a_wrong_decimal_separator() {
     shell.assert_failure(&format!("{command} 1,250"), "amount 1,250 is ambiguous");
     shell.assert_failure(&format!("{command} 1250"), "is 1.25 EUR, expected 1250.00 EUR");
     shell.run_text(&format!("{command} 1.25"));
+}
+
+#[test]
+fn many_payees_share_one_proof_that_a_validator_cannot_alter() {
+    const PAYEE_COUNT: u32 = 40;
+    let shell = Shell::start(1);
+    let (runtime, wallet) = open_wallet(&shell);
+    let open_payee = |_| Instruction::OpenWallet { key: SigningKey::generate().get_public_key() };
+    let transactions = runtime.block_on(wallet.sign_instructions((0..PAYEE_COUNT).map(open_payee))).unwrap();
+    runtime.block_on(wallet.submit_transactions(&transactions, Commitment::Finalized)).unwrap();
+    let write_rows = |name: &str, amount: u32, payee_count: u32| {
+        let rows = Vec::from_iter((4..4 + payee_count).map(|payee| format!("{payee},{amount},USD,{name}")));
+        write_list(&shell, name, &Vec::from_iter(rows.iter().map(String::as_str)));
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let build_command =
+        |name: &str| format!("payout {name} --key alice --allow-wallet-ids --rpc {}", proxy.address);
+
+    write_rows("a.csv", 1, PAYEE_COUNT + 1);
+    shell.assert_failure(&build_command("a.csv"), "line 42: wallet 44 does not exist");
+    write_rows("a.csv", 1, PAYEE_COUNT);
+    assert_eq!(shell.run_json(&build_command("a.csv"))["paid"], PAYEE_COUNT);
+    assert!(proxy.list_parameters("getWallet").iter().all(|request| request["wallet"] != 4));
+
+    // The first payee gets the account of the second one.
+    proxy.alter_values("getAccountListProof", |proof| {
+        let mut bytes = serde_json::from_value::<Base64>(proof["list"].take()).unwrap().0.to_vec();
+        bytes.swap(8, 44);
+        proof["list"] = json!(Base64(bytes.into()));
+    });
+    write_rows("b.csv", 20, PAYEE_COUNT);
+    shell.assert_failure(&build_command("b.csv"), "the accounts are not part of the block's state");
+
+    // A node of an earlier release lacks the method.
+    let rename_method = |_: &str, request: &mut Value| {
+        if request["method"] == "getAccountListProof" {
+            request["method"] = json!("unknownMethod");
+        }
+        None
+    };
+    proxy.set_faults(Faults { intercept_request: Some(rename_method), ..Faults::default() });
+    assert_eq!(shell.run_json(&build_command("b.csv"))["paid"], PAYEE_COUNT);
+    assert_eq!([4, 43].map(|payee| shell.read_balance(&payee.to_string(), "USD")), ["21.00"; 2]);
 }

@@ -27,7 +27,7 @@ fn build_transfer(to: AccountId, euros: u64, reference: &str) -> Instruction {
     Instruction::Transfer { leg: Leg { from: AccountId(4), to, amount: 100 * euros }, reference }
 }
 
-fn open_wallet(shell: &Shell) -> (Runtime, Wallet) {
+pub(super) fn open_wallet(shell: &Shell) -> (Runtime, Wallet) {
     let (runtime, key) =
         (Runtime::new().unwrap(), shell.cluster.get_directory().read_wallet("alice").unwrap().key);
     let wallet = runtime.block_on(async {
@@ -109,6 +109,17 @@ fn payout_pays_its_superseded_rows() {
         assert_eq!((summary, &*error), (json!([3, ["321.00 EUR"], expected_fees]), ""));
         assert_eq!(balance, "1000321.00");
     }
+}
+
+#[test]
+fn payout_stops_before_noops_that_its_funds_do_not_cover() {
+    let shell = Shell::start(1);
+    // 0.08 USD remain, and 0.06 after the other payer's two noops.
+    shell.run_text("transfer --key alice --to bob --amount 999999.91");
+    let (summary, error, balance) = run_payout(&shell, &ROWS, 1, &vec![Instruction::Noop; 2]);
+    assert!(error.contains("has 0.06 USD available, expected at least 0.10 USD"), "{error}");
+    assert_eq!((&summary[0], balance), (&json!(0), json!("1000000.00")));
+    assert_eq!(shell.read_balance("alice", "USD"), "0.06");
 }
 
 #[test]
