@@ -16,6 +16,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mesa_types::WalletId;
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::SplitMix64;
 
 /// A validator is late if its delay exceeds this plus three times the median delay.
 pub const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -90,11 +92,9 @@ pub struct Selector {
     has_new_message: bool,
 }
 
-/// Maps `key` uniformly to an index below `count` (SplitMix64).
+/// Maps `key` uniformly to an index below `count`.
 pub fn hash_to_index(key: u64, count: usize) -> usize {
-    let mut value = key.wrapping_add(0x9E37_79B9_7F4A_7C15);
-    value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    let value = SplitMix64::seed_from_u64(key).next_u64();
     ((u128::from(value) * count as u128) >> 64) as usize
 }
 
