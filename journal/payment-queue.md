@@ -44,8 +44,29 @@ The assumptions are that the store keeps its commits, and that the blocks which 
 | PostgreSQL 15 | 381, 376, 369 | 487, 448, 489 | It kept up: p50 527, p99 905 |
 | SQLite | 481, 453, 470 | 656, 600, 694 | 9,856/s |
 
-The target of 20 ms added to p99 is missed: PostgreSQL adds 32 to 67 ms, and SQLite 184 to 272 ms. A payment waits for three durable commits, two polls and one proof.
-The probable cause for SQLite, not yet isolated, is that eight writers poll for one lock and each holds it during an fsync. The insert needs no fsync for safety, because the binding's commit covers it. That is the next thing to try.
+That missed the target of 20 ms added to p99. We blamed the fsyncs, which was mostly wrong.
+
+### The limit on open rounds
+
+A payment waits for three commits (insert, binding, outcome), two polls of 2 ms, the round interval of 4 ms and one proof. On an idle host that is 8 to 12 ms.
+The tail had another cause. A round stays open until it is finalized, which takes 330 ms, and only 32 could be open. So 32 rounds started within about 150 ms, and later payments waited for the first to end. Python had 16 rounds of 8 ms.
+Now 256 can be open (128 in Python), and a separate limit keeps the open payments at the earlier maximum.
+
+SQLite's insert also lost its fsync, because eight workers held the one write lock during it. The binding's commit syncs the same log before anything is sent, and only a crash of the machine, which ends every worker, loses an insert.
+PostgreSQL keeps that fsync: its workers outlive a crash, so another worker could store other terms under a lost id, and the first caller would get their outcome.
+
+`experiments/queue_time.sh` ran release builds on an idle 32-core AMD EPYC, with 8 workers and 4 validators over loopback. These are p50 / p99 in ms, of three alternating runs of 6 s:
+
+| Path | Before | After |
+| --- | --- | --- |
+| No queue, 1,000/s | 332 / 339, 332 / 339, 333 / 340 | 332 / 339, 332 / 340, 332 / 340 |
+| PostgreSQL, 1,000/s | 349 / 474, 348 / 485, 349 / 473 | 342 / 353, 344 / 360, 343 / 355 |
+| SQLite, 1,000/s | 352 / 422, 351 / 425, 353 / 390 | 340 / 350, 341 / 351, 340 / 350 |
+| PostgreSQL, 25,000/s | 405 / 599, one run | 395 / 577, 416 / 611, 392 / 549 |
+| SQLite, 25,000/s | 431 / 608, one run | 386 / 490, 393 / 507, 383 / 475 |
+
+PostgreSQL's gain is that of the rounds alone. SQLite's two changes were not timed separately. The earlier 9,856/s was the loaded host: the old code also kept up with 25,000/s here.
+Fewer statements per commit and notifications in place of the polls could save about 3 ms, and were not built.
 
 ## Other payers
 

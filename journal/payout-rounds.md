@@ -16,6 +16,8 @@ The plan was to pay through `PaymentQueue`. Comparing the two safety arguments r
 
 The payout therefore keeps its journal, and shares `split_payments` and the tracker with the queue.
 
+A second review asked whether a private SQLite queue could at least replace `rounds.rs`. It would delete nothing. The search, the reservations and the journal's migration would all stay, and the queue would need a hook before each signing, a withdrawal and a repeatable failure. Each weakens its argument that an id has one outcome.
+
 ## Other payers
 
 | Option | Verdict |
@@ -74,7 +76,39 @@ Payments without an id still match by the heuristics, in both directions, becaus
 
 The refusal was a bug: the letters between two digits of 3 of those addresses spelled a label such as `sum`, so their rows resembled totals.
 
-Distinct payees miss the target of 5 s, because each takes one `getWallet` and one account proof, on one thread. Verifying each block's signatures once removed about a third of the profile's samples; it was not timed by itself. The rest needs a method that proves many accounts.
-Without `--since`, the search still proves the whole history. A default period was rejected, because an older copy would then be paid again.
-
 Three processes with separate state directories paid overlapping lists of ids beside a busy payer, once with a sponsor. After 47 kills, the ledger had each of 18,660 ids once. The other payers had 128 of 11,598 payments superseded.
+
+## Many payees
+
+Each payee took one `getWallet` and one account proof, so 100,000 took three times as long as 100.
+
+| Option | Verdict |
+| --- | --- |
+| Confirm the owners with 1/3 of the stake, as on a private node | Not built. It replaces a proof with trust |
+| A method that loops over the guard's single proofs | Not built. Under load each waits for a block, and the proofs would have different blocks |
+| `getAccountListProof`: one job on the primary's thread, with shared inner nodes | Chosen. It finds the accounts too. A list of 1,000 takes 16 permits, so a connection has one in the guard's queue |
+
+An omitted wallet, a private node and an earlier release fall back to single lookups, so a payout of a non-participant on a private node has not gained.
+
+## Long histories
+
+The search read the history twice, first without proofs so that a refusal was quick. That pass now runs only if the proven one fails, and the next page is read during a page's proofs.
+Beside a trade key, the search for reservations read a minute of the fee account's history. After one page with few of the wallet's nonces, it now looks the nonces up.
+
+A payout without `--since` cannot reach 1 s after 1M transactions while it proves that no payment of the wallet is omitted, because that proof reads every receipt.
+
+| Option | Why not |
+| --- | --- |
+| `findTransactions` for each row's reference | It finds only an equal reference. It would miss one that a spreadsheet rewrote, a row without one, a recent copy with new references, and an id with other terms. Its absence has no proof |
+| The payee's history | A private node refuses it, and the payer's nonces no longer show that it is complete |
+| A local index of proven payments | The first payout on each machine gains nothing, and one node's omission would be stored for good |
+| A default period | An older copy would be paid again |
+
+These are seconds, from `payout_time.py` with release builds on an idle 32-core AMD EPYC, alternating. The two changes of the search were not timed separately.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 100,000 rows, 100,000 payees | 10.77, 9.81, 9.07 | 2.78, 2.43, 2.42 |
+| 100,000 rows, 100 payees | 2.63 | 2.42 |
+| 2 rows in EUR after 200,000 requotes | 4.32 | 0.41 |
+| 2 rows in USD, the fee asset, after them | 12.27 | 4.36 |

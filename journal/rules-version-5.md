@@ -69,5 +69,5 @@ The last row is 15 runs of the mempool tests' `Network` with 1,000 transactions 
 ## Found by the second reader
 
 - **A trade nonce before version 5 took free block space.** Admission and the packer gave it the trade sequence under every version, while execution rejected it with `wrong_nonce`. One `noop` was in 245 of the next 300 blocks. Both now refuse it.
-- **An ended chain cannot prove that a wallet's first revocation did not run**, because nothing can consume its nonce any more. An absence proof needs a table that is ordered by wallet, or a mark in the wallet record. Test: `test_known_issue_an_unsent_first_revocation_resolves_after_a_recovery`.
+- **An ended chain cannot prove that a wallet's first revocation did not run**, because nothing can consume its nonce any more. An absence proof needs a table that is ordered by wallet, or a mark in the wallet record. The clients now accept the absence if the proven wallet record still has the revoked key, or with `trusts_node`. Test: `an_unsent_first_revocation_resolves_after_a_recovery`.
 - **A payout reads its wallet's trades**, because their fees are in the fee account's history. Beside a key that had sent 6,500 requotes per second for 25 s, two rows took 5 s in EUR and 21 s in USD (development build, four shared cores). A transfer took 0.4 s, and every requote applied.

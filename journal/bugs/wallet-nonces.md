@@ -17,6 +17,7 @@ That superseded a payment which a program only held back, for example for an app
 The tests are `payment_that_is_held_back_keeps_its_nonce` and `test_unsent_payment_keeps_its_nonce_until_it_is_dropped`.
 
 **Cost.** Transactions behind an abandoned one wait 10 s instead of 2 s, or 24 s if the program keeps it and does not cancel it. Signing waits for at most half a lifetime.
+Nonces are strictly ordered, so every second of that wait is one in which the held-back payment can still apply. Returning to 10 s would supersede it again. A program that gives up on it cancels or drops it.
 
 **Tests.** Seeded models in `crates/client/src/nonces/tests.rs` and `python/tests/test_nonce_model.py`; `failover::nonces` and `python/tests/test_nonces.py` on a validator.
 
