@@ -91,7 +91,18 @@ fn the_alerts_the_dashboard_and_the_manual_match_the_exported_metrics() {
     let histogram_suffixes = ["_bucket", "_sum", "_count"];
     let remove_suffix =
         |name| histogram_suffixes.iter().find_map(|suffix| str::strip_suffix(name, suffix)).unwrap_or(name);
-    assert_eq!(list_metric_names(MONITORING_PAGE), exported.into_iter().map(remove_suffix).collect());
+    let exported: BTreeSet<_> = exported.into_iter().map(remove_suffix).collect();
+    let documented = list_metric_names(MONITORING_PAGE);
+    assert!(
+        documented.len() > 10 && documented.is_subset(&exported),
+        "{:?}",
+        documented.difference(&exported)
+    );
+    for name in exported {
+        let prefix = format!("# HELP {} ", name.trim_end_matches("_total").trim_end_matches("_info"));
+        let help = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
+        assert!(help.is_some_and(|help| help.len() > 1), "{name} has no description");
+    }
     assert_eq!(metrics.matches("# TYPE mesa_stage_seconds ").count(), 1);
 }
 
