@@ -5,22 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use crossbeam_channel::bounded;
+use crossbeam_channel::{Sender, bounded};
 use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
+use mesa_node::feed::BlockFeed;
 use mesa_node::incident_log::run_pending_rebuild;
 use mesa_node::monitoring::run_monitoring;
-use mesa_node::read_genesis;
 use mesa_node::served_check::ServedCheck;
 use mesa_node::store::{
     build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
 };
 use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
+use mesa_node::{NodeSettings, read_genesis};
 use mesa_rpc::RpcServer;
-use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_storage::{ChainStore, DataDirectory, LogReplay, ReadLevel, StoreConfig};
 use mesa_sync::ReceiptCheck;
+use mesa_types::{BlockHeader, BlockResult};
+use tokio::net::TcpListener;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 
-use crate::block_log::{open_log, read_blocks};
+use crate::block_log::{ArchiveLog, open_log, read_blocks};
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::follower::{Follower, read_conflict, repair_history};
 use crate::forwarding::Forwarding;
@@ -28,7 +32,7 @@ use crate::freshness::{Freshness, check_validator_addresses};
 use crate::link::start_links;
 use crate::monitor::GatewayMonitor;
 use crate::node::GatewayNode;
-use crate::publisher::Publisher;
+use crate::publisher::{Publisher, ReceivedBlock};
 use crate::sealed::{Replay, Seal};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
@@ -50,7 +54,6 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     tracing::info!(%chain_id, core_count, role = ?config.role, "starting");
     let seal =
         config.successor_genesis_file.as_ref().map(|path| Seal::read_file(path, chain_id)).transpose()?;
-    let max_height = seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height);
     let settings = config.get_settings(&genesis);
     let directory = DataDirectory::open(&config.data_directory, chain_id)?;
     let sets = Arc::new(StoredSets::open(&genesis, &config.data_directory, config.role)?);
@@ -60,149 +63,59 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     }
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();
-    let rpc_config = build_rpc_config(&settings);
-    let freshness = Arc::new(Freshness::new(
-        sets.history.clone(),
-        config.validator_addresses.len(),
-        rpc_config.stall_timeout,
-    ));
+    let stall_timeout = build_rpc_config(&settings).stall_timeout;
+    let freshness =
+        Arc::new(Freshness::new(sets.history.clone(), config.validator_addresses.len(), stall_timeout));
     if let Some(reason) = read_conflict(&config.data_directory)?.filter(|_| seal.is_none()) {
         freshness.record_halt(reason);
     }
-
-    let (execution, snapshot, stored) = Execution::start(&settings, &directory, max_height, config.role)?;
-    let base_result = snapshot.header.get_result();
-    let (log, records) = open_log(&directory, snapshot.header.height, config.role)?;
-    tracing::info!(
-        height = snapshot.header.height,
-        record_count = records.len(),
-        "loaded the snapshot and the log"
-    );
-    let hook_freshness = freshness.clone();
-    let store = ChainStore::open(
-        &directory,
-        log.get_reader(),
-        snapshot,
-        stored.as_ref().map(|stored| &stored.sidecar),
-        mesa_storage::StoreConfig {
-            history_store: build_history_store_config(&settings, false)?,
-            ..build_store_config(&settings)
-        },
-        build_store_hooks(&settings, supervisor.clone(), move |reason| hook_freshness.record_halt(reason)),
-    )?;
-    let served_check = ServedCheck::new(&settings, &execution.guard)?;
-    let build_runtime = |name: &str, thread_count| {
-        tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name(name)
-            .enable_all()
-            .build()
+    let startup = Startup {
+        config,
+        settings: &settings,
+        directory: &directory,
+        supervisor: &supervisor,
+        sets,
+        freshness,
     };
+
+    let RestoredState { execution, store, log, records, base_result, base_header } =
+        startup.restore_state(seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height))?;
+    let served_check = ServedCheck::new(&settings, &execution.guard)?;
     // Clients' calls do not run on these threads, so they delay neither blocks nor forwarded transactions.
     let upstream_runtime = build_runtime("upstream", core_count.div_ceil(4))?;
-    let upstream_handle = upstream_runtime.handle().clone();
-    let start_forwarding = || {
-        let _guard = upstream_handle.enter();
-        Forwarding::start(config, store.clone(), sets.history.clone())
-    };
-    let is_gateway = config.role == Role::Gateway;
-    let (forwarding, forwarder_events) = is_gateway.then(start_forwarding).transpose()?.unzip();
-    let node = Arc::new(GatewayNode {
-        feed: mesa_node::feed::BlockFeed::start(&store, &directory, &supervisor)?,
-        forwarding: forwarding.clone(),
-        block_metrics: Default::default(),
-        disk: Default::default(),
-        genesis_snapshot: open_genesis_snapshot(&settings)?,
-        guard: execution.guard.clone(),
-        store: store.clone(),
-        freshness: freshness.clone(),
-        proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
-    });
-    let base_header = stored.as_ref().and_then(|stored| Some(stored.sidecar.ancestors.last()?.header));
-    let server = RpcServer::new(
-        rpc_config,
-        genesis.clone(),
-        store.clone(),
-        node.clone(),
-        served_check.reference.clone(),
-        base_header,
-    );
-    freshness.record_progress();
-    freshness.notify_published(store.get_position(ReadLevel::Confirmed).slot);
-
+    let upstream_handle = upstream_runtime.handle();
+    let (node, server) =
+        startup.start_node(&store, &execution, &served_check, base_header, upstream_handle)?;
     let runtime = build_runtime("rpc", core_count)?;
-    if let Some((forwarding, events)) = forwarding.zip(forwarder_events) {
-        upstream_handle.spawn(forwarding.handle_events(events, server.clone()));
-    }
-    let bind = |key: &str, address: SocketAddr| {
-        runtime
-            .block_on(tokio::net::TcpListener::bind(address))
-            .with_context(|| format!("cannot bind {key} {address}"))
-    };
-    let listener = bind("rpc_listen", config.rpc_listen)?;
-    let monitoring_listener = config.monitoring_listen.map(|address| bind("monitoring_listen", address));
-    let monitor = Arc::new(GatewayMonitor::new(node.clone(), server.clone(), directory.clone()));
-    runtime.spawn(run_monitoring(monitor, monitoring_listener.transpose()?));
-    let handle = runtime.handle().clone();
-    let counted_freshness = freshness.clone();
-    let count_barriers = Box::new(move || counted_freshness.count_passed_barriers());
-    served_check.start_checker(&settings, (server.clone(), handle.clone()), count_barriers, &supervisor)?;
-    let serve_clients = server.clone().serve_connections(listener);
-    freshness.start_polling(chain_id, &config.validator_addresses, &store, &upstream_handle);
+    let listener = bind_listener(&runtime, "rpc_listen", config.rpc_listen)?;
+    startup.start_monitoring(&node, &server, &served_check, &runtime)?;
+    let (serve_clients, handle) = (server.clone().serve_connections(listener), runtime.handle().clone());
+    startup.freshness.start_polling(chain_id, &config.validator_addresses, &store, upstream_handle);
 
-    let [sources, repair_sources] = [ReceiptCheck::Omit, ReceiptCheck::Verify]
-        .map(|receipt_check| Sources::new(sets.clone(), store.clone(), config, receipt_check));
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
-    let tip = store.get_position(ReadLevel::Confirmed);
-    let (repair_freshness, metrics) = (freshness.clone(), node.block_metrics.clone());
+    let height = store.get_position(ReadLevel::Confirmed).height;
+    let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), height + 1);
     let publisher = Publisher { node, server, served_check, blocks, execution };
-    let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), tip.height + 1);
     if let Some(seal) = seal {
-        let (replay, handle) = (
-            Replay {
-                height: tip.height,
-                result: base_result,
-                blocks: block_sender,
-                log,
-                sources,
-                runtime: handle.clone(),
-            },
-            handle.clone(),
-        );
+        let sources = startup.build_sources(&store, ReceiptCheck::Omit);
+        let replay = Replay {
+            height,
+            result: base_result,
+            blocks: block_sender,
+            log,
+            sources,
+            runtime: handle.clone(),
+        };
         supervisor.spawn_thread("follower", move || {
             seal.finalize_chain(replay, logged_blocks, publisher).map(|()| drop(handle.spawn(serve_clients)))
         })?;
     } else {
         handle.spawn(serve_clients);
-        let upstream = is_gateway.then(|| {
-            let addresses = config.iter_sources().map(|(_, address)| address);
-            let (links, events) = start_links(addresses, FEED_TIMEOUT, &upstream_handle);
-            let preferences = config.iter_sources().map(|(validator, _)| validator.is_none());
-            (Upstream::new(sets.history.clone(), links.into_iter().zip(preferences)), events)
-        });
-        let follower = Follower {
-            upstream,
-            metrics,
-            data_directory: config.data_directory.clone(),
-            log,
-            sources,
-            freshness,
-            runtime: upstream_handle.clone(),
-            tip,
-            blocks: block_sender,
-        };
+        let follower = startup.build_follower(&publisher.node, log, block_sender, upstream_handle);
         supervisor.spawn_thread("follower", move || follower.follow_chain(logged_blocks))?;
         supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
     }
-    if is_gateway {
-        let (config, directory, freshness) = (config.clone(), directory.clone(), repair_freshness);
-        let state_sync = Arc::new(StateSync { config, directory, store, sets, freshness });
-        supervisor.spawn_thread("sync-client", move || state_sync.run_engine(&genesis, &handle))?;
-    } else {
-        supervisor.spawn_thread("repair", move || {
-            repair_history(&store, &repair_freshness, repair_sources, &handle)
-        })?;
-    }
+    startup.start_sync(store, runtime.handle().clone())?;
     tracing::info!(rpc = %config.rpc_listen, "started");
     #[cfg(target_os = "linux")]
     mesa_node::scheduling::apply_scheduling_policies(config.tuning.uses_idle_scheduling);
@@ -211,4 +124,178 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     // The caller exits the process; joining threads that may wait for the failed one would block that.
     std::mem::forget((runtime, upstream_runtime, directory));
     Err(error)
+}
+
+fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()
+}
+
+fn bind_listener(runtime: &Runtime, config_key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    runtime
+        .block_on(TcpListener::bind(address))
+        .with_context(|| format!("cannot bind {config_key} {address}"))
+}
+
+/// The components at the newest usable snapshot, and the log's records above it.
+struct RestoredState {
+    execution: Execution,
+    store: Arc<ChainStore>,
+    log: ArchiveLog,
+    records: LogReplay,
+    base_result: BlockResult,
+    /// The header of the snapshot's block, or `None` for genesis.
+    base_header: Option<BlockHeader>,
+}
+
+/// What the steps of [`run_gateway`] share.
+struct Startup<'a> {
+    config: &'a GatewayConfig,
+    settings: &'a NodeSettings<'a>,
+    directory: &'a DataDirectory,
+    supervisor: &'a Supervisor,
+    sets: Arc<StoredSets>,
+    freshness: Arc<Freshness>,
+}
+
+impl Startup<'_> {
+    fn is_gateway(&self) -> bool {
+        self.config.role == Role::Gateway
+    }
+
+    /// Loads the newest snapshot at or below `max_height`, and opens the log and the store.
+    fn restore_state(&self, max_height: u64) -> anyhow::Result<RestoredState> {
+        let Self { config, settings, directory, supervisor, .. } = *self;
+        let (execution, snapshot, stored) = Execution::start(settings, directory, max_height, config.role)?;
+        let base_result = snapshot.header.get_result();
+        let (log, records) = open_log(directory, snapshot.header.height, config.role)?;
+        tracing::info!(
+            height = snapshot.header.height,
+            record_count = records.len(),
+            "loaded the snapshot and the log"
+        );
+        let (sidecar, freshness) = (stored.as_ref().map(|stored| &stored.sidecar), self.freshness.clone());
+        let store = ChainStore::open(
+            directory,
+            log.get_reader(),
+            snapshot,
+            sidecar,
+            StoreConfig {
+                history_store: build_history_store_config(settings, false)?,
+                ..build_store_config(settings)
+            },
+            build_store_hooks(settings, supervisor.clone(), move |reason| freshness.record_halt(reason)),
+        )?;
+        let base_header = sidecar.and_then(|sidecar| Some(sidecar.ancestors.last()?.header));
+        Ok(RestoredState { execution, store, log, records, base_result, base_header })
+    }
+
+    /// Starts the block feed and a gateway's forwarding, and builds the server, which accepts no connection yet.
+    fn start_node(
+        &self,
+        store: &Arc<ChainStore>,
+        execution: &Execution,
+        served_check: &ServedCheck,
+        base_header: Option<BlockHeader>,
+        upstream_handle: &Handle,
+    ) -> anyhow::Result<(Arc<GatewayNode>, RpcServer)> {
+        let start_forwarding = || {
+            let _guard = upstream_handle.enter();
+            Forwarding::start(self.config, store.clone(), self.sets.history.clone())
+        };
+        let (forwarding, forwarder_events) = self.is_gateway().then(start_forwarding).transpose()?.unzip();
+        let node = Arc::new(GatewayNode {
+            feed: BlockFeed::start(store, self.directory, self.supervisor)?,
+            forwarding: forwarding.clone(),
+            block_metrics: Default::default(),
+            disk: Default::default(),
+            genesis_snapshot: open_genesis_snapshot(self.settings)?,
+            guard: execution.guard.clone(),
+            store: store.clone(),
+            freshness: self.freshness.clone(),
+            proof_permits: Arc::new(Semaphore::new(MAX_QUEUED_PROOFS)),
+        });
+        let server = RpcServer::new(
+            build_rpc_config(self.settings),
+            self.settings.genesis.clone(),
+            store.clone(),
+            node.clone(),
+            served_check.reference.clone(),
+            base_header,
+        );
+        self.freshness.record_progress();
+        self.freshness.notify_published(store.get_position(ReadLevel::Confirmed).slot);
+        if let Some((forwarding, events)) = forwarding.zip(forwarder_events) {
+            upstream_handle.spawn(forwarding.handle_events(events, server.clone()));
+        }
+        Ok((node, server))
+    }
+
+    /// Starts the monitoring port and the sampled check of the server's answers.
+    fn start_monitoring(
+        &self,
+        node: &Arc<GatewayNode>,
+        server: &RpcServer,
+        served_check: &ServedCheck,
+        runtime: &Runtime,
+    ) -> anyhow::Result<()> {
+        let bind = |address| bind_listener(runtime, "monitoring_listen", address);
+        let listener = self.config.monitoring_listen.map(bind).transpose()?;
+        let monitor = Arc::new(GatewayMonitor::new(node.clone(), server.clone(), self.directory.clone()));
+        runtime.spawn(run_monitoring(monitor, listener));
+        let freshness = self.freshness.clone();
+        let count_barriers = Box::new(move || freshness.count_passed_barriers());
+        let connection = (server.clone(), runtime.handle().clone());
+        served_check.start_checker(self.settings, connection, count_barriers, self.supervisor)
+    }
+
+    fn build_sources(&self, store: &Arc<ChainStore>, receipt_check: ReceiptCheck) -> Sources {
+        Sources::new(self.sets.clone(), store.clone(), self.config, receipt_check)
+    }
+
+    /// Builds the follower of a chain that has not ended. A gateway's also receives pushed blocks.
+    fn build_follower(
+        &self,
+        node: &GatewayNode,
+        log: ArchiveLog,
+        blocks: Sender<ReceivedBlock>,
+        upstream_handle: &Handle,
+    ) -> Follower {
+        let upstream = self.is_gateway().then(|| {
+            let addresses = self.config.iter_sources().map(|(_, address)| address);
+            let (links, events) = start_links(addresses, FEED_TIMEOUT, upstream_handle);
+            let preferences = self.config.iter_sources().map(|(validator, _)| validator.is_none());
+            (Upstream::new(self.sets.history.clone(), links.into_iter().zip(preferences)), events)
+        });
+        Follower {
+            upstream,
+            metrics: node.block_metrics.clone(),
+            data_directory: self.config.data_directory.clone(),
+            log,
+            sources: self.build_sources(&node.store, ReceiptCheck::Omit),
+            freshness: self.freshness.clone(),
+            runtime: upstream_handle.clone(),
+            tip: node.store.get_position(ReadLevel::Confirmed),
+            blocks,
+        }
+    }
+
+    /// Starts a gateway's state sync, or an archive's repair of its history.
+    fn start_sync(&self, store: Arc<ChainStore>, handle: Handle) -> anyhow::Result<()> {
+        let freshness = self.freshness.clone();
+        if self.is_gateway() {
+            let (config, directory, sets) = (self.config.clone(), self.directory.clone(), self.sets.clone());
+            let state_sync = Arc::new(StateSync { config, directory, store, sets, freshness });
+            let genesis = self.settings.genesis.clone();
+            self.supervisor.spawn_thread("sync-client", move || state_sync.run_engine(&genesis, &handle))?;
+        } else {
+            let sources = self.build_sources(&store, ReceiptCheck::Verify);
+            self.supervisor
+                .spawn_thread("repair", move || repair_history(&store, &freshness, sources, &handle))?;
+        }
+        Ok(())
+    }
 }
