@@ -1,4 +1,4 @@
-//! A validator's durable data and the read view of its chain. `docs/storage.md` describes the formats.
+//! A validator's durable data and the read view of its chain. `docs/storage.md` gives an overview.
 //!
 //! - [`DataDirectory`] locks a directory and lists its snapshots.
 //! - [`BlockLog`] is the only data that a signed message waits for.
