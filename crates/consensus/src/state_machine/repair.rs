@@ -69,19 +69,8 @@ impl Core {
         let is_urgent = gap.is_certified
             && self.are_early_timeouts_active()
             && self.predict_leader(self.state.get_window()) == self.config.validator;
-        let slot_duration = self.protocol.slot_duration;
         let stalled_leader = self.get_stalled_leader().filter(|_| !gap.is_certified);
-        // A validator that is slow under load lacks blocks that are on their way. Waiting for as long as a fetch would
-        // take at most doubles the delay of a lost block, and keeps second copies from slowing the validator further.
-        let payload_bytes =
-            self.get_anchor().proposal.as_ref().map_or(0, |proposal| proposal.block.get_payload().len());
-        let transfer_duration = Duration::from_micros((payload_bytes / FETCH_BYTES_PER_MICROSECOND) as u64);
-        let start_at = since
-            + match stalled_leader {
-                Some(_) => self.protocol.window_timeout / 4,
-                None if is_urgent => slot_duration / 2,
-                None => slot_duration.max(transfer_duration),
-            };
+        let start_at = since + self.compute_fetch_delay(is_urgent, stalled_leader);
         let fetch = self.repair.fetch.filter(|fetch| fetch.block_id == gap.block_id);
         let mut fetch = fetch.unwrap_or(Fetch {
             block_id: gap.block_id,
@@ -119,29 +108,57 @@ impl Core {
         }
         if fetch.next_attempt_at <= self.now {
             fetch.attempt_count += 1;
-            // The urgent attempts ask 2, 4 and 8 peers, which is over 1/3 of 40.
-            let peer_count = if is_urgent { 1 << fetch.attempt_count } else { 1 };
-            // By id, each block of a withheld window would take its own round trip.
-            let anchor = self.get_anchor();
-            let request = if is_urgent && gap.slot_bound.0 > anchor.slot.0 + Slot::PER_WINDOW / 2 {
-                let (tip_id, first_height) = (gap.block_id, anchor.height + 1);
-                Message::RangeRequest(RangeRequest { tip_id, first_height, block_count: MAX_RANGE_BLOCKS })
-            } else {
-                Message::BlockRequest(gap.block_id)
-            };
-            for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
-                let peer = stalled_leader
-                    .filter(|_| fetch.attempt_count == 1)
-                    .or_else(|| self.choose_repair_peer())?;
-                self.counters.repair_request_count += 1;
-                self.outputs.send_message(peer, request.clone());
-            }
+            self.send_fetch_requests(&gap, fetch.attempt_count, is_urgent, stalled_leader)?;
             let is_repeated_soon = is_urgent && fetch.attempt_count < MAX_ATTEMPTS;
             fetch.next_attempt_at = self.now
-                + if is_repeated_soon { slot_duration / 2 } else { self.protocol.window_timeout / 4 };
+                + if is_repeated_soon {
+                    self.protocol.slot_duration / 2
+                } else {
+                    self.protocol.window_timeout / 4
+                };
         }
         self.repair.fetch = Some(fetch);
         Some(fetch.next_attempt_at)
+    }
+
+    /// Returns how long a block is missing before the first request.
+    fn compute_fetch_delay(&self, is_urgent: bool, stalled_leader: Option<ValidatorId>) -> Duration {
+        // A validator that is slow under load lacks blocks that are on their way. Waiting for as long as a fetch would
+        // take at most doubles the delay of a lost block, and keeps second copies from slowing the validator further.
+        let payload_bytes =
+            self.get_anchor().proposal.as_ref().map_or(0, |proposal| proposal.block.get_payload().len());
+        let transfer_duration = Duration::from_micros((payload_bytes / FETCH_BYTES_PER_MICROSECOND) as u64);
+        match stalled_leader {
+            Some(_) => self.protocol.window_timeout / 4,
+            None if is_urgent => self.protocol.slot_duration / 2,
+            None => self.protocol.slot_duration.max(transfer_duration),
+        }
+    }
+
+    /// Sends the requests of attempt `attempt_count`, counted from 1. Returns `None` if there is no peer to ask.
+    fn send_fetch_requests(
+        &mut self,
+        gap: &Gap,
+        attempt_count: u32,
+        is_urgent: bool,
+        stalled_leader: Option<ValidatorId>,
+    ) -> Option<()> {
+        // The urgent attempts ask 2, 4 and 8 peers, which is over 1/3 of 40.
+        let peer_count = if is_urgent { 1 << attempt_count } else { 1 };
+        // By id, each block of a withheld window would take its own round trip.
+        let anchor = self.get_anchor();
+        let request = if is_urgent && gap.slot_bound.0 > anchor.slot.0 + Slot::PER_WINDOW / 2 {
+            let (tip_id, first_height) = (gap.block_id, anchor.height + 1);
+            Message::RangeRequest(RangeRequest { tip_id, first_height, block_count: MAX_RANGE_BLOCKS })
+        } else {
+            Message::BlockRequest(gap.block_id)
+        };
+        for _ in 0..self.config.repair_peers.len().clamp(1, peer_count) {
+            let peer = stalled_leader.filter(|_| attempt_count == 1).or_else(|| self.choose_repair_peer())?;
+            self.counters.repair_request_count += 1;
+            self.outputs.send_message(peer, request.clone());
+        }
+        Some(())
     }
 
     /// Returns a direct peer whose latest ACK is for the highest certified block. Validators differ in their choice.
