@@ -15,7 +15,7 @@ use crate::chain::{INITIAL_BALANCE, TestChain, derive_key};
 use crate::support::*;
 
 const OWNER: u32 = 1;
-const STRANGER: u32 = 2;
+const UNRELATED_WALLET: u32 = 2;
 /// The payee of [`build_transfer`], and the owner's counterparty in the market.
 const PAYEE: u32 = 3;
 const GUARDIAN: u32 = 4;
@@ -93,9 +93,12 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
     fixture.confirm_empty_blocks(5);
     let (key, account) = (fixture.compute_key(&transfer), leg.from);
     // The other wallet pays the owner, so this receipt has the owner's balance.
-    let leg = Leg { from: AccountId(2 * STRANGER + 1), to: account, amount: 1 };
-    let probe =
-        fixture.sign_instruction(STRANGER, 0, Instruction::Transfer { leg, reference: Reference::default() });
+    let leg = Leg { from: AccountId(2 * UNRELATED_WALLET + 1), to: account, amount: 1 };
+    let probe = fixture.sign_instruction(
+        UNRELATED_WALLET,
+        0,
+        Instruction::Transfer { leg, reference: Reference::default() },
+    );
     fixture.chain.confirm_block(&[probe.clone(), fixture.sign_transfer(OWNER, 4, 1)]);
     fixture.confirm_empty_blocks(5);
     let (probe_key, probes) = (fixture.compute_key(&probe), encode_all(&[probe]));
@@ -137,7 +140,7 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
         (&["lookUpTransaction"], json!({"key": key})),
         (&["lookUpTransaction"], json!({"key": probe_key})),
         (&["getTransactionByNonce"], json!({"wallet": OWNER, "nonce": 0})),
-        (&["getTransactionByNonce"], json!({"wallet": STRANGER, "nonce": 0})),
+        (&["getTransactionByNonce"], json!({"wallet": UNRELATED_WALLET, "nonce": 0})),
         (&["getBalances"], json!({"accounts": [account]})),
         (&["getBalancesAtHeight"], json!({"wallets": [OWNER], "height": 1})),
         (&["getNonces"], json!({"wallets": [OWNER]})),
@@ -148,7 +151,7 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
         (&["findTransactions"], json!({"reference": "invoice"})),
         (&["getPostings"], json!({"afterHeight": 0})),
         (&["getPostings"], json!({"afterHeight": 0, "guardian": GUARDIAN})),
-        (&["getPostings"], json!({"afterHeight": 0, "guardian": STRANGER})),
+        (&["getPostings"], json!({"afterHeight": 0, "guardian": UNRELATED_WALLET})),
         (&["getBlock"], json!({"height": 1})),
         (&["findHeight"], json!({"timestampMs": 0})),
         (&["getSetProofs"], json!({"firstNumber": 1})),
@@ -240,7 +243,7 @@ async fn each_method_and_topic_shows_a_wallet_only_to_its_owner_its_guardian_and
     iter_method_names().for_each(|name| _ = expected.insert(name));
     assert_eq!(BTreeSet::from_iter(requests.iter().map(get_subject).chain(["subscribe"])), expected);
 
-    for wallet in [None, Some(STRANGER), Some(PARTICIPANT + 1)] {
+    for wallet in [None, Some(UNRELATED_WALLET), Some(PARTICIPANT + 1)] {
         assert_eq!(list_disclosures(&fixture, &requests, wallet).await, "", "wallet is {wallet:?}");
     }
     let mut expected = BTreeSet::new();
@@ -269,7 +272,7 @@ async fn block_receipt_keeps_only_the_events_of_its_reader() {
         let Instruction::Transfer { leg, reference } = build_transfer(wallet, 5) else { unreachable!() };
         fixture.sign_instruction(wallet, 0, Instruction::PlaceHold { leg, reference, expiry_slot: Slot(10) })
     };
-    fixture.chain.confirm_block(&[OWNER, STRANGER].map(place_hold));
+    fixture.chain.confirm_block(&[OWNER, UNRELATED_WALLET].map(place_hold));
     fixture.confirm_empty_blocks(20);
     for (wallet, expected) in [(OWNER, 1), (PAYEE, 2), (GUARDIAN, 0)] {
         let mut socket = open_socket_as(&fixture, Some(wallet)).await;
@@ -287,10 +290,12 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     let fixture = start_fixture(build_private_config()).await;
     fixture.chain.controls.lock().rules_version = Some(5);
     let payments =
-        [(PAYEE, AMOUNT, "salary"), (STRANGER, 5, "tip")].map(|(wallet, amount, reference)| batch::Payment {
-            to: AccountId(2 * wallet + 1),
-            amount,
-            reference: Reference::try_from_iter(reference.bytes()).unwrap(),
+        [(PAYEE, AMOUNT, "salary"), (UNRELATED_WALLET, 5, "tip")].map(|(wallet, amount, reference)| {
+            batch::Payment {
+                to: AccountId(2 * wallet + 1),
+                amount,
+                reference: Reference::try_from_iter(reference.bytes()).unwrap(),
+            }
         });
     let batch = Instruction::TransferBatch {
         from: AccountId(3),
@@ -299,7 +304,7 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, batch)]);
     fixture.confirm_empty_blocks(5);
     let client = fixture.connect_client().await;
-    client.add_access_key(&derive_key(STRANGER), None);
+    client.add_access_key(&derive_key(UNRELATED_WALLET), None);
     let find_records = async |reference: &str| {
         client
             .call(&FindTransactions { reference: reference.into(), cursor: None, limit: None })
@@ -355,7 +360,7 @@ async fn invalid_tokens_are_refused() {
         sign_claims(Challenge { expiry_time: now, ..challenge }),
         sign_claims(Challenge { expiry_time: 0, ..challenge }),
         sign_claims(Challenge { expiry_time: now + 2 * mesa_api::MAX_TOKEN_LIFETIME_SECONDS, ..challenge }),
-        claims.sign_token(&derive_key(STRANGER).get_seed()),
+        claims.sign_token(&derive_key(UNRELATED_WALLET).get_seed()),
         // The header is {"alg":"none"}.
         format!("eyJhbGciOiJub25lIn0.{}.", sign_claims(challenge).split('.').nth(1).unwrap()),
     ];
@@ -390,7 +395,7 @@ async fn proxied_request_needs_its_own_token_by_default() {
         ("X-Forwarded-For: 192.0.2.1\r\n".into(), "unauthorized"),
         (build_headers(&sign_token(&fixture, OWNER)), r#""balance""#),
         ("X-Real-IP: 192.0.2.1\r\n".into(), "unauthorized"),
-        (build_headers(&sign_token(&fixture, STRANGER)), "forbidden"),
+        (build_headers(&sign_token(&fixture, UNRELATED_WALLET)), "forbidden"),
         (build_headers("text"), "HTTP/1.1 401"),
     ] {
         let request =
@@ -424,7 +429,7 @@ async fn only_a_participant_can_follow_the_node() {
 async fn connections_of_one_token_share_its_limits() {
     let fixture = start_fixture(RpcConfig { max_subscriptions: 100, ..build_private_config() }).await;
     let (mut sockets, mut counts) = (Vec::new(), Vec::new());
-    for wallet in [OWNER, OWNER, OWNER, OWNER, STRANGER] {
+    for wallet in [OWNER, OWNER, OWNER, OWNER, UNRELATED_WALLET] {
         let (mut socket, mut count) = (open_socket_as(&fixture, Some(wallet)).await, 0);
         let build_params = |number| json!({"subscription": number, "topic": {"type": "slots"}});
         while get_error_name(&call_method(&mut socket, "subscribe", build_params(count)).await)
