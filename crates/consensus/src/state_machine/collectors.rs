@@ -1,4 +1,4 @@
-//! Routes ACKs and votes to a collector in each site, which sends the certificate to its site.
+//! Routes ACKs and votes to collectors in each site, which send the certificate to their site.
 //!
 //! This saves the all-to-all messages and costs one hop within a site. A window's last slot is also broadcast within two
 //! slots, and its certificates cover its ancestors, so faulty collectors delay a block at most until then.
@@ -17,8 +17,11 @@ use crate::window::{Window, get_window, is_last_slot};
 
 /// In a smaller network, collectors save too few messages to be worth their hop.
 const COLLECTING_VALIDATOR_COUNTS: RangeInclusive<usize> = 16..=MAX_FULL_MESH_VALIDATORS;
-/// The collectors of a network without sites. A site has its share of them, rounded up.
+/// The collectors of a network without sites.
 const COLLECTOR_COUNT: usize = 3;
+/// A site has its share of this many collectors, rounded up. Each of five sites then has two, so the pause of one delays
+/// nobody (`journal/randomized-switches.md`).
+const SITE_COLLECTOR_COUNT: usize = 6;
 /// The distance to a collector's replacement varies with the slot, so no validator replaces a whole run.
 const REPLACEMENT_STRIDE_COUNT: usize = 13;
 /// A smaller site has no collector, which bounds the frames that false sites add.
@@ -64,7 +67,7 @@ impl Core {
         }
         // With rendezvous hashing, validators that disagree about one member disagree only about that member's slots.
         let select_collectors = |mut site: Vec<ValidatorId>| {
-            let collector_count = (COLLECTOR_COUNT * site.len()).div_ceil(members.len());
+            let collector_count = (SITE_COLLECTOR_COUNT * site.len()).div_ceil(members.len());
             site.retain(|member| !self.get_peer_status(*member).is_silent);
             site.sort_by_cached_key(|member| {
                 let rank = Hash::digest(&[&slot.0.to_le_bytes(), &member.0.to_le_bytes()]);

@@ -80,7 +80,7 @@ fn collectors_gain_on_busy_hosts_and_lose_where_packets_are_cheap() {
     assert!(medians[0] < medians[1] && medians[2] > medians[3], "{medians:?}");
 }
 
-/// A lane takes 39 writes per 16 ms, which is 2,440 a second, and proposals and collectors take about 1,100.
+/// A lane takes 39 writes per 16 ms, which is 2,440 a second, and proposals and collectors take about 2,300.
 #[test]
 fn deferred_messages_add_few_socket_writes_at_the_longest_broadcast_interval() {
     let Scenario { sites, deployment, .. } = build_scenario(Machine::list_machines(40, 0, 0, 1.0), 0.0);
@@ -89,5 +89,5 @@ fn deferred_messages_add_few_socket_writes_at_the_longest_broadcast_interval() {
         ..Scenario::new_deployment(1, sites, Deployment { rate: 100_000, ..deployment.unwrap() })
     };
     let write_rate = Simulation::new(scenario).predict_latency(from_millis(1_000)).unwrap().write_rate;
-    assert!((3_000.0..4_000.0).contains(&write_rate), "a validator writes {write_rate} times a second");
+    assert!((4_200.0..5_200.0).contains(&write_rate), "a validator writes {write_rate} times a second");
 }
