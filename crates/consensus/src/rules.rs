@@ -9,7 +9,10 @@ use crate::protocol::Protocol;
 use crate::safety_state::SafetyState;
 use crate::stake::StakeTable;
 use crate::statement::Timeout;
-use crate::window::{Window, get_next_slot, get_window, is_first_slot};
+use crate::window::{Window, get_first_slot, get_next_slot, get_window, is_first_slot};
+
+/// The first rules version with A6.
+const EARLY_ACK_RULES_VERSION: u8 = 5;
 
 /// A rule on which safety depends. A mutation test removes one, to show that the checkers notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,6 +21,8 @@ pub enum SafetyRule {
     AckSlotIncreases,
     /// A2: inside a window, ACK only a child of the last acked block.
     AckExtendsLastAck,
+    /// A2: ACK a window's later slots only after entering it.
+    AckFollowsEntry,
     /// A3: the parent of a window's first block is certified.
     ParentIsCertified,
     /// A3: a slot gap needs a timeout certificate.
@@ -30,6 +35,10 @@ pub enum SafetyRule {
     TimeIsNotBehind,
     /// U5: the first time of rules version 5 is not below the last median.
     TimeFollowsMedian,
+    /// A6: a certificate proves that a quorum has entered the parent's window.
+    EarlyAckFollowsCertificate,
+    /// A6: the parent has the block's epoch, and so its validator set.
+    EarlyAckStaysInEpoch,
     /// V1: vote only for a certified block.
     VoteNeedsCertificate,
     /// V1: a certificate obtained after a TIMEOUT gives no vote.
@@ -93,14 +102,36 @@ pub(crate) struct BlockFacts {
     pub switch_slot: Option<Slot>,
 }
 
-/// A1, and A2 or A3.
-pub(crate) fn check_ack(state: &SafetyState, block: &BlockFacts) -> Violations {
-    require(block.slot > state.last_acked.slot, SafetyRule::AckSlotIncreases)
-        | if is_first_slot(block.slot) {
-            check_switch_proof(block)
-        } else {
-            require(block.parent_id == state.last_acked.block_id, SafetyRule::AckExtendsLastAck)
-        }
+/// A1, and one of A2, A3 and A6. The block's parent has `parent_rules_version`.
+pub(crate) fn check_ack(
+    protocol: &Protocol,
+    state: &SafetyState,
+    block: &BlockFacts,
+    parent_rules_version: u8,
+) -> Violations {
+    let extends_last_ack = block.parent_id == state.last_acked.block_id;
+    let is_early = parent_rules_version >= EARLY_ACK_RULES_VERSION
+        && extends_last_ack
+        && block.slot == get_next_slot(block.parent_slot)
+        && !block.is_parent_certified;
+    let justification = if !is_first_slot(block.slot) {
+        require(extends_last_ack, SafetyRule::AckExtendsLastAck)
+            | require(get_window(block.slot) <= state.get_window(), SafetyRule::AckFollowsEntry)
+    } else if is_early {
+        check_early_ack(protocol, state, block)
+    } else {
+        check_switch_proof(block)
+    };
+    require(block.slot > state.last_acked.slot, SafetyRule::AckSlotIncreases) | justification
+}
+
+/// A6, for a block in the first slot of a window whose parent is the last acked block and in the preceding slot.
+fn check_early_ack(protocol: &Protocol, state: &SafetyState, block: &BlockFacts) -> Violations {
+    // The signers of a window's first block may have acked it early, without having entered that window.
+    let is_entry_proven = state.get_certified_slot() > get_first_slot(get_window(block.parent_slot));
+    let is_same_epoch = protocol.get_epoch(block.parent_slot) == protocol.get_epoch(block.slot);
+    require(is_entry_proven, SafetyRule::EarlyAckFollowsCertificate)
+        | require(is_same_epoch, SafetyRule::EarlyAckStaysInEpoch)
 }
 
 /// A3, for a block in the first slot of a window.

@@ -73,7 +73,7 @@ impl Core {
         self.tree.get_confirmed_tip().rules_version < self.config.supported_rules_version
     }
 
-    /// U1. By A2 and A3, we have acked `parent` or it is certified, so its version needs no further approval.
+    /// U1. By A2, A3 and A6, we have acked `parent` or it is certified, so its version needs no further approval.
     pub(super) fn is_version_permitted(&self, node: &Node, parent: &Node) -> bool {
         let inherited = self.get_inherited_version(parent);
         let is_approved = (inherited..=self.upgrade.approved_version).contains(&node.rules_version)

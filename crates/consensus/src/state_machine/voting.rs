@@ -1,4 +1,4 @@
-//! When to sign an ACK (A1 to A5) or a VOTE (V1, V2).
+//! When to sign an ACK (A1 to A6) or a VOTE (V1, V2).
 
 use std::collections::BTreeMap;
 
@@ -68,7 +68,7 @@ impl Core {
             is_parent_certified: self.certificates.is_certified(parent),
             switch_slot: self.timer.switch_slots.get(&(get_window(node.slot) - 1)).copied(),
         };
-        let violations = check_ack(&self.state, &block);
+        let violations = check_ack(&self.protocol, &self.state, &block, parent.rules_version);
         // Without A1, nothing else would keep a block from being acked forever.
         let is_justified = violations.is_empty() || (!node.is_acked && self.faults.permits(violations));
         is_justified

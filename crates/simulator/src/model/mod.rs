@@ -39,7 +39,7 @@ pub struct Bounds {
     /// The number of blocks in each tree, besides the prefix.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(2..=6))]
     pub blocks: u8,
-    /// The number of windows.
+    /// The number of windows. Timers fire in all but the last.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=4))]
     pub windows: u64,
     /// The number of blocks at the start of window 1 that all have acked, so that trees reach a window's last slot.
@@ -65,6 +65,9 @@ pub struct Bounds {
     /// Replaces the enumeration with one tree, given without genesis.
     #[arg(skip)]
     pub tree: Option<Vec<BlockShape>>,
+    /// The indexes of blocks whose certificates nobody receives, which keeps a long `tree` tractable.
+    #[arg(skip)]
+    pub withheld_certificates: Vec<u8>,
     /// Rules that the honest validators do not enforce.
     #[arg(skip)]
     pub removed_rules: Vec<SafetyRule>,
@@ -189,7 +192,8 @@ fn build_environment(
     };
     // Certificates below the end of the prefix lie on every fork, so they are left out.
     let prefix_interior = (1u16 << bounds.prefix) - 1;
-    let certified = find_valid_quorums(|observation| observation.signed.acks) & !prefix_interior | 1;
+    let withheld = bounds.withheld_certificates.iter().fold(prefix_interior, |mask, block| mask | 1 << block);
+    let certified = find_valid_quorums(|observation| observation.signed.acks) & !withheld | 1;
     let find_switch_parents = |window: usize| {
         let is_justified = |block: &u8| {
             let signers = if (window as u64) < CHANGE_WINDOW { &sets[0] } else { &observations };

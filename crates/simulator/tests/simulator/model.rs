@@ -20,8 +20,10 @@ fn assert_necessary(bounds: Bounds, rules: &[SafetyRule]) {
     assert!(coverage.settled_state_count > 0, "no block settles in {coverage:?}");
     for rules_version in FIRST_RULES_VERSION..LATEST_RULES_VERSION {
         let older = check_model(&Bounds { rules_version, ..bounds.clone() }).unwrap();
-        // The versions differ only in who leads, which shows only in what a restart finds on the disk.
-        let is_covered = if bounds.restarts == 0 { older == coverage } else { older.settled_state_count > 0 };
+        // The versions differ in who leads, which shows only in what a restart finds on the disk, and in A6, which
+        // needs a window's last slot.
+        let is_equivalent = bounds.restarts == 0 && bounds.prefix == 0;
+        let is_covered = if is_equivalent { older == coverage } else { older.settled_state_count > 0 };
         assert!(is_covered, "rules_version {rules_version} has {older:?}, expected {coverage:?}");
     }
 
@@ -59,6 +61,47 @@ fn blocks_of_unexpected_leaders_are_safe() {
 #[test]
 fn forks_at_the_end_of_a_window_are_safe() {
     assert_necessary(Bounds { prefix: 3, ..build_bounds(2, 2) }, &[SafetyRule::GapNeedsTimeoutCertificate]);
+}
+
+/// Requires that `bounds` hold no conflict under the latest rules version, and that they hold one without `rule`.
+fn assert_necessary_with_early_acks(bounds: Bounds, rule: SafetyRule) {
+    let coverage = check_model(&bounds).unwrap();
+    assert!(coverage.settled_state_count > 0, "no block settles in {coverage:?}");
+    let outcome = check_model(&Bounds { removed_rules: vec![rule], ..bounds });
+    assert!(outcome.is_err(), "removing {rule:?} gave no conflict: {outcome:?}");
+}
+
+#[test]
+fn early_acks_across_a_window_boundary_are_safe_and_start_with_rules_version_5() {
+    for blocks in [[(7, 3, 0), (7, 3, 0), (8, 4, 0)], [(7, 3, 0), (8, 3, 0), (8, 4, 0)]] {
+        let bounds = Bounds { prefix: 3, tree: build_tree(&blocks), ..build_bounds(3, 2) };
+        let [older, latest] =
+            [4, 5].map(|rules_version| check_model(&Bounds { rules_version, ..bounds.clone() }).unwrap());
+        assert!(older.state_count < latest.state_count, "A6 reaches no further state in {blocks:?}");
+    }
+}
+
+/// A validator acks slot 12 early, loses its disk, and must not ack the other block of that slot.
+#[test]
+fn the_fence_covers_an_early_ack_only_under_the_entry_conditions() {
+    for (withheld_block, rule) in
+        [(3, SafetyRule::EarlyAckFollowsCertificate), (4, SafetyRule::AckFollowsEntry)]
+    {
+        let tree =
+            build_tree(&[(7, 3, 0), (8, 4, 0), (9, 5, 0), (10, 6, 0), (11, 7, 0), (12, 8, 0), (12, 8, 0)]);
+        let withheld_certificates = vec![withheld_block, 5, 6, 7];
+        let bounds = Bounds { prefix: 3, wipes: 1, tree, withheld_certificates, ..build_bounds(7, 1) };
+        assert_necessary_with_early_acks(bounds, rule);
+    }
+}
+
+/// The first set confirms one block of slot 7, and a disjoint set is offered a child of the other.
+#[test]
+fn an_early_ack_must_not_start_an_epoch() {
+    let tree = build_tree(&[(4, 0, 0), (5, 1, 1), (6, 2, 1), (7, 3, 1), (7, 3, 1), (8, 5, 1)]);
+    let bounds =
+        Bounds { set_change: true, tree, withheld_certificates: vec![2, 3, 5], ..build_bounds(6, 2) };
+    assert_necessary_with_early_acks(bounds, SafetyRule::EarlyAckStaysInEpoch);
 }
 
 #[test]
