@@ -35,5 +35,5 @@ With a withholding collector or a false site claim in each of five sites of five
 
 ## What it costs
 
-- A site has one collector instead of three, so a faulty one delays its site by a slot. Four faulty ones in a row delay it until the broadcasts of the window's last slot.
+- A site had one collector instead of three, and [now has two](randomized-switches.md). If they are faulty, they delay their site by a slot. Four faulty ones in a row delay it until the broadcasts of the window's last slot.
 - Once a quorum has upgraded, the remaining validators' signatures reach the new collectors only in last slots. The other slots then wait for a quorum of upgraded validators.

@@ -61,20 +61,20 @@ fn list_recipients(build_heartbeat: impl Fn(u16) -> Option<Heartbeat>) -> Vec<Re
 }
 
 #[test]
-fn each_site_has_one_collector_that_also_serves_validators_without_a_site() {
+fn each_site_has_two_collectors_that_also_serve_validators_without_a_site() {
     let mut collected_slot_count = 0;
     for Recipients { ack, certificate } in
         list_recipients(|peer| (peer != 15).then(|| build_site_heartbeat(peer)))
     {
         let sites = Vec::from_iter(ack.iter().map(|peer| peer / SITE_SIZE));
         if certificate.is_empty() {
-            assert_eq!(sites, [0, 1, 2, 3]);
+            assert_eq!(sites, [0, 0, 1, 1, 2, 2, 3, 3]);
         } else {
-            assert_eq!((sites, certificate), (vec![1, 2, 3], BTreeSet::from([1, 2, 3, 15])));
+            assert_eq!((sites, certificate), (vec![0, 1, 1, 2, 2, 3, 3], BTreeSet::from([1, 2, 3, 15])));
             collected_slot_count += 1;
         }
     }
-    assert!((3..14).contains(&collected_slot_count), "collected_slot_count is {collected_slot_count}");
+    assert!((9..20).contains(&collected_slot_count), "collected_slot_count is {collected_slot_count}");
 }
 
 #[test]
