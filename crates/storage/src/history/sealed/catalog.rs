@@ -1,6 +1,19 @@
 //! The catalogs, of which the one with the highest number lists the content of the store.
 //!
 //! A change creates the next number, which only one writer can do. No catalog is removed, so no number is free twice.
+//!
+//! The store has these objects below `LOCATION/CHAIN_ID/`:
+//!
+//! - `catalogs/*/NUMBER`: the format version, the last result hash, and each segment's heights and two roots. The
+//!   highest number is current. None is ever changed or removed.
+//! - `blocks/FIRST-END-NONCE/NUMBER`: the pages of a tree of headers, results, confirmations, transactions and
+//!   receipts. A receipt's id is omitted if it is its transaction's hash.
+//! - `index/FIRST-END-NONCE/NUMBER`: the pages of a tree of `key:56 bits, height:48 bits, receipt index:24 bits`. A
+//!   writer removes a replaced index after one to two minutes.
+//! - `snapshots/HEIGHT`: the root of a tree with the encoding of a snapshot, whose pages are below `blocks/`.
+//!
+//! An object has about 4 MiB. Each page has about 16 KiB before Zstandard compresses it, and every reference to a page
+//! has its BLAKE3 hash.
 
 use std::io::ErrorKind;
 use std::ops::Range;
