@@ -1,4 +1,10 @@
 //! The rules versions that validators have announced (U2), and when a leader may raise the version (U3).
+//!
+//! A raise without a quorum's approval costs its leader the window. False announcements therefore waste at most one
+//! window per 15 timeouts, and faulty leaders can delay an activation by a few minutes.
+//!
+//! A build that knows only version 1 ignores announcements, and cannot decode a later version's blocks. It stops
+//! following the chain without U4's message.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

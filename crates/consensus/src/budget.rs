@@ -1,5 +1,8 @@
 //! The accounting rule: every signature verification is charged to the peer that sent the signature, and refunded when
 //! it yields a certificate or a block of the tree. A bucket with too much debt admits no input.
+//!
+//! Requests are charged too, and a leader's next block is free once per slot. The limit of the debt is one timeout. A
+//! peer has one bucket per kind of input, so what it relays for a faulty validator cannot displace its own messages.
 
 use std::time::Duration;
 

@@ -1,6 +1,9 @@
 //! Measures how long windows take, and derives their blocks' deadlines (W5).
 //!
 //! Everything here is local and only makes a TIMEOUT earlier, so it cannot affect safety.
+//!
+//! The clock of these measurements stops while the validator's own thread, disk or executors are over a slot behind, so
+//! a shared stall or load makes nobody late.
 
 use std::cmp::Reverse;
 use std::time::Duration;

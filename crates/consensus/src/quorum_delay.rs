@@ -1,4 +1,7 @@
 //! Measures how long a quorum takes to answer, so that the timeout covers a slow disk or link that it needs (W3).
+//!
+//! If two consecutive rounds of TIMEOUTs in a mesh each take over half of `window_timeout_ms`, three such rounds are
+//! added to the timeout and W5 is suspended, until a quorum answers sooner.
 
 use std::time::Duration;
 

@@ -1,4 +1,7 @@
 //! The schedule from rules version 2 on: shuffled rotations (S3) and demotion (S4).
+//!
+//! A Byzantine predecessor can make a leader miss one window, by giving it another last block than everyone else. P4
+//! prevents the second miss.
 
 use std::collections::BTreeSet;
 

@@ -2,6 +2,14 @@
 //!
 //! This saves the all-to-all messages and costs one hop within a site. A window's last slot is also broadcast within two
 //! slots, and its certificates cover its ancestors, so faulty collectors delay a block at most until then.
+//!
+//! - A site needs three members, and has its share of six collectors, rounded up. They are the members with the lowest
+//!   hash of the slot and their id, without silent ones and with unhealthy ones last. A false heartbeat therefore
+//!   changes only its sender's slots, unless it moves a site across one of these limits.
+//! - Unless there are several such sites that together form a quorum, three collectors broadcast the certificate. They
+//!   rotate, are a third of the validator list apart, and are replaced if silent or unhealthy. A build that sends no
+//!   heartbeats is in no site.
+//! - Unconfirmed votes are broadcast on a halt and before each broadcast vote, so H2 sees a validator's first dissent.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

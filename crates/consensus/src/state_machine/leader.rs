@@ -1,4 +1,7 @@
 //! Proposing and pacing (P1 to P4).
+//!
+//! A window's first block is due one slot after its parent was built, which the leader estimates without synchronized
+//! clocks.
 
 use std::sync::Arc;
 use std::time::Duration;

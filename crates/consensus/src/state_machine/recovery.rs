@@ -1,4 +1,13 @@
 //! The restart exchange (R2) and recovery from a lost or stale disk (R3).
+//!
+//! In a mesh, peers refuse a second process with a connected validator's key, so it gets no reply. A validator that is
+//! a quorum alone waits up to 20 s for its reachable peers' handshakes, and then for as long as more of their stake
+//! refuses than accepts it.
+//!
+//! With an overlay, the replies of 2/3 of our neighbors' stake suffice, and of 1/3 after 1.5 timeouts. Only neighbors
+//! refuse a second process, so a quorum, also in R3, must include a neighbor. There are two exceptions, which peers
+//! report with the inverted nonce: a neighbor is in R3 itself, or a quorum that counts us is connected to none of our
+//! neighbors. Such a report never counts as a reply.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,7 @@
 //! The window timer, TIMEOUTs and timeout certificates (W1 to W3).
+//!
+//! Each entry proof, last-slot certificate and TC is rebroadcast once, with the lane's next batch or after one to two
+//! slots. With an overlay, the two windows that a restart interrupted get a quarter of the timeout.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

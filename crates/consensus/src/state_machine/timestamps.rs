@@ -1,4 +1,7 @@
 //! Dates our blocks (P6, P7), and gathers the facts by which the others' timestamps are judged (A4, U5).
+//!
+//! Before rules version 5, A4 and P6 apply to the headers' timestamps too, but not B5. A leader then rounds its
+//! timestamp up to an even number, and does not repeat one that is over the tolerance ahead.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
