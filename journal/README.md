@@ -139,6 +139,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [What a restart derives, and what it refuses](restart-derivation.md)
 - [Returning validators](returning-validators.md)
 - [What the code assumes about its libraries and the operating system](library-assumptions.md)
+- [The length of the manual](manual-length.md)
 
 ## Testing
 
