@@ -1,12 +1,12 @@
 # The length of the manual
 
-The manual had 63,000 words, against an aim of 40,000. The aim was missed: one pass took out about 5,000.
+The manual had 63,000 words, against an aim of 40,000. The aim was missed: one pass took out about 4,400.
 
 ## What was tried
 
 | Option | Result |
 | --- | --- |
-| Remove what two pages, `--help`, `/metrics` or a constant's comment also say | Done. Little was said twice, because earlier passes had already replaced repetitions with links |
+| Remove what two pages, `--help`, `/metrics` or a constant's comment also say | Done. Little was said twice |
 | Move what only one module's maintainer needs into that module's comment | Done for the benchmark's report, lanes, the transport, consensus tuning, served answers and the disk formats. This is most of the gain, and shortens the manual but not the repository |
 | Replace the API's tables of methods and errors with `openrpc.json` | Rejected. The schema is no page to read, and the tables have rules that it cannot state |
 | Move the internals' pages or the specification out of `docs/` | Rejected, because it changes only the count |
