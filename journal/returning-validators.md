@@ -46,9 +46,54 @@ After 30 s at 100,000 tx/s, that is 69 CPU seconds, and 18 more for a log of 2M 
 
 | Option | Why not |
 | --- | --- |
-| No checks for missed blocks that a quorum has confirmed | The estimate is 14 s, but a validator would accept signatures that it never checked |
+| No checks for missed blocks that a quorum has confirmed | The estimate is 14 s, but a validator would accept signatures that it never checked. It was [built later](#missed-blocks-that-are-confirmed) |
 | Batches that span blocks | [Earlier figures](signature-verification.md) suggest at most 10 to 15% of the checks |
 | More frequent snapshots | Each is read back and verified whole, which costs CPU time on every validator under load |
+
+## Missed blocks that are confirmed
+
+The samples of the [final check](final-check-five-sites.md), 2 s apart and without AVX-512, show where the time went. The rates are those of the three validators that we examined.
+
+| Phase | Measured |
+| --- | --- |
+| Catch-up on missed blocks | 185,000 to 270,000 tx/s on about 5.3 cores. The load adds 100,000, so 30 s away took about 30 s |
+| Replay of the validator's own log | 400,000 to 520,000 tx/s on 5.2 cores |
+| From the start until the state is loaded | 1.3 to 2.1 s |
+| A snapshot, from its block until it is published | 10 to 18 s, every 30 s |
+| A state sync, started by the slow first second of a catch-up | 17 s for 880 MB, which gained about 700 blocks, or 4 s of replay |
+
+| Option | Finding |
+| --- | --- |
+| **Omit the checks of a block that has a verified confirmation** | Built. [guard.md](../docs/guard.md#replaying-confirmed-blocks) has the argument |
+| The same, only for a block with its own confirmation | A proposal carries one confirmation, so some blocks have only a descendant's. They now wait in the guard for up to five descendants. The share of such blocks in five sites is not measured |
+| The same at any load | Not built. At the reference load every validator verifies every signature, and a catch-up there has four times the chain's rate |
+| Install a peer's snapshot or diff | Not built. A snapshot is 10 s old when it is published, the peer's diff has another parent than ours, and the skipped history must be fetched afterwards |
+| The same for gateways | Not built. They have no such target, and their checks are independent of the voters' |
+
+A validator with 20M accounts and `MESA_DISABLE_AVX512=1` fetched 2.5M transactions from one idle peer, in blocks of about 1,000. It was then killed, and replayed that log.
+Release builds alternated on 8 vCPUs of a shared Xeon at a load average of 40 to 90, so only the CPU times are reliable. The times exclude 1.2 to 2.4 s for loading the state.
+
+| | CPU seconds before | After | Seconds before | After |
+| --- | --- | --- | --- | --- |
+| Catch-up | 52, 58, 57 | 24, 24, 27 | 12.6, 11.8, 9.8 | 6.8, 4.6, 11.7 |
+| Replay of the log that the catch-up wrote | 49, 58, 55 | 22, 24, 25 | 7.7, 21.1, 13.2 | 7.3, 6.3, 9.4 |
+
+- **Wrong guess:** every logged block was replayed without checks. A catch-up logs a confirmation over 100 blocks after its block, so the replay read it too late. The core's verified confirmations now count too, which is the second row's gain.
+- **Retired keys.** The first version accepted a confirmation of any set. A trusted block id does not fix the block's result, so those keys could have applied a forged transaction. Only the latest set counts now.
+- **Generated configurations** pin `min_divided_signatures = 2000`. With it, 100,000 tx/s is below the threshold, and the catch-up took 69 to 77 CPU seconds.
+- A snapshot of over 200 MB is now downloaded only after 5 s of replay have been measured. Its gain is not measured.
+
+Of the remaining 9.6 us per transaction, the auditor takes 3.3, the primary 2.1, decoding 1.0, consensus 0.7 and the history 0.7. Most of the executors' time is hashing, which every block's result needs.
+
+At the real machines' rate for logged blocks, 30 s of missed blocks should take 7 to 10 s. A restart adds the load and a log of up to 48 s, so 12 to 28 s in all: **it still misses 15 s unless its snapshot is recent.**
+
+## A power loss of all validators
+
+The gap of 9.9 s was about 1.5 s until the restart, 1.5 s for the load and 7 s for the replay. A quorum waits for the validator with the 27th youngest snapshot, which is about 35 s old.
+A gap of 5 s allows about 1M transactions in that log, so a faster replay cannot reach it: 3.5M transactions take over 4 s even on all 8 cores.
+
+`snapshot_min_interval_s = 10` would shorten the log if a diff is published within about 4 s. Neither that nor its cost in latency is measured, so the default stays.
+Each snapshot reads the whole state twice. The alternative is to log each block's changed records, and to apply them to the snapshot before both executors verify its hash. That needs a new format, and a history that is durable up to the same block.
 
 ## The other validators
 
