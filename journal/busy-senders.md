@@ -77,3 +77,36 @@ Reading the code gave three candidates:
 - A direct client selects among eight validators and gets early outcomes. A site's only gateway answers after its own execution, so all of its host's pauses reach the tail. `gateway_publication_seconds` would show that.
 - A gateway that is six blocks behind subscribes to whichever source's sample it reads first. In the overloaded run, Milan's gateway subscribed to four validators of other sites in turn.
 - The threads `upstream`, `follower` and `publisher` lack the short slice that a validator's corresponding threads and the gateway's `rpc` threads have.
+
+## The first burst, and a move
+
+On 40 machines, `one-sender` then had a p99 of 180, with 338 and 204 in its first two seconds. Five or six later seconds had 155 to 220, and 37,000 hedged copies suggest as many moves.
+These are the p99 of `busy_sender 95 1 SEED` in ms. **Nothing in this section has run on real machines.**
+
+| Change | First second | After a move | Other clients |
+| --- | --- | --- | --- |
+| None (seed 1) | 217 | 108 | 97 |
+| **Credit** (seeds 1 and 2) | 111; 118 | 128; 134 | 92; 88 |
+| Credit, and three times the pace's growth | 113; 130 | 109; 105 | 99; 94 |
+| Credit, and three quarters of the lane for one wallet | 103; 101 | 100; 106 | 91; 93 |
+| Credit, and ten times the threshold of a burst | 80; 81 | 89; 80 | 90; 89 |
+| **Credit, and bursts relative to the busiest lane** (seeds 1 to 3, after a longer warm-up) | 121; 135; 105 | 82; 80; 80 | 95; 108; 99 |
+
+**Credit.** A balance cannot replace the limit of 16 entries per paid fee, because the first transaction can drain it. But unpaid entries are rare, so every sender now gets 16,384 until some appear, and each suspends that for one block.
+An attacker gains one burst of unpaid blocks, which cost a sixteenth of their fees before, and then at most one entry per block. It can also keep the credit suspended, which restores the earlier behavior.
+
+**Bursts.** The rest of the delay is a leader's wait for a quorum of holders. A higher threshold removes it, but [real floods](lanes.md#floods) needed that wait, and the simulator has not reproduced them. So only a load that the chain already carries is exempt.
+A lane that jumps from idle, as in `settlement-bursts`, still waits for up to a window.
+
+## Parallel admission
+
+Signature checks were over 85% of a submission thread's time without AVX-512. A batch of 160 signatures or more is therefore verified in up to three chunks, and the rest of admission stays serial and in order.
+
+| Option | Outcome |
+| --- | --- |
+| Several batches of one connection at once | Not built: each would have to wait for its predecessor, and batches mix connections |
+| The global worker pool | Not built: a flood would queue ahead of a block's checks |
+| Batches of 512 | One validator on eight shared cores confirmed 125,000 of 130,000 tx/s from one wallet, against 111,000, in one run. Dropped, because a test bounds a batch at 256 for the sake of light clients |
+| **Batches of 256, and a pool of a quarter of the cores** | One key's signatures took 4.1 to 6.4 us each instead of 6.3 to 8.3, in nine pairs on four shared cores |
+
+That is 1.5 times as fast, not three, presumably because of the batch's fixed cost, the wake-ups and other processes. The host was too busy to measure a connection's new limit: in two further pairs of runs, both builds fell behind at 53,000 to 86,000 tx/s.
