@@ -301,7 +301,11 @@ impl Volume {
             ((!is_uneven || runs.len() > MAX_RUN_COUNT) && !window.iter().any(|run| run.is_damaged()))
                 .then_some((is_uneven, total, index))
         });
-        let Some((_, _, index)) = candidates.min() else { return Ok(false) };
+        let Some((_, entry_count, index)) = candidates.min() else { return Ok(false) };
+        match crate::DiskSpace::check_headroom(&self.path, entry_count * size_of::<u64>() as u64) {
+            Err(error) if error.is_out_of_space() => return Ok(false),
+            result => result?,
+        }
         let range = index..index + MERGE_RUN_COUNT;
         match Run::merge_runs(&self.path, &runs[range.clone()], MERGE_BYTES_PER_SECOND, stop) {
             Ok(merged) => {
