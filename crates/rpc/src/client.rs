@@ -83,6 +83,8 @@ pub(crate) struct Source {
     pub service_times: [ServiceTimes; QUEUE_COUNT],
     /// The time by which its rate limit covers all its admitted transactions.
     pub admission_time: parking_lot::Mutex<Instant>,
+    /// The same for its rate of calls, in microseconds on the table's clock.
+    pub call_time_us: AtomicU64,
     pub proof_permits: Semaphore,
     pub runtime_turns: Semaphore,
     /// The sum of the connections' `message_bytes`.
@@ -94,6 +96,7 @@ impl Source {
         Arc::new(Self {
             id,
             admission_time: Instant::now().into(),
+            call_time_us: 0.into(),
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
@@ -122,6 +125,8 @@ pub(crate) struct ClientConnection {
     pub partial_response_permits: Semaphore,
     /// The total length of its `LargeMessage` values.
     pub message_bytes: AtomicUsize,
+    /// Whether its last request exceeded its source's rate of calls.
+    pub is_flooding: AtomicBool,
     /// When the last request arrived, on the table's clock.
     activity_time_us: AtomicU64,
     /// Why the server closes the connection.
@@ -158,6 +163,7 @@ impl ClientConnection {
             proof_permits: Semaphore::new(CONCURRENT_PROOF_LIMIT),
             partial_response_permits: Semaphore::new(PARTIAL_RESPONSE_LIMIT),
             message_bytes: 0.into(),
+            is_flooding: false.into(),
             activity_time_us: table.read_clock().into(),
             eviction: SetOnce::new(),
             is_closed: false.into(),
@@ -256,8 +262,12 @@ impl ClientConnection {
         self.activity_time_us.store(self.table.read_clock(), Relaxed);
     }
 
+    pub fn get_activity_time_us(&self) -> u64 {
+        self.activity_time_us.load(Relaxed)
+    }
+
     pub fn get_idle_time(&self) -> Duration {
-        Duration::from_micros(self.table.read_clock().saturating_sub(self.activity_time_us.load(Relaxed)))
+        Duration::from_micros(self.table.read_clock().saturating_sub(self.get_activity_time_us()))
     }
 
     /// Whether the client waits for something from the server.

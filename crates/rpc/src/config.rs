@@ -32,7 +32,7 @@ pub struct RpcConfig {
     /// The capacity for unsent responses.
     pub response_memory_bytes: usize,
     /// The threads for history lookups and large reads. One connection gets at most half of them.
-    /// Half as many further threads parse and write large messages.
+    /// As many further threads parse and write large messages and floods of calls.
     pub read_threads: usize,
     /// A WebSocket without a request, ping, subscription or awaited outcome is closed after this time.
     pub idle_timeout_ms: u64,

@@ -3,7 +3,7 @@
 //! Reading, parsing, copying and writing a message cost time in proportion to its length, and the runtime's threads
 //! serve tasks in FIFO order. So while a connection has a large message, each poll of its tasks is a job of a
 //! low-priority pool, whose time is divided fairly. Its requests in progress count as one message, and so do those of
-//! the busy connections of one address. Sockets and timers stay registered with the runtime.
+//! the busy connections of one address. A flood of short calls counts as one too. Sockets and timers stay registered with the runtime.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -23,6 +23,10 @@ use crate::read_pool::ReadPool;
 const MAX_SMALL_MESSAGE_BYTES: usize = 32 << 10;
 /// A connection with at most this many bytes in progress, such as a few payments, ignores the others of its address.
 const MAX_LIGHT_CONNECTION_BYTES: usize = 2 << 10;
+/// The runtime serves the calls of one address at this mean interval, which takes about a quarter of a core.
+const CALL_INTERVAL_US: u64 = 50;
+/// How far an address may be ahead of that rate. It counts as flooding in the second half.
+const MAX_CALL_LEAD_US: u64 = 200_000;
 /// The connections of one address that may be in the runtime's queue with new requests.
 pub(crate) const SOURCE_TURN_LIMIT: usize = 8;
 
@@ -63,9 +67,20 @@ impl Drop for LargeMessage {
     }
 }
 
+/// Counts the last request of `client` against the call rate of its source. Above that rate, the
+/// connection stays on the pool until its next request.
+pub(crate) fn count_call(client: &ClientConnection) {
+    let now_us = client.get_activity_time_us();
+    let advance_time =
+        |time_us: u64| Some((time_us.max(now_us) + CALL_INTERVAL_US).min(now_us + MAX_CALL_LEAD_US));
+    let time_us = client.get_source().call_time_us.fetch_update(Relaxed, Relaxed, advance_time);
+    client.is_flooding.store(time_us.is_ok_and(|time_us| time_us > now_us + MAX_CALL_LEAD_US / 2), Relaxed);
+}
+
 pub(crate) fn has_large_message(client: &ClientConnection) -> bool {
-    client.message_bytes.load(Relaxed) > MAX_LIGHT_CONNECTION_BYTES
-        && client.get_source().message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES
+    client.is_flooding.load(Relaxed)
+        || (client.message_bytes.load(Relaxed) > MAX_LIGHT_CONNECTION_BYTES
+            && client.get_source().message_bytes.load(Relaxed) > MAX_SMALL_MESSAGE_BYTES)
 }
 
 /// Admits the connections of one address to the runtime's queue a few at a time. However many of them have requests,
@@ -135,4 +150,30 @@ pub(crate) async fn run_connection_task<T: Send + 'static>(
         signal.0.notified().await;
     };
     result.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RpcConfig;
+    use crate::client_table::ClientTable;
+
+    #[test]
+    fn flood_of_calls_moves_the_calling_connections_of_its_address_to_the_pool() {
+        let table = ClientTable::new(&RpcConfig::default());
+        let clients = [1, 1, 1, 2].map(|host| table.register_client([10, 0, 0, host].into()));
+        let list_pool_flags = || clients.each_ref().map(|client| has_large_message(&client.0));
+        // No time passes for a client without `record_activity`.
+        let send_calls = |index: usize, count: u64| (0..count).for_each(|_| count_call(&clients[index].0));
+        send_calls(1, 2000);
+        assert_eq!(list_pool_flags(), [false; 4]);
+        send_calls(1, 100_000);
+        send_calls(0, 1);
+        send_calls(3, 1);
+        assert_eq!(list_pool_flags(), [true, true, false, false]);
+        std::thread::sleep(std::time::Duration::from_micros(MAX_CALL_LEAD_US / 2));
+        clients[1].0.record_activity();
+        send_calls(1, 1);
+        assert_eq!(list_pool_flags(), [true, false, false, false]);
+    }
 }

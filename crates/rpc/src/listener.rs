@@ -26,7 +26,7 @@ use crate::access::{Audience, RequestOrigin};
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
-use crate::large_messages::{LargeMessage, run_connection_task, wait_for_runtime_turn};
+use crate::large_messages::{LargeMessage, count_call, run_connection_task, wait_for_runtime_turn};
 use crate::origin::check_origin;
 use crate::responder::{Reply, Responder};
 use crate::session::run_session;
@@ -117,6 +117,7 @@ async fn serve_connection(
             request.headers().get("x-real-ip").and_then(|value| value.to_str().ok()?.parse().ok());
         registration.0.table.identify_client(&registration.0, address, forwarded_address);
         registration.0.record_activity();
+        count_call(&registration.0);
         let origin = RequestOrigin::new(listen_address, request.headers());
         request.extensions_mut().insert(origin);
         request.extensions_mut().insert(registration.clone());

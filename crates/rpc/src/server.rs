@@ -61,11 +61,7 @@ impl RpcServer {
             tracker: Tracker::new(),
             admission_queue: AdmissionQueue::start(&node, config.submission_threads),
             read_pool: ReadPool::start(QueueId::Reads, "rpc-read", config.read_threads),
-            message_pool: ReadPool::start(
-                QueueId::LargeMessages,
-                "rpc-message",
-                config.read_threads.div_ceil(2),
-            ),
+            message_pool: ReadPool::start(QueueId::LargeMessages, "rpc-message", config.read_threads),
             clients: ClientTable::new(&config),
             dispatcher: Dispatcher::start(store.clone(), block_cache.clone()),
             block_cache,

@@ -1,6 +1,7 @@
 //! One WebSocket: reads requests, writes the send queue, and owns the connection's stream and subscriptions.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::client::{ClientConnection, Resource};
 use crate::dispatch::{SmallRead, handle_message, start_small_read};
 use crate::finalized_reads::FinalizedReads;
 use crate::large_messages::{
-    LargeMessage, has_large_message, leave_runtime, run_connection_task, wait_for_runtime_turn,
+    LargeMessage, count_call, has_large_message, leave_runtime, run_connection_task, wait_for_runtime_turn,
 };
 use crate::request::{Call, Message};
 use crate::responder::{Responder, encode_notification};
@@ -210,6 +211,10 @@ impl Session {
         let is_streamed = self.start_request(&text).await;
         self.large_request =
             if is_streamed { None } else { LargeMessage::register_message(&self.client, text.len()) };
+        match is_streamed {
+            true => self.client.is_flooding.store(false, Relaxed),
+            false => count_call(&self.client),
+        }
     }
 
     /// Returns whether `text` was a valid call of `streamTransactions`.
