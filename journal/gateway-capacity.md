@@ -8,7 +8,7 @@ The clients used neither tokens nor TLS, and the history was a few minutes old.
 
 Without readers the gateway uses 3.6 to 3.8 cores, which leaves about 4.3. Its payments have a p99 of 37 to 41 ms, against 34 to 39 ms directly.
 
-## Reads
+## Reads, at first
 
 | Target | Three runs | Payments' p99, ms | CPU | Roofline |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,77 @@ A gateway forwards over one connection per validator, so the validator's fair qu
 | A window of unconfirmed transactions, sized by the lowest recent latency | Not built. A site's loss looks like congestion, and nonce gaps hold the window |
 
 **40,000 tx/s misses the isolation target, and 10,000 keeps a flooded gateway within 1.3 times, so that is the default.** We had chosen 40,000 before these runs, so that one load generator can send a site's 20,000 tx/s. A gateway cannot tell such a client from a flood.
-`many-wallets` was not measured with 10,000. A client with many addresses or wallet tokens has as many limits. A flood of submissions on many connections has only unit tests.
+A client with many addresses or wallet tokens has as many limits. A flood of submissions on many connections has only unit tests.
+
+## Faster reads
+
+The same script and settings ran on other hosts of that type. Several had a neighbor that took CPU time, so each figure is compared with its own run's control, which was 40 to 51 ms.
+
+**The history row above measured the wrong thing.** Each load has other busy accounts, and the reader asked for the current ones below earlier heights, so a page had about 5 records. That is now `sparse-history`.
+`history` draws postings from the whole chain and reads the page that ends near each, which has 43 records on average.
+
+About 4.3 cores are free, so the target allows 43 us per record. A record needs about 20 us while its pages are cached, by this estimate: 5 to read and checksum its chunk of 32 receipts and entries, 3 to hash its group of 16, 5 to encode it three times, 3 to decode it and send it, and 4 as its part of the page's three index searches.
+That gives a roofline of about 200,000/s. The measured cost is 28 to 31 us. A record that is not cached adds two disk reads, so a long history also needs 200,000 reads/s of the disk. **Only a history of a minute was measured**, which starts uncached and fits in memory.
+
+The changes were measured together. Each share is from a profile of the read threads before the change.
+
+| Cause | Share | Change |
+| --- | --- | --- |
+| A search of the index in memory walked a busy key's whole chain, under one mutex. That, and not the disk, is why more threads had gained nothing | 18% of the CPU, and the waits | Segments of 131,072 entries with their own tables, under a read lock. A lookup by id now probes up to 16 tables instead of one |
+| Each record took a binary search of the rows with `pread`, and each page searched the runs above its heights | The kernel had 36% | A cache of the probes, and a filter of the runs |
+| A read waited for the writer's direct write, and for one disk read after another | Not isolated | Reads below the tail take no lock. After one slow read, a batch prefetches its other records |
+| Each record hashed its block's Merkle nodes again, and parsed its chunk three times | About 7% | A cache of the verified nodes of 8,192 blocks. The record's group is still hashed on every read |
+| A record with an order event never matched the auditor's JSON text, and was compared as a tree of values | About 4% | Those events have the server's field order |
+| Both sides of each comparison were formatted as JSON | A sixth, by estimate, also of the postings feed | They are compared as tokens |
+| The check of a balance searched every retained block | A third of a balance read | A table of the last height that wrote each account |
+| The postings feed waited for each account's and wallet's cache miss | 20% | Batches. It is still 13%, and the catch-up was no faster |
+
+| Build | Read threads | `history`, records/s | Payments' p99 beside it / without it | Postings, times the chain |
+| --- | --- | --- | --- | --- |
+| Before | 8 | Not measured | | 7.4 |
+| Without the tokens and the faster check of a balance | 8 | 95,100 | 59 / 44 | 7.1 |
+| The same in `SCHED_IDLE` | 8 | 76,900 | 41 / 44 | |
+| All changes | 16 | 135,300, 123,000, 106,700 | **78** / 40, 64 / 51, **76** / 47 | 8.7, 7.5, 6.2 |
+
+Sixteen threads reach the target by leaving no core idle, which delays payments by over 1.5 times. The default therefore stays at one thread per core. **That default was not measured with all changes, and the old and new builds did not run alternately.**
+
+- `sparse-history` rose from 13,300 to 59,300 records/s, which is 12,000 pages/s (one run each, before the tokens).
+- **The postings feed still misses its target.** It takes 3.6 us of CPU per receipt, and no function has over 9% of that. Twice the threads did not help, so the guess that its four threads were the limit is wrong or incomplete.
+  The catch-up of 4 s includes a read barrier, the growth of the client's ranges and the transfer of the last page. Those were not timed.
+
+## A flood of calls
+
+The runtime's eight threads had the priority of block execution. Now the calling connections of an address above 20,000 calls/s move to the [pool for large messages](rpc-fairness.md#large-messages). Streams stay on the runtime.
+
+| The pool | 200,000 balance reads/s: their p99 | Payments' p99 beside them | A flood: reads/s | Payments' p99 beside it |
+| --- | --- | --- | --- | --- |
+| Not used | 9 to 12 | 51 to 65 | 282,000 to 298,000 | 70 to 86 |
+| 4 threads, before the faster check of a balance | 332 | 46 | 232,000 | 47 |
+| The same in `SCHED_IDLE` | 1,600 | 42 | 211,000 | 288 |
+| **8 threads** | 10.0, 15.6, 19.9 | 44, 49, 48 | 298,000, 306,000, 310,000 | **1,571**, 53, 53 |
+
+In the run with 1,571 ms, the machine's CPUs waited 35 s for their host, against 0.4 to 15 s in the other five, and the validator's own clients had 159 ms. The host is the likely cause, but that is not shown.
+Calls from many addresses stay on the runtime, so they probably still delay payments as in the first row.
+
+## The default of 10,000 tx/s
+
+| Heavy client | On its gateway | Directly on the validator |
+| --- | --- | --- |
+| `payment-flood`, before the changes above | **140** | 54 |
+| `payment-flood` | 51, 50, 52 | 44, 45, 48 |
+| `many-wallets`, before | 48 | 41 |
+| `many-wallets` | **137** in the run with the starved host, 53, 47 | 66, 46, 45 |
+
+A second review kept the default. It holds 1.5 times in 9 of the 11 runs with that limit, and 40,000 held it in none. The run with 140 ms coincided with 2.7 GB of disk reads, probably the verification of a snapshot.
+It is a tenth of the target load, which these machines can add, and an excess is delayed or refused with a retryable error. It protects against one client only: four tokens or addresses have 40,000 together, and a wallet's token costs little.
+
+## The reproductions and access control
+
+| Script | Unmodified | Cause |
+| --- | --- | --- |
+| `one_socket_per_subscription.py` | Exits with 0 | |
+| `idle_subscriptions_fall_behind.py` | Exits with 0, but shows nothing: all 10,000 subscriptions are refused | It sends `X-Real-IP` and no token, as an anonymous client behind the proxy does. Serving that would publish every balance |
+| `catch_up_diverges_on_limited_link.py` | Its load needs a participant's key. It exits with 0 on private validators if `MESA` is a wrapper that sets `MESA_ACCESS_KEY=mesa-data/validator-0/key.json` for `mesa bench` | Its validators listen on `0.0.0.0` |
 
 ## Failed measurements
 
