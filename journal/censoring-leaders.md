@@ -71,7 +71,8 @@ That reason ranks below every other fault, so slow leaders cannot displace a pro
 | --- | --- | --- |
 | W7 alone | 118 to 145 ms, and censors lead 3 to 10 of 40 windows | 212 and 219 ms |
 | Sampled at the predecessor's last block | 112 and 120 ms (two seeds): too few lanes have an entry then | 182 and 139 ms |
-| **Sampled at the window's first block** | 45 to 98 ms, and censors lead none | 177 and 137 ms |
+| Sampled at the window's first block | 45 to 98 ms, and censors lead none. At this load about half escape their first window, because under 14 lanes have an entry | 177 and 137 ms |
+| **The same, or at its second block if the own site is a quorum** | 43 to 45 ms | The same rule as above |
 
 Every censor still leads one window, at first and after each penalty. In five sites that is 13 windows in the first 1.5 s. Two distant censors led later, once the suspects had filled half of the stake.
 In the real run, W7 needed 24 s to find the censors, and they all returned 44 s after the start. The penalties of consecutive windows now differ by hundreds of windows, so that the censors do not return in a row.

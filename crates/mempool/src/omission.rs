@@ -23,6 +23,9 @@ struct Age {
 
 /// A leader has deferred an entry that was packable from its first block to its last. It censors, or receives batches late.
 const DEFERRED_AGE: Age = Age { block_count: 3, duration: Duration::from_millis(25) };
+/// The same within one site, whose round trip is under a slot. At a light load, the first block's sample often has too
+/// few lanes for a report.
+const LOCAL_DEFERRED_AGE: Age = Age { block_count: 2, duration: Duration::from_millis(15) };
 /// No leader that receives batches at most 60 ms late omits an entry of this age.
 const OVERDUE_AGE: Age = Age { block_count: 7, duration: Duration::from_millis(65) };
 /// Below the 32 unconfirmed blocks at which rule B3 requires an empty one.
@@ -114,7 +117,8 @@ impl OmissionDetector {
         });
         is_last_slot(header.slot).then_some(())?;
         let is_overdue = self.has_omitted_lanes(OVERDUE_AGE, now, config);
-        let is_reported = (is_overdue || self.has_omitted_lanes(DEFERRED_AGE, now, config))
+        let deferred_age = if exchange.has_local_quorum() { LOCAL_DEFERRED_AGE } else { DEFERRED_AGE };
+        let is_reported = (is_overdue || self.has_omitted_lanes(deferred_age, now, config))
             && !self.has_backpressure(header, config)
             && !is_half_full(tip, wallets, config);
         is_reported.then_some(Action::ReportOmission { block_id: tip.get_id(), is_overdue })

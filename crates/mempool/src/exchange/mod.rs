@@ -101,6 +101,15 @@ impl Exchange {
         self.routes.set_statuses(statuses);
     }
 
+    /// Whether the validators of our site are a quorum.
+    pub fn has_local_quorum(&self) -> bool {
+        let committee = &self.config.committee;
+        let validators = (0..committee.get_validator_count() as u16).map(ValidatorId);
+        let local_stakes =
+            validators.filter(|id| self.routes.is_in_own_site(*id)).map(|id| committee.get_stake(id));
+        local_stakes.sum::<u64>() >= committee.get_quorum_stake()
+    }
+
     pub fn set_next_slot(&mut self, slot: Slot, pool: &Pool) {
         self.routes.start_slot(pool.get_mean_block_bytes());
         self.next_slot = slot;

@@ -59,7 +59,7 @@ impl SiteRoutes {
         self.get_status(peer).round_trip.unwrap_or_default()
     }
 
-    fn is_in_own_site(&self, peer: ValidatorId) -> bool {
+    pub fn is_in_own_site(&self, peer: ValidatorId) -> bool {
         self.get_status(peer).site == self.get_status(self.validator).site
     }
 
