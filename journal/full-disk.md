@@ -24,4 +24,4 @@ A validator cannot vote with no free byte. A disk that holds one full snapshot b
 
 ## Tests
 
-The simulated file system now has a capacity and holes. `a_full_disk_loses_nothing_and_no_snapshot_ends_the_process` runs 90 seeds on disks with 0 to 1 MiB free, with crashes and power losses. `experiments/storage-scale/full_disk.py` runs a real validator on a small tmpfs, which needs the privilege to mount one.
+The simulated file system now has a capacity and holes. `a_full_disk_loses_nothing_and_no_snapshot_ends_the_process` runs 90 seeds on disks with 0 to 1 MiB free, with crashes and power losses. `experiments/storage-scale/full_disk.py` runs a real validator on a small tmpfs, which needs the privilege to mount one. With 200 MiB, of which another program took the rest for 15 s, the earlier build exited. This one restarted in its process, waited, and then confirmed all 50,056 payments.

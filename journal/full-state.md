@@ -72,3 +72,16 @@ The disk had 86 GB free, so both validators also had `history_retention_blocks =
 
 Under `mesa bench --local 1 --accounts 20000000 --rate 50000 --seconds 340 --check skip`, a cycle of 270 s had one full snapshot of 880 MB and eight diffs of 11 MB. That is 72 bytes per transaction, against 587 without diffs.
 The validator and the generator shared 3 cores with other jobs, and 2.8% of the transactions timed out. The logs were not kept, so the cause is unproven.
+
+## Changes after the run at 100,000 tx/s
+
+None is measured with the full state. The figures are computed.
+
+| Change | Expected effect |
+| --- | --- |
+| The auditor's scan keeps 8 bytes per wallet and a bitmap per asset in use, instead of 16 bytes | Up to 1.5 GiB less at a snapshot and at a start, less 24 MiB per asset. With 40M accounts, one start from the genesis peaked at 7.84 GiB against 7.90 |
+| A snapshot is written within a minute while that occupies the disk for at most a third of the time | 60 s instead of 215 on a fast disk, so less to replay and fewer saved originals. Its effect on the log's fdatasync is unknown. A state below 7.7 GB keeps its rate |
+| [A snapshot that does not fit](full-disk.md) replaces the older one, becomes a diff or is skipped | The genesis and two full snapshots, 86 GB, suffice instead of 115 |
+| `full_state.py` waits for the bench's report after an exit, and fails for a violation | |
+
+Ten minutes still need about 80 GB, not 70. A first snapshot that is a diff against `genesis.snapshot` would save 28.8 GB, but only in a chain's first 32 snapshots, and would make that file's damage cost them all. It was not built.

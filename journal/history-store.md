@@ -95,3 +95,17 @@ In [the final check](final-check-five-sites.md) a gateway returned 27 batches of
 | One thread read, verified, encoded and compressed each block, waited for each object, and also read blocks back | Four threads encode, four objects are written at once, and the read-back has its own thread |
 
 A gateway prunes regardless of the store, so the writer's lag also left it with gaps of up to 1,779 blocks, and 193 calls of `getTransaction` got `history_unavailable`.
+
+A profile of pages then showed 70% of the gateway's CPU time in the lookup pool, whose 32 threads spin for work after each request. Lookups now start threads for the call. Pages have 16 KiB instead of 32, a large block's head has its own, and a request runs on its caller's thread.
+
+`measure_store.py` ran release builds with 1.5M transactions and a cache of 32 MiB, on 8 cores of a host with a load average of 50 to 80. Each column is one run, and the segment counts differ from 3 to 7, so small differences mean nothing.
+
+| p50 / p99 in ms | Directory, before | All but the new threads | All | SeaweedFS, before | All but the new threads |
+| --- | --- | --- | --- | --- | --- |
+| Up to 100 records of a busy account | 28 / 76 | 16 / 40 | 14 / 39 | 52 / 135 | 29 / 105 |
+| Up to 100 records of a random payee | 16 / 44 | 9 / 46 | 9 / 31 | 31 / 112 | 21 / 90 |
+| CPU per record of those pages, µs | 470-515 | 457-471 | 336-350 | 520-654 | 547-570 |
+| 500 statuses, a fifth superseded | 187 | 66 | 79 | 452 | 211 |
+
+We expected the smaller pages to save CPU time, and they saved little. The new threads saved a quarter, not the profile's 70%. With 0.9M transactions on 4 cores, the store takes 178 bytes for each. Sealing takes 5.1 µs on the four threads and 0.9 on the serial one, and the read-back 2.4.
+Neither 104M transactions nor a writer at 100,000 tx/s was measured again.
