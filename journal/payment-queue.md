@@ -76,3 +76,4 @@ The gain of this has not been measured by itself.
 ## Faults
 
 With `MESA_TEST_PAYMENT_COUNT=1000000` and PostgreSQL, eight worker processes paid 1,000,000 ids, each offered twice, in 88 s, while workers, validators and the database were killed and paused. The ledger had each id once, in the transaction that every worker reported.
+With the final schema and the changes above, it passed again on a loaded host: in 114 s with PostgreSQL, and in 84 s with SQLite, which has no server to kill.

@@ -112,3 +112,6 @@ These are seconds, from `payout_time.py` with release builds on an idle 32-core 
 | 100,000 rows, 100 payees | 2.63 | 2.42 |
 | 2 rows in EUR after 200,000 requotes | 4.32 | 0.41 |
 | 2 rows in USD, the fee asset, after them | 12.27 | 4.36 |
+| 10 rows after 1M transactions, without `--since` | 40.06, 37.62, 40.62 | 20.68, 17.66, 20.60 |
+
+Half of the last case is the command's one thread, which mostly decodes JSON. Reading ranges of heights on several threads was not built.
