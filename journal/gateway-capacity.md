@@ -115,7 +115,7 @@ It is a tenth of the target load, which these machines can add, and an excess is
 | Script | Unmodified | Cause |
 | --- | --- | --- |
 | `one_socket_per_subscription.py` | Exits with 0 | |
-| `idle_subscriptions_fall_behind.py` | Exits with 0, but shows nothing: all 10,000 subscriptions are refused | It sends `X-Real-IP` and no token, as an anonymous client behind the proxy does. Serving that would publish every balance |
+| `idle_subscriptions_fall_behind.py` | Exits with 0, but shows nothing: all 10,000 subscriptions are refused. With a wrapper that adds `--tuning rpc.access=public`, all are served, at a p99 of 21 ms (5806ce1f) | It sends `X-Real-IP` and no token, as an anonymous client behind the proxy does. Serving that would publish every balance |
 | `catch_up_diverges_on_limited_link.py` | Its load needs a participant's key. It exits with 0 on private validators if `MESA` is a wrapper that sets `MESA_ACCESS_KEY=mesa-data/validator-0/key.json` for `mesa bench` | Its validators listen on `0.0.0.0` |
 
 ## Failed measurements
