@@ -252,21 +252,22 @@ fn a_catch_up_omits_the_signature_checks_of_confirmed_blocks_only_under_a_high_l
 
 #[test]
 fn a_catch_up_verifies_the_blocks_that_an_earlier_validator_set_has_confirmed() {
-    const EARLIER_BLOCK_COUNT: u64 = 300;
     let parameters =
         ChainParameters { slot_duration_ms: Some(4), epoch_length_windows: Some(16), ..Default::default() };
     let tuning = Tuning { core_count: Some(1), min_divided_signatures: 0, ..Tuning::default() };
     let network = TestNetwork { parameters, tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
-    network.wait_for_blocks(0, EARLIER_BLOCK_COUNT);
+    network.wait_for_blocks(0, 300);
     let cluster = &mut network.cluster;
     schedule_change(cluster, "increase", "--min-fee 9", &[0, 1, 2]);
     let start_slot = wait_for_set(cluster, 1);
-    cluster.wait_until_status(0, |status| status.finalized_slot > start_slot).unwrap();
+    let status = cluster.wait_until_status(0, |status| status.finalized_slot > start_slot).unwrap();
+    // A slot has at most one block.
+    let earlier_block_count = status.finalized_height - (status.finalized_slot.0 - start_slot.0 + 1);
     cluster.wipe_validator(3).unwrap();
     cluster.restart_validator(3).unwrap();
     cluster.wait_until_status(3, |status| status.finalized_slot > start_slot).unwrap();
     let address = cluster.get_config(3).monitoring_listen.unwrap();
     let replayed_count = fetch_series(address, "mesa_replayed_blocks_total");
-    assert!(fetch_series(address, "mesa_executed_blocks_total") >= replayed_count + EARLIER_BLOCK_COUNT);
+    assert!(fetch_series(address, "mesa_executed_blocks_total") >= replayed_count + earlier_block_count);
 }
