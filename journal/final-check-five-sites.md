@@ -122,3 +122,10 @@ Seven validators with AVX-512 in one site carried 100,000 tx/s for 270 s. A powe
 - SeaweedFS stored everything on its first machine while the volume servers had the same port numbers.
 
 An earlier local run showed that the replay stopped at its end time even during an outage, and then lacked the last confirmed blocks. It now waits for a block that is dated after that time.
+
+## The second run
+
+### Question
+
+Do the promises still hold under the same load and faults after the fixes that the first run caused, and do those fixes work at this scale?
+They concern a full disk, a validator that refuses transactions, wrong voters, censors, the catch-up's signature checks, rule A6, the store's writer and a gateway's old statuses. Each was measured on one machine or for at most 60 s. One machine can neither carry this load on 40 validators nor drop unsynced writes.
