@@ -41,6 +41,16 @@ fn promises_hold_under_shared_bugs_and_byzantine_validators() {
     );
 }
 
+/// One round takes about 2 s.
+#[cfg(feature = "fault-injection")]
+#[test]
+fn a_run_with_a_forged_signature_may_outlast_its_first_round_of_faults() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "--local 1 --seconds 5 --max-fault-ms 100 --wallets 6 --faults forged-signature";
+    let output = run_checker(&directory.path().join("history.jsonl.gz"), arguments);
+    assert!(output.status.success(), "{output:?}");
+}
+
 /// The control: without the auditor's gate, a shared bug is finalized, and the checker must say so.
 #[cfg(feature = "fault-injection")]
 #[test]

@@ -52,6 +52,7 @@ pub enum FaultKind {
     /// Activates a program bug in every validator, which halts the network, and restarts all without it.
     ProgramBug,
     /// Makes every primary executor accept a forged signature, waits for the halt, and restarts all without the bug.
+    /// It occurs once per run.
     ForgedSignature,
     /// Makes under 1/3 of the validators propose conflicting blocks, and restarts them.
     Equivocate,
@@ -102,6 +103,8 @@ impl<'a> FaultInjector<'a> {
                 self.sleep_randomly();
                 self.run_fault(kind).with_context(|| format!("the cluster did not recover from {kind:?}"))?;
             }
+            // After one forgery in the chain, leaders verify what they pack, so a second one would halt nobody.
+            kinds.retain(|kind| !matches!(kind, FaultKind::ForgedSignature));
             self.sleep_randomly();
             if self.start_time.elapsed() >= duration {
                 return self.cluster.wait_until_ready();
