@@ -11,7 +11,9 @@ use mesa_validator::Tuning;
 use mesa_validator::admin::AdminRequest;
 use serde_json::{Value, json};
 
-use crate::support::{BOB_USD, PROGRAM, PaymentCluster, VALIDATOR_COUNT, build_tuning, list_files};
+use crate::support::{
+    BOB_USD, PROGRAM, PaymentCluster, VALIDATOR_COUNT, build_tuning, fetch_series, list_files,
+};
 
 const OPERATOR_EUR: AccountId = AccountId(1);
 const CAROL_EUR: AccountId = AccountId(10);
@@ -363,4 +365,30 @@ fn without_the_gate_the_same_race_is_finalized_and_the_checker_reports_it() {
         violations.iter().any(|violation| violation["kind"] == "wrong_finalized_result"),
         "{violations:?}"
     );
+}
+
+/// The first run of that block treats the forgery as valid, and the check of served answers observes that run too.
+#[test]
+fn a_catch_up_without_signature_checks_rejects_a_forgery_that_the_quorum_rejected() {
+    let tuning = Tuning { core_count: Some(1), min_divided_signatures: 0, ..Tuning::default() };
+    let mut network = PaymentCluster::start(tuning);
+    let fetch_count = |network: &PaymentCluster, index, series| {
+        fetch_series(network.cluster.get_config(index).monitoring_listen.unwrap(), series)
+    };
+    // Validator 1 forges successors of the entries that are pending when a slot starts.
+    inject_fault(&network, "forge-lane", 1..2);
+    let has_forgery = (0..2_000).any(|_| {
+        network.confirm_payments(0);
+        fetch_count(&network, 0, "mesa_lane_bans_total") > 0
+    });
+    assert!(has_forgery, "no block has a forgery of validator 1");
+    network.wait_for_blocks(0, 40);
+    network.cluster.wipe_validator(3).unwrap();
+    network.cluster.restart_validator(3).unwrap();
+    network.assert_has_payments(3);
+    for series in ["mesa_replayed_blocks_total", "mesa_uncached_signatures_total"] {
+        assert_ne!(fetch_count(&network, 3, series), 0, "{series}");
+    }
+    network.assert_votes(3);
+    assert_eq!(fetch_count(&network, 3, "mesa_served_check_mismatches_total"), 0);
 }
