@@ -18,13 +18,14 @@ fn build_tree(blocks: &[(u8, u8, u8)]) -> Option<Vec<BlockShape>> {
 fn assert_necessary(bounds: Bounds, rules: &[SafetyRule]) {
     let coverage = check_model(&bounds).unwrap();
     assert!(coverage.settled_state_count > 0, "no block settles in {coverage:?}");
+    // The first version with A6 differs only if a tree reaches a window's last slot.
+    let mut expected = (bounds.prefix == 0).then_some(coverage);
     for rules_version in FIRST_RULES_VERSION..LATEST_RULES_VERSION {
         let older = check_model(&Bounds { rules_version, ..bounds.clone() }).unwrap();
-        // The versions differ in who leads, which shows only in what a restart finds on the disk, and in A6, which
-        // needs a window's last slot.
-        let is_equivalent = bounds.restarts == 0 && bounds.prefix == 0;
-        let is_covered = if is_equivalent { older == coverage } else { older.settled_state_count > 0 };
-        assert!(is_covered, "rules_version {rules_version} has {older:?}, expected {coverage:?}");
+        let expected = *expected.get_or_insert(older);
+        // Otherwise the versions differ only in who leads, which shows only in what a restart finds on the disk.
+        let is_covered = older.settled_state_count > 0 && (bounds.restarts > 0 || older == expected);
+        assert!(is_covered, "rules_version {rules_version} has {older:?}, expected {expected:?}");
     }
 
     for rule in rules {
