@@ -15,7 +15,7 @@ Only the chosen options were built. The alternatives were rejected by reasoning,
 | Transport | One WebSocket per gateway, and one per subscription | HTTP: behind a load balancer, a check of the chain id would not cover the next request. A subscription's own socket gives backpressure without multiplexing: at 4 MiB it closes, and resumes from the cursor |
 | Concurrent payments | The next is signed once the preceding one is confirmed, with the nonce read from the chain | Local nonces are 5 to 8 times faster for 100 payments, but need gap repair, `noop`s and reservations. Waiting for finality in the queue would take 34 s for 100 |
 | After an unknown outcome | The wallet refuses new payments until it is resolved | Continuing: a user who presses the button again would pay twice |
-| A refusal | An outcome only for the first copy sent. Otherwise `lookUpTransaction` decides | Reporting every refusal: a copy on a failed gateway can still apply |
+| A refusal | An outcome only for the first copy sent, and only if `onSigned` stored none. Otherwise `lookUpTransaction` decides | Reporting every refusal: a copy on a failed gateway can still apply, and so can a stored one that another process resolves |
 | Order of signatures | The sponsor signs first | With the sender's signature, a sponsor could submit a payment whose request appeared to fail |
 | Payees | Addresses only | A bare id has no checksum, so the vectors' ids are refused on purpose |
 | Finding a key's wallet | The caller names it | `findWallets`: anyone can rotate a wallet that has their own guardians to a stranger's key |
@@ -39,6 +39,8 @@ A TypeScript payment includes one round trip that reads the nonce, the fee and t
 
 - The first version required each notification to raise the height. The tests passed, but a heartbeat may repeat the height, as Python's checks showed.
 - The example page's style overrode `hidden`, so one button was always visible. Only a screenshot showed it, and the page's test now counts the buttons.
+- A second reading found that a stored payment was `refused` at once for `fee_unaffordable`, and applied when a second process resolved it after the wallet was funded. The first caller would have paid again.
+- `parseAmount("1.250", 2)` returned 1.25, which the commands refuse as ambiguous, and `parseAmount("12.50")` in JavaScript returned 125 minor units. A payee with several payments in one batch saw no reference.
 - Six guards were removed one at a time, and a test failed each time: the lookup after a refusal, the block after an unknown outcome, the salt, the queue, the challenge's `aud`, and the sponsor's comparison of keys.
 
 ## Limits

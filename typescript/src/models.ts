@@ -54,6 +54,8 @@ export interface BalanceEvent {
   amount: bigint;
   /** The balance afterwards, or null if the client's keys may not see it. */
   balance: bigint | null;
+  /** The record's. In a batch that the client's keys have not signed, a private gateway gives each credit its own. */
+  reference: string;
 }
 
 /** Any other event, with its fields as the API sends them. */
@@ -96,6 +98,7 @@ export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey"> {
 }
 
 export interface WireRecord extends Omit<TransactionRecord, "id" | "code" | "events"> {
+  creditReferences?: string[];
   receipt: { id: string; code: string; events: OtherEvent["fields"][] };
 }
 
@@ -122,7 +125,7 @@ export function decodeWallet({ id, key, tradeKey, nonce, accounts }: WireWallet)
   };
 }
 
-function decodeEvent(fields: OtherEvent["fields"]): BalanceEvent | OtherEvent {
+function decodeEvent(fields: OtherEvent["fields"], reference: string): BalanceEvent | OtherEvent {
   const { type, account, amount, balance, isHidden } = fields;
   if (type !== "fee" && type !== "debit" && type !== "credit") return { type: "other", fields };
   return {
@@ -130,6 +133,7 @@ function decodeEvent(fields: OtherEvent["fields"]): BalanceEvent | OtherEvent {
     account: account as number,
     amount: decodeAmount(amount),
     balance: isHidden ? null : decodeAmount(balance),
+    reference,
   };
 }
 
@@ -139,9 +143,16 @@ export function decodeRecord({
   timestampMs,
   wallet,
   reference,
+  creditReferences = [],
   receipt,
 }: WireRecord): TransactionRecord {
-  const events = receipt.events.map(decodeEvent);
+  let creditCount = 0;
+  const events = receipt.events.map((fields) =>
+    decodeEvent(
+      fields,
+      fields.type === "credit" ? (creditReferences[creditCount++] ?? reference) : reference,
+    ),
+  );
   return { id: receipt.id, code: receipt.code, slot, height, timestampMs, wallet, reference, events };
 }
 

@@ -17,7 +17,7 @@ const NONCE_REFUSALS = ["nonce_consumed", "nonce_conflict", "nonce_too_far_ahead
 export type Outcome = { id: string } & (
   | { status: "applied" | "failed"; record: TransactionRecord }
   | { status: "superseded" | "expired" }
-  /** No gateway has admitted it. Delete any stored copy. */
+  /** No gateway has admitted it, and any stored copy can no longer apply. */
   | { status: "refused"; error: RpcError }
 );
 

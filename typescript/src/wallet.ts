@@ -25,7 +25,10 @@ export interface Payment {
 
 export interface PaymentOptions {
   sponsor?: Sponsor;
-  /** Stores the transaction for `resolvePayment`. It is sent only after this has succeeded. */
+  /**
+   * Stores the transaction for `resolvePayment`. It is sent only after this has succeeded. Another process may send the
+   * stored copy, so a refusal is then reported only once the transaction has expired.
+   */
   onSigned?: (transaction: SignedTransaction) => void | Promise<void>;
 }
 
@@ -75,7 +78,7 @@ export class Wallet {
     checkAmount("amount", amount);
     encodeInteger("asset", asset, 4);
     transactions.encodeReference(reference);
-    return this.#runPayment(false, async () => {
+    return this.#runPayment(onSigned ? "stored" : "new", async () => {
       const transaction = await this.#signPayment(payee, { asset, amount, reference }, sponsor);
       await onSigned?.(transaction);
       return transaction;
@@ -87,10 +90,14 @@ export class Wallet {
     const sender = transactions.checkTransaction(this.client.options.chainId, transaction);
     if (sender !== this.id)
       throw new InputError(`the transaction's sender is wallet ${sender}, expected ${this.id}`);
-    return this.#runPayment(true, () => Promise.resolve(transaction));
+    return this.#runPayment("restored", () => Promise.resolve(transaction));
   }
 
-  async #runPayment(mayBeSent: boolean, getTransaction: () => Promise<SignedTransaction>): Promise<Outcome> {
+  async #runPayment(
+    origin: "new" | "stored" | "restored",
+    getTransaction: () => Promise<SignedTransaction>,
+  ): Promise<Outcome> {
+    const mayBeSent = origin === "restored";
     if (this.#queueLength === MAX_QUEUED_PAYMENTS && !mayBeSent) {
       throw new InputError(
         `the wallet already has ${MAX_QUEUED_PAYMENTS} queued payments, which is the maximum`,
@@ -104,7 +111,12 @@ export class Wallet {
         transaction,
         waitForOutcome(this.client, transaction, "confirmed", mayBeSent),
       );
-      return { transaction, outcome };
+      if (outcome.status !== "refused" || origin === "new") return { transaction, outcome };
+      const end = await this.#trackOutcome(
+        transaction,
+        waitForOutcome(this.client, transaction, this.client.options.commitment, true),
+      );
+      return { transaction, outcome: "record" in end ? end : outcome };
     });
     this.#queueLength++;
     this.#queueTail = confirmation.catch(() => undefined).then(() => this.#queueLength--);

@@ -102,12 +102,21 @@ test("amounts are converted exactly or refused", () => {
     ".05": 5n,
     "1.2300": 123n,
     "100.00": 10_000n,
+    "0.250": 25n,
+    "1000.250": 100_025n,
   };
   for (const [text, amount] of Object.entries(accepted)) assert.equal(parseAmount(text, 2), amount);
   assert.equal(parseAmount("184467440737095516.15", 2), 2n ** 64n - 1n);
   assert.equal(parseAmount(".0", 0), 0n);
   assert.throws(() => parseAmount("184467440737095516.16", 2), /expected at most 184467440737095516.15/);
   assert.throws(() => parseAmount("1.005", 2), /has 3 decimal places, expected at most 2/);
+  assert.throws(() => parseAmount("1.250", 2), /1.250 is ambiguous.* write 1.2500 or 1250$/);
+  assert.throws(() => parseAmount("25.000", 0), /25.000 is ambiguous/);
+  for (const decimals of [undefined, null, "2", -1, 1.5, 256] as number[]) {
+    assert.throws(() => parseAmount("12.50", decimals), { name: "InputError", message: /^decimals is/ });
+    assert.throws(() => formatAmount(1250n, decimals), { name: "InputError", message: /^decimals is/ });
+  }
+  assert.throws(() => formatAmount(12.5 as never, 2), /amount has type number/);
   assert.throws(() => parseAmount("1".repeat(1e6), 2), /has 1000000 characters/);
   for (const text of ["", ".", "-1", "1,000", "12,50", "1 000", "1e3", "0x10", "1.2.3", "NaN"]) {
     assert.throws(() => parseAmount(text, 2), { name: "InputError", message: /expected digits/ });

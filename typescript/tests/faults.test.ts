@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { OutcomeUnknownError, subscribeToAccounts } from "mesa-client";
 import type { Cursor, SignedTransaction, Wallet } from "mesa-client";
-import { EUR, getAccount, getBalance, INITIAL_BALANCE, startCluster } from "./cluster.js";
+import { EUR, getAccount, getBalance, INITIAL_BALANCE, startCluster, USD } from "./cluster.js";
 import { startProxy } from "./proxy.js";
 
 /** Returns the ids of the next `count` records, and the cursor after them. */
@@ -106,6 +106,33 @@ test("a refusal is no outcome once a copy may have been sent", async (context) =
   );
   assert.ok(refusing.requests.some(({ method }) => method === "lookUpTransaction"));
   assert.equal(await getBalance(alice, EUR), INITIAL_BALANCE - 1n);
+});
+
+test("a stored payment is reported as refused only once no other process can apply it", async (context) => {
+  const cluster = await startCluster(context);
+  const proxy = await startProxy(context, cluster.urls[0]);
+  const alice = await cluster.openWallet("alice", [proxy.url]);
+  const [otherAlice, bob] = await Promise.all([cluster.openWallet("alice"), cluster.openWallet("bob")]);
+  await alice.sendPayment({ to: bob.address, asset: USD, amount: INITIAL_BALANCE - 1n });
+  const payment = { to: bob.address, asset: EUR, amount: 1n };
+
+  const shortLived = await cluster.openWallet("alice", cluster.urls, { transactionLifetimeMs: 2000 });
+  const refused = await shortLived.sendPayment(payment, { onSigned: () => undefined });
+  assert.equal(refused.status === "refused" && refused.error.code, "fee_unaffordable");
+
+  const refusal = new Promise<void>((resolve) => {
+    proxy.filterReply = (_, method) => {
+      if (method === "submitAndWait") resolve();
+      return true;
+    };
+  });
+  let stored = "";
+  const onSigned = (transaction: SignedTransaction) => void (stored = JSON.stringify(transaction));
+  const outcome = alice.sendPayment(payment, { onSigned });
+  await refusal;
+  await bob.sendPayment({ to: alice.address, asset: USD, amount: 1n });
+  assert.equal((await otherAlice.resolvePayment(JSON.parse(stored) as SignedTransaction)).status, "applied");
+  assert.equal((await outcome).status, "applied");
 });
 
 test("a stored payment that was never sent resolves as expired, and later as superseded", async (context) => {

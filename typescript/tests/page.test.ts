@@ -34,7 +34,8 @@ test("the example page pays once across a reload and a killed gateway", async (c
   const executablePath = (await runProgram("which", ["chromium"])).stdout.trim();
   const browser = await chromium.launch({ executablePath });
   context.after(() => browser.close());
-  const page = await browser.newPage();
+  const profile = await browser.newContext();
+  const page = await profile.newPage();
   const pageErrors: Error[] = [];
   page.on("pageerror", (error) => pageErrors.push(error));
   const waitForText = (selector: string, hasText: string | RegExp) =>
@@ -70,6 +71,12 @@ test("the example page pays once across a reload and a killed gateway", async (c
   await waitForText("tbody tr", `credit3.00 USD${MARKUP}`);
   assert.equal(await page.locator("img").count(), 0);
 
+  const otherTab = await profile.newPage();
+  await otherTab.goto(origin);
+  await otherTab.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+  await otherTab.getByLabel("Payee's address").fill(cluster.addresses.carol);
+  await otherTab.getByLabel("Amount").fill("7");
+
   // The page is closed after its payment has applied, and before it learns that.
   await new Promise<void>((resolve, reject) => {
     proxy.filterReply = (_, method) => {
@@ -80,8 +87,18 @@ test("the example page pays once across a reload and a killed gateway", async (c
   });
   await page.goto("about:blank");
   cluster.killGateway(0);
+  const stored = await otherTab.evaluate(() => Object.entries<string>(localStorage));
+  await otherTab.getByRole("button", { name: "Pay", exact: true }).click();
+  await otherTab.locator("#resolve").click();
+  await otherTab.locator("#status", { hasText: /^An earlier payment: Paid/ }).waitFor();
+  assert.equal(await otherTab.getByLabel("Amount").inputValue(), "7");
+  // The reloaded page resolves the same stored copy.
+  await otherTab.evaluate(
+    (entries) => Object.assign(localStorage, Object.fromEntries(entries)).length,
+    stored,
+  );
   await openWallet();
-  await waitForText("#status", /^Paid/);
+  await waitForText("#status", /^An earlier payment: Paid/);
   await waitForText("#balances", "999887.50 EUR");
   assert.equal(await page.evaluate(() => localStorage.length), 0);
   assert.equal(await getBalance(bob, EUR), INITIAL_BALANCE + 11_250n);

@@ -54,8 +54,8 @@ test("equal concurrent payments each apply once, and the history lists them", as
   assert.equal(payee?.balance, null);
   assert.equal(first.records[0]?.reference, "Café");
   assert.deepEqual(first.records[0].events.slice(1), [
-    { type: "debit", account: account.id, amount: 5n, balance: account.balance },
-    { type: "credit", account: payee.id, amount: 5n, balance: null },
+    { type: "debit", account: account.id, amount: 5n, balance: account.balance, reference: "Café" },
+    { type: "credit", account: payee.id, amount: 5n, balance: null, reference: "Café" },
   ]);
   await assert.rejects(alice.client.getHistory(payee.id), { code: "forbidden", isRetryable: false });
 });
@@ -135,6 +135,22 @@ test("a sponsor pays the fee of a new wallet, and signs nothing more", async (co
   assert.equal((await sendSponsored(dave, signWithCommand)).status, "applied");
   assert.equal(await getBalance(dave, EUR), 80n);
   assert.equal(await getBalance(carol, USD), (feeBalance ?? 0n) - 2n);
+});
+
+test("each credit of a batch has its own reference", async (context) => {
+  const cluster = await startCluster(context);
+  const payments = ["bob,1,INV-1", "carol,2,INV-2", "bob,3,INV-3"].map((payment) => `--payment=${payment}`);
+  await cluster.runCommand("transfer-batch", "--key", "alice", ...payments);
+  const bob = await cluster.openWallet("bob");
+  const { records } = await bob.client.getHistory((await getAccount(bob, USD)).id);
+  const events = records.flatMap(({ events }) => events);
+  assert.deepEqual(
+    events.flatMap((event) => (event.type === "credit" ? [[event.amount, event.reference]] : [])),
+    [
+      [100n, "INV-1"],
+      [300n, "INV-3"],
+    ],
+  );
 });
 
 test("bad input is refused before anything is sent", async (context) => {

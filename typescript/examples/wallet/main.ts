@@ -75,10 +75,13 @@ class WalletPage {
       .map(([, text]) => JSON.parse(text) as SignedTransaction);
   }
 
-  #finishPayment(outcome: Outcome): void {
-    if (outcome.status === "applied") getElement("form", HTMLFormElement).reset();
-    setText("#status", describeOutcome(outcome));
-    localStorage.removeItem(this.#storagePrefix + outcome.id);
+  /** The form describes only this tab's payment, so it keeps its values after any other. */
+  #finishPayments(outcomes: Outcome[]): void {
+    const prefix = this.#ownTransaction ? "" : "An earlier payment: ";
+    if (this.#ownTransaction && outcomes[0]?.status === "applied")
+      getElement("form", HTMLFormElement).reset();
+    setText("#status", outcomes.map((outcome) => prefix + describeOutcome(outcome)).join(" ") || "Ready.");
+    for (const { id } of outcomes) localStorage.removeItem(this.#storagePrefix + id);
     this.#ownTransaction = undefined;
   }
 
@@ -95,8 +98,8 @@ class WalletPage {
 
   resolveStoredPayments(): Promise<void> {
     const stored = this.#listOpenTransactions();
-    return this.#runAction(stored.length > 0 ? "Checking an earlier payment…" : "Ready.", async () => {
-      for (const transaction of stored) this.#finishPayment(await this.wallet.resolvePayment(transaction));
+    return this.#runAction("Checking for earlier payments…", async () => {
+      this.#finishPayments(await Promise.all(stored.map((item) => this.wallet.resolvePayment(item))));
     });
   }
 
@@ -112,7 +115,7 @@ class WalletPage {
         localStorage.setItem(this.#storagePrefix + transaction.id, JSON.stringify(transaction));
         this.#ownTransaction = transaction;
       };
-      this.#finishPayment(await this.wallet.sendPayment(payment, { onSigned }));
+      this.#finishPayments([await this.wallet.sendPayment(payment, { onSigned })]);
     });
   }
 
@@ -131,7 +134,7 @@ class WalletPage {
     const newest = postings.flat().sort((first, second) => second.record.height - first.record.height);
     const rows = newest.slice(0, HISTORY_LENGTH).map(({ record, event, asset }) => {
       const amount = this.#formatFunds(event.type === "credit" ? event.amount : -event.amount, asset);
-      const cells = [new Date(record.timestampMs).toLocaleString(), event.type, amount, record.reference];
+      const cells = [new Date(record.timestampMs).toLocaleString(), event.type, amount, event.reference];
       const row = document.createElement("tr");
       row.append(...cells.map((text) => createElement("td", text)));
       return row;
