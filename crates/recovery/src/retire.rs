@@ -108,6 +108,13 @@ pub fn retire_predecessor(
     let mut removed_participant_keys = Vec::new();
     if let Some(path) = &config_file {
         let kept_keys = Config::load(path)?.tuning.rpc.participant_keys;
+        // A repeated step keeps the files of the first one, which the operator may have edited.
+        ensure!(
+            options.participant_keys.as_ref().is_none_or(|keys| *keys == kept_keys),
+            "{} exists with other participant_keys than --participant-keys; the key has retired, so edit them in that \
+             file and in {PREDECESSOR_DIRECTORY}/{ARCHIVE_CONFIG_FILE}",
+            path.display()
+        );
         removed_participant_keys
             .extend(config.tuning.rpc.participant_keys.iter().filter(|key| !kept_keys.contains(key)));
     }

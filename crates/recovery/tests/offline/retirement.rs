@@ -108,6 +108,8 @@ fn a_successor_without_a_site_keeps_only_the_named_participants_and_a_private_ar
             let report = retire_predecessor(&config, &options, &|_| ()).unwrap();
             assert_eq!(report.removed_participant_keys, keys[kept_count..]);
         }
+        let options = RetirementOptions { participant_keys: Some(keys[1..].to_vec()), ..options };
+        assert_refused(retire_predecessor(&config, &options, &|_| ()), "exists with other participant_keys");
         let archive =
             GatewayConfig::load(&successor.join("predecessor/archive.toml"), Role::Archive).unwrap();
         for rpc in [load_successor_config(&successor, 0).tuning.rpc, archive.tuning.rpc] {
