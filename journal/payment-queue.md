@@ -52,8 +52,7 @@ A payment waits for three commits (insert, binding, outcome), two polls of 2 ms,
 The tail had another cause. A round stays open until it is finalized, which takes 330 ms, and only 32 could be open. So 32 rounds started within about 150 ms, and later payments waited for the first to end. Python had 16 rounds of 8 ms.
 Now 256 can be open (128 in Python), and a separate limit keeps the open payments at the earlier maximum.
 
-SQLite's insert also lost its fsync, because eight workers held the one write lock during it. The binding's commit syncs the same log before anything is sent, and only a crash of the machine, which ends every worker, loses an insert.
-PostgreSQL keeps that fsync: its workers outlive a crash, so another worker could store other terms under a lost id, and the first caller would get their outcome.
+For these runs, SQLite's insert also had no fsync (5240ac39), because eight workers held the one write lock during it. That was [reverted](#inserts-without-an-fsync).
 
 `experiments/queue_time.sh` ran release builds on an idle 32-core AMD EPYC, with 8 workers and 4 validators over loopback. These are p50 / p99 in ms, of three alternating runs of 6 s:
 
@@ -67,6 +66,13 @@ PostgreSQL keeps that fsync: its workers outlive a crash, so another worker coul
 
 PostgreSQL's gain is that of the rounds alone. SQLite's two changes were not timed separately. The earlier 9,856/s was the loaded host: the old code also kept up with 25,000/s here.
 Fewer statements per commit and notifications in place of the polls could save about 3 ms, and were not built.
+
+### Inserts without an fsync
+
+The binding's commit syncs the same log before anything is sent, so a power loss could neither pay twice nor lose an outcome. But `TermsChanged` reports a stored payment, and could rest on a row that was not durable. After a power loss, the refused terms could then be paid under that id.
+The change was also a gain from less durability alone, and its size was never measured, so every insert has its fsync again.
+
+With the fsync, a dev build of `measure_queue` and 4 validators shared 8 cores of a Xeon whose load average was 110. At 1,000/s, p50 / p99 were 369 / 445, 376 / 452 and 373 / 452 ms, against 334 / 345, 334 / 346 and 335 / 348 without a queue. At 25,000/s, p99 was 1,023, 973 and 1,230 ms. An idle host has not been measured.
 
 ## Other payers
 

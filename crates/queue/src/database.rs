@@ -110,8 +110,7 @@ impl Database {
         let statements = sections
             .map(|section| section.split_once('\n').expect("a statement follows each name"))
             .chain([("begin", begin), ("commit", "COMMIT"), ("rollback", "ROLLBACK")])
-            .chain([("lock_schema", lock_schema), ("defer_fsync", "PRAGMA synchronous = NORMAL")])
-            .chain([("require_fsync", "PRAGMA synchronous = FULL")])
+            .chain([("lock_schema", lock_schema)])
             .map(|(name, sql)| {
                 let sql = sql.replace("{serial}", serial).replace("{rows}", rows);
                 (name, sql.replace("{in_list}", in_list).trim().into())
@@ -203,24 +202,6 @@ impl Database {
         .await
     }
 
-    /// Like [`Self::execute_statement`], but SQLite leaves the fsync to the next commit of any worker, so that its one
-    /// write lock is free meanwhile. Only a crash of the machine can lose the change, and that ends every worker too.
-    pub(crate) async fn execute_without_fsync(&self, statement: Statement) -> Result<u64, QueueError> {
-        if !self.is_sqlite {
-            return self.execute_statement(statement).await;
-        }
-        self.run_operation(|mut connection| {
-            Box::pin(async move {
-                self.execute_sql(&mut connection, &self.statements["defer_fsync"], &[]).await?;
-                let sql = &self.statements[statement.name];
-                let row_count = self.execute_sql(&mut connection, sql, &statement.parameters).await?;
-                self.execute_sql(&mut connection, &self.statements["require_fsync"], &[]).await?;
-                Ok((connection, row_count))
-            })
-        })
-        .await
-    }
-
     /// Commits all `statements`, or returns false and commits none if a row count is unexpected.
     pub(crate) async fn commit_statements(&self, statements: Vec<Statement>) -> Result<bool, QueueError> {
         self.run_operation(|mut connection| {
@@ -239,31 +220,5 @@ impl Database {
             })
         })
         .await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// SQLite applies a pragma when it compiles it, and the connection caches compiled statements.
-    #[tokio::test]
-    async fn only_the_selected_statement_omits_its_fsync() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("queue.db");
-        let mut database = Database::new(path.to_str().unwrap(), OPERATION_TIMEOUT).unwrap();
-        database.statements.extend([
-            ("create_levels", "CREATE TABLE levels (level BIGINT)".into()),
-            ("insert_level", "INSERT INTO levels SELECT * FROM pragma_synchronous".into()),
-            ("read_levels", "SELECT level FROM levels".into()),
-        ]);
-        database.execute_statement(Statement::new("create_levels", [])).await.unwrap();
-        for _ in 0..2 {
-            database.execute_without_fsync(Statement::new("insert_level", [])).await.unwrap();
-            assert!(database.commit_statements(vec![Statement::new("insert_level", [])]).await.unwrap());
-        }
-        let levels = database.fetch_rows::<(i64,)>(Statement::new("read_levels", [])).await.unwrap();
-        // 1 is NORMAL, and 2 is FULL.
-        assert_eq!(levels, [(1,), (2,), (1,), (2,)]);
     }
 }

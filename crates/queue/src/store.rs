@@ -128,8 +128,7 @@ impl Store {
         let rows =
             Vec::from_iter(payments.iter().map(|(id, terms)| [*id, &terms.instruction, &terms.resources]));
         let statement = Statement::new("insert_payments", [encode_json(rows), encode_text(chain_id)]);
-        // The commit that binds a payment makes its row durable, before anything is sent.
-        Ok(self.0.execute_without_fsync(statement).await? as usize)
+        Ok(self.0.execute_statement(statement).await? as usize)
     }
 
     /// Returns the id, the hexadecimal instruction and the bound transaction's id of each of `payment_ids`.

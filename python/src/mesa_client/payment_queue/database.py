@@ -91,21 +91,6 @@ class SqliteDatabase:
         """Commits one statement, and returns the number of changed rows."""
         return await self._run_operation(lambda: self._execute_sql(self._statements[name], parameters)[1])
 
-    async def execute_without_fsync(self, name: str, *parameters: str | int) -> int:
-        """Leaves the fsync to the next commit of any worker, so that the one write lock is free meanwhile.
-
-        Only a crash of the machine can lose the change, and that ends every worker too.
-        """
-
-        def run_statement() -> int:
-            self._execute_sql("PRAGMA synchronous = NORMAL")
-            try:
-                return self._execute_sql(self._statements[name], parameters)[1]
-            finally:
-                self._execute_sql("PRAGMA synchronous = FULL")
-
-        return await self._run_operation(run_statement)
-
     async def commit_statements(self, statements: Sequence[Statement]) -> bool:
         """Commits all `statements`, or returns false and commits none if a row count is unexpected."""
 
@@ -174,9 +159,6 @@ class PostgresDatabase:
     async def execute_statement(self, name: str, *parameters: str | int) -> int:
         async with self._use_connection() as connection:
             return int((await connection.execute(self._statements[name], *parameters)).split()[-1])
-
-    execute_without_fsync = execute_statement
-    """The workers outlive a crash of the server, which groups their fsyncs itself."""
 
     async def commit_statements(self, statements: Sequence[Statement]) -> bool:
         async with self._use_connection() as connection:

@@ -116,8 +116,7 @@ class Store:
 
     async def insert_payments(self, rows: Iterable[PaymentRow]) -> int:
         """Inserts those whose id is new, and returns their number. Sorting prevents a PostgreSQL deadlock."""
-        # The commit that binds a payment makes its row durable, before anything is sent.
-        return await self.database.execute_without_fsync(
+        return await self.database.execute_statement(
             "insert_payments", json.dumps(sorted(rows)), self.chain_id
         )
 
