@@ -15,6 +15,7 @@ Writes that can be deferred leave a headroom for the log and the history: snapsh
 | Room for a full snapshot | Remove the older one; or both | The older one. Without any snapshot, a power loss of all validators could lose the pruned chain |
 | ENOSPC in the log or the history | Retry the write; or restart in the same process | Restart. A blocked writer holds the lock that pruning needs, and a failed fdatasync must not be retried |
 | A start without space | Exit; or wait | Wait, before any background thread writes, and prune every 2 s. An exit is a restart loop under a service manager |
+| The headroom for a small file | The same for all; or at most the file's size | At most its size. With the same for all, a large disk with under 1 GiB free skipped even a snapshot of 1 MB, so nothing was pruned and the log took the rest |
 
 A skipped snapshot must cancel its capture, which otherwise keeps the original of every record that changes.
 

@@ -113,10 +113,9 @@ impl<'a> PacedWriter<'a> {
         self.stop.sleep_until(self.next_piece_time)?;
         let start_time = Instant::now();
         if self.keeps_headroom {
-            DiskSpace::check_headroom(
-                &self.file.path,
-                self.buffer.get_offset().saturating_sub(self.file.get_length()?),
-            )?;
+            let file_length = self.buffer.get_offset();
+            let byte_count = file_length.saturating_sub(self.file.get_length()?);
+            DiskSpace::check_headroom(&self.file.path, byte_count, file_length)?;
         }
         self.buffer.write_to(self.file, 0)?;
         self.next_piece_time = start_time + self.compute_interval(start_time.elapsed());

@@ -32,10 +32,11 @@ impl DiskSpace {
     }
 
     /// Fails unless a write of `byte_count` leaves the space that only the log and the history may use. Every write that
-    /// can be deferred must pass this check.
-    pub(crate) fn check_headroom(path: &Path, byte_count: u64) -> Result<()> {
+    /// can be deferred must pass this check. The headroom is at most the `file_length` after the write, because a small
+    /// snapshot or a compacted segment frees more than it takes.
+    pub(crate) fn check_headroom(path: &Path, byte_count: u64, file_length: u64) -> Result<()> {
         let Self { size_bytes, available_bytes } = Self::measure(path)?;
-        let expected = byte_count.saturating_add((size_bytes / 40).min(1 << 30));
+        let expected = byte_count.saturating_add((size_bytes / 40).min(1 << 30).min(file_length));
         if available_bytes < expected {
             return Err(describe_shortage(path, available_bytes, expected));
         }
@@ -114,7 +115,7 @@ impl Shared {
     /// Frees space for a full snapshot of `byte_count`. Returns the shortage if that still does not fit.
     pub(crate) fn reserve_snapshot_space(&self, byte_count: u64) -> Result<Option<StorageError>> {
         self.free_space_for(byte_count).inspect_err(|error| self.report_failure(error.clone()))?;
-        match DiskSpace::check_headroom(self.directory.get_path(), byte_count) {
+        match DiskSpace::check_headroom(self.directory.get_path(), byte_count, byte_count) {
             Err(error) if error.is_out_of_space() => Ok(Some(error)),
             result => result.map(|()| None),
         }

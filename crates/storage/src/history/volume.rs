@@ -302,7 +302,8 @@ impl Volume {
                 .then_some((is_uneven, total, index))
         });
         let Some((_, entry_count, index)) = candidates.min() else { return Ok(false) };
-        match crate::DiskSpace::check_headroom(&self.path, entry_count * size_of::<u64>() as u64) {
+        let byte_count = entry_count * size_of::<u64>() as u64;
+        match crate::DiskSpace::check_headroom(&self.path, byte_count, byte_count) {
             Err(error) if error.is_out_of_space() => return Ok(false),
             result => result?,
         }

@@ -31,7 +31,7 @@ impl DownloadFile {
                 self.file.insert(NamedFile::open_writable(&self.path)?)
             }
         };
-        DiskSpace::check_headroom(&self.path, bytes.len() as u64)?;
+        DiskSpace::check_headroom(&self.path, bytes.len() as u64, offset + bytes.len() as u64)?;
         file.write_at(bytes, offset)?;
         self.chunk_count += 1;
         if self.chunk_count.is_multiple_of(SYNC_INTERVAL_CHUNKS) { file.sync_data() } else { Ok(()) }

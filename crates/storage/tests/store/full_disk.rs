@@ -132,3 +132,20 @@ fn a_start_with_nothing_to_free_reports_the_missing_space() {
     disk.set_free_bytes(1 << 20);
     assert_eq!(node.store.free_full_disk(&mut node.log), Ok(None));
 }
+
+/// Only a snapshot lets pruning continue, so without one the log would take the remaining space.
+#[test]
+fn a_small_snapshot_is_written_and_downloaded_within_the_headroom() {
+    let (disk, model) = (Disk::new(), ChainModel::new(100, 1));
+    let config = StoreConfig { history_retention_blocks: Some(10), ..build_snapshot_config() };
+    let mut node = Node::start(&disk.path, &model, config);
+    // This file raises the headroom above 1.6 MiB.
+    let mut download = DownloadFile::new(&node.directory);
+    download.write_chunk(64 << 20, &[1]).unwrap();
+    disk.set_free_bytes(3 << 19);
+    [30, 60, 90].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    node.store.prune_history().unwrap();
+    assert!(node.store.list_history_gaps()[0].end > 60);
+    node.store.reserve_download_space(64 << 10).unwrap();
+    download.write_chunk(0, &[1; 64 << 10]).unwrap();
+}
