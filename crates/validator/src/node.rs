@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use mesa_api::NodeStatus;
+use mesa_api::{DiskStatus, NodeStatus};
 use mesa_node::api::request_proof;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
-use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
+use mesa_storage::{ChainStore, DiskSpace, GenesisSnapshot, ReadLevel};
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
 use tokio::sync::Semaphore;
@@ -48,8 +48,8 @@ impl ValidatorNode {
 
     /// Whether the disk had less free space than its reserve, when that was last measured.
     pub fn is_below_disk_reserve(&self) -> bool {
-        self.health.get_disk_status().is_some_and(|disk| {
-            disk.available_bytes < self.min_free_disk_bytes.unwrap_or((disk.size_bytes / 20).min(2 << 30))
+        self.health.get_disk_status().is_some_and(|DiskStatus { size_bytes, available_bytes, .. }| {
+            DiskSpace { size_bytes, available_bytes }.is_below_reserve(self.min_free_disk_bytes, 0)
         })
     }
 

@@ -60,7 +60,7 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
                 .arg0(arguments.next().unwrap_or_default())
                 .args(arguments)
                 .exec();
-            Err(error).context("cannot restart after a state sync; start the validator again")
+            Err(error).context("cannot restart in the same process; start the node again")
         }
         Err(error) if error.is::<Retired>() => {
             tracing::info!("{}", error.root_cause());
