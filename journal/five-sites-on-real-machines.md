@@ -115,3 +115,7 @@ The old validators therefore had a fifth fewer transactions to catch up on, whic
 
 `one-sender` fell from 351 (15 s on other machines), but still misses 150. Its first two seconds had 336 and 204, and six later ones 155 to 219; the slowest 1% waited 107 ms in the lane.
 Both runs through gateways sent nothing: the load generator's first connection was refused, and the script had not waited for the gateways to listen.
+
+## Set 8: every row on one build
+
+Do early ACKs, the second collector, divided checks, the first burst's credit and the catch-up without signature checks reach the targets together? What do gateways add, now that a connection's admission is parallel, and what do wrong voters and censors cost after their fixes?
