@@ -119,3 +119,18 @@ Both runs through gateways sent nothing: the load generator's first connection w
 ## Set 8: every row on one build
 
 Do early ACKs, the second collector, divided checks, the first burst's credit and the catch-up without signature checks reach the targets together? What do gateways add, now that a connection's admission is parallel, and what do wrong voters and censors cost after their fixes?
+
+The build was b15f66f6, on machines with AVX-512. [`docs/performance.md`](../docs/performance.md#latency-by-load) has the tables. Frankfurt's reports of the later runs were lost, apart from their printed summaries, so those runs have no merged percentiles, and their finalized and per-class p99 omit that site. The loss of a site did not alternate with `ff3b092f` again.
+
+| No fault, 60 s | Frankfurt | Paris | Amsterdam | Milan | Dublin |
+| --- | --- | --- | --- | --- | --- |
+| p99, with the load machine's p99 lateness | 90 (2.0) | 92 (3.9) | 93 (2.0) | 108 (6.3) | 101 (2.5) |
+| | 89 (3.1) | 101 (6.6) | 90 (2.5) | 102 (5.5) | 100 (4.7) |
+| | 108 (6.1) | 87 (1.5) | 93 (3.1) | 105 (5.3) | 102 (4.2) |
+| `ff3b092f` | 164; 275; 229 | 142; 157; 174 | 257; 243; 227 | 156; 163; 186 | 173; 175; 183 |
+
+- **The floor of the most distant site.** In the first run's quietest 10 s, Dublin's p99 per second was 84 to 93. Its transactions cross 42 to 46 ms of distance, and wait up to 10 ms each for the lane's timer and the slot, [which cannot be shorter](randomized-switches.md). The hosts' pauses add the rest.
+- **Gateways.** Wrong guess: we had blamed a connection's serial admission. It is now parallel, and the added latency remains. In the second run the gateways lost 1.2, 0.1, 1.8, 0.8 and 2.8 vCPUs to their hosts, and their clients' p99 was 119, 86, 145, 98 and 144. A client can leave a starved validator for seven others, but each site had one gateway. Two per site are the next thing to try.
+- **`one-sender`.** Its first second had a p99 of 336, as before the credit, although the simulator had predicted 105 to 135. The slowest 1% waited 139 ms in the lane. We presume the idle lane's send limit, which gives one wallet about 2,000 pending transactions, and did not isolate it. The later seconds improved from up to 219 to at most 147. The run had 40 s instead of 60, so its first second decides its p99.
+- **Wrong voters.** The p99 rose for 10 s to 983, and was 92 to 132 from 13 s after the fault's start. The slowest 1% spent 461 ms in ordering and 308 in voting. We did not separate the re-runs from the slowest honest machine, which every quorum needs.
+- **One site with four starved validators** had a p99 of 79 on these machines, whose load machines sent up to 14 ms late at p99, and [49 on others](randomized-switches.md#results).

@@ -27,13 +27,17 @@ PLOTS = [
     Plot(
         "latency-by-load",
         "Transactions per second",
-        {"p50_ms": "p50", "p99_ms": "p99", "worst_site_p99_ms": "p99, worst site"},
+        {
+            "worst_site_p50_ms": "p50, worst site",
+            "best_site_p99_ms": "p99, best site",
+            "worst_site_p99_ms": "p99, worst site",
+        },
         target_ms=100,
     ),
     Plot(
         "site-loss",
         "Seconds",
-        {"p99_ms": "This version", "previous_release_p99_ms": "Previous release"},
+        {"surviving_site_p99_ms": "Worst other site", "lost_site_p99_ms": "Frankfurt"},
         target_ms=150,
         labels_by_x={10: "9 validators stop", 40: "They restart"},
     ),
