@@ -88,9 +88,6 @@ impl Process<'_> {
 #[test]
 fn a_full_disk_loses_nothing_and_no_snapshot_ends_the_process() {
     // A third of them each has full snapshots, diffs, and a history store.
-    let seeds =
-        read_seed_range(0..90).into_par_iter().map(|index| index / 3 + [0, 300, 450][index as usize % 3]);
-    let failed_seeds: Vec<u64> =
-        seeds.filter(|seed| run_seed_with(*seed, Simulation::run_full_disk_scenario).is_none()).collect();
-    assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
+    let seeds = read_seed_range(0..90).map(|index| index / 3 + [0, 300, 450][index as usize % 3]);
+    check_seeds(seeds, Simulation::run_full_disk_scenario);
 }

@@ -15,7 +15,6 @@ use mesa_storage::*;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rayon::prelude::*;
 
 use self::process::Process;
 use crate::chain_model::*;
@@ -278,6 +277,21 @@ fn run_seed_with(seed: u64, run_scenario: fn(&mut Simulation)) -> Option<u64> {
     result.ok().map(|()| simulation.file_system.get_trace_hash())
 }
 
+/// It uses plain threads. A rayon worker that waits for the store's pool would start further seeds on its own stack.
+fn check_seeds(seeds: impl Iterator<Item = u64> + Send, run_scenario: fn(&mut Simulation)) {
+    let seeds = parking_lot::Mutex::new(seeds);
+    let list_failed_seeds = || {
+        let seeds = std::iter::from_fn(|| seeds.lock().next());
+        Vec::from_iter(seeds.filter(|seed| run_seed_with(*seed, run_scenario).is_none()))
+    };
+    let failed_seeds: Vec<u64> = std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter((0..rayon::current_num_threads()).map(|_| scope.spawn(list_failed_seeds)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
+}
+
 /// `MESA_STORAGE_SEEDS=START..END` selects other seeds.
 fn read_seed_range(default_seeds: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var("MESA_STORAGE_SEEDS") else { return default_seeds };
@@ -287,9 +301,7 @@ fn read_seed_range(default_seeds: Range<u64>) -> Range<u64> {
 
 #[test]
 fn random_faults_lose_nothing_durable_and_the_repair_ends() {
-    let failed_seeds: Vec<u64> =
-        read_seed_range(0..650).into_par_iter().filter(|seed| run_seed(*seed).is_none()).collect();
-    assert!(failed_seeds.is_empty(), "{} seeds failed: {failed_seeds:?}", failed_seeds.len());
+    check_seeds(read_seed_range(0..650), Simulation::run_scenario);
 }
 
 #[test]
