@@ -167,7 +167,8 @@ impl WalletTable {
                 .retain(|_, recovery_height| *recovery_height + RECOVERY_RETENTION_BLOCKS >= height);
         }
         let mut unpaid_count = 0;
-        for (index, receipt) in executed.receipts.iter().enumerate() {
+        // The block receipt follows those of the entries, and has no fee.
+        for (index, receipt) in executed.receipts.iter().enumerate().take(executed.block.get_entry_count()) {
             let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
             let is_unpaid = self.is_unpaid(receipt);
             unpaid_count += u32::from(is_unpaid || receipt.get_code().is_rejection());

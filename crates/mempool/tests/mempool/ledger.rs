@@ -160,6 +160,7 @@ impl Ledger {
             receipts.push(TransactionId::ZERO, code, 0, &events);
             self.codes.push(code);
         }
+        receipts.push(TransactionId(block.get_id().0), Code::Applied, 0, &[]);
         let records = (0..).zip(self.wallets.iter().copied());
         let wallets = TableDelta(
             records.filter(|(index, record)| *record != previous_wallets[*index as usize]).collect(),
