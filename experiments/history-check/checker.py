@@ -23,6 +23,7 @@ from encoding import (
     compute_chain_id,
     compute_hash,
     compute_keyed_hash,
+    compute_list_root,
     compute_path_root,
     compute_result_hash,
     compute_set_hash,
@@ -105,6 +106,7 @@ CHECKS = {
     "order_events": "17",
     "topic_snapshots": "17",
     "proofs": "18",
+    "list_proofs": "18",
     "signed_heights": "28",
     "set_proofs": "18",
     "status_availability": "12",
@@ -656,6 +658,7 @@ class Checker:
         self.chain, self.report, self.schemas = chain, report, schemas or {}
         self.node_heights, self.silences = defaultdict(list), []
         self.max_delay, self.injected_faults, self.max_date_lag = (0, -1, 0), set(), (0, 0)
+        self.offset_clock_nodes = set()
         self.fresh_reads, self.history_errors, self.repair_states, self.max_lag_seconds = (
             [],
             [],
@@ -1049,11 +1052,17 @@ class Checker:
             event["content"],
         )
 
+    def check_clock_offset(self, event):
+        self.offset_clock_nodes.add(event["validator"])
+
     def check_health(self, event):
         state, counters, validator = event["health"]["state"], event["counters"], event["validator"]
+        # One wrong clock and one stopped validator leave no quorum for a block's time.
+        lacks_clock_quorum = self.offset_clock_nodes and "blocks stay empty" in str(event["health"])
         self.expect_condition(
             "false_alarms",
-            state not in ("suspended", "inconsistent", "wrong_clock")
+            state not in ("suspended", "inconsistent")
+            and (state != "wrong_clock" or validator in self.offset_clock_nodes or lacks_clock_quorum)
             and not any(map(counters.get, ("served_check_mismatches", "rpc_contradictions")))
             and (self.injected_faults or (state != "halted" and not counters.get("vetoes"))),
             "validator {} reports {} and {}",
@@ -1596,7 +1605,7 @@ class Checker:
             return
         is_permanent = event["error"]["data"].get("isPermanent")
         if is_permanent:
-            # No chain of this harness has a wrong clock.
+            # No chain of this harness has wrong clocks on 1/3 of its stake.
             self.expect_condition(
                 "history_availability",
                 self.needs_predecessor(method, params)
@@ -1805,7 +1814,7 @@ class Checker:
             )
         elif method == "getStateProof":
             self.verify_state_proof(params["account"], value, chain.blocks[height])
-        elif method in ("getAccountProof", "getReceiptProof"):
+        elif method in ("getAccountProof", "getAccountListProof", "getReceiptProof"):
             self.verify_proof(params, value)
         elif method == "getBlock":
             self.expect_equal(
@@ -2106,12 +2115,29 @@ class Checker:
         if account == 0:
             self.verify_catalog(b64decode(proof["catalog"]), state, block)
 
-    def verify_proof(self, params, proof):
-        header_bytes, results, path = (
-            b64decode(proof["block"]["header"]),
-            b64decode(proof["block"]["results"]),
-            b64decode(proof["path"]),
+    def verify_account_list(self, params, proof, block):
+        wallets, data, state = set(params["wallets"]), b64decode(proof["list"]), b64decode(proof["state"])
+        leaves = {
+            index: encode_record(account)
+            for index, account in enumerate(block.state.accounts)
+            if account.wallet in wallets and account.asset == params["asset"]
+        }
+        prefix = len(leaves).to_bytes(4, "little") + b"".join(
+            index.to_bytes(4, "little") + record for index, record in leaves.items()
         )
+        siblings = data[len(prefix) + 4 :]
+        self.expect_condition(
+            "list_proofs",
+            data.startswith(prefix + (len(siblings) // 32).to_bytes(4, "little"))
+            and compute_hash(b"mesa-state" + state) == block.result[64:96]
+            and (compute_list_root(leaves, siblings) == state[64:96] if leaves else not siblings),
+            "the list proof for {} at height {} is invalid",
+            params,
+            block.header.height,
+        )
+
+    def verify_proof(self, params, proof):
+        header_bytes, results = b64decode(proof["block"]["header"]), b64decode(proof["block"]["results"])
         results = [results[4 + 128 * index :][:128] for index in range(int.from_bytes(results[:4], "little"))]
         confirmation, header = proof["block"].get("confirmation"), decode_header(header_bytes)
         vote, is_finalized = (
@@ -2132,23 +2158,25 @@ class Checker:
             and compute_result_hash(results[-1]) in trusted_hashes
         )
         block = self.chain.blocks[header.height]
-        if "account" in params:
-            record, state = b64decode(proof["record"]), b64decode(proof["state"])
+        if "wallets" in params:
+            self.verify_account_list(params, proof, block)
+        elif "account" in params:
+            record, state, path = (b64decode(proof[name]) for name in ("record", "state", "path"))
             is_valid = (
                 is_valid
                 and compute_path_root(record, params["account"], path) == state[64:96]
                 and record == encode_record(block.state.accounts[params["account"]])
             )
             self.verify_state_proof(params["account"], proof, block)
-            if is_finalized and "minContextSlot" not in params:
-                self.finalized_reads.append((self.event["start"], header.height, self.event["line"]))
         else:
-            receipt = b64decode(proof["receipt"])
+            receipt, path = b64decode(proof["receipt"]), b64decode(proof["path"])
             is_valid = (
                 is_valid
                 and compute_path_root(compute_hash(receipt), proof["entryIndex"], path) == results[0][96:]
                 and receipt == encode_receipt(self.chain.by_id[params["id"]].receipt)
             )
+        if "id" not in params and is_finalized and "minContextSlot" not in params:
+            self.finalized_reads.append((self.event["start"], header.height, self.event["line"]))
         self.expect_condition(
             "proofs",
             is_valid and results[0] == block.result,
@@ -2280,10 +2308,16 @@ class Checker:
 
     def check_stream_end(self, event):
         stream = self.streams[event["connection"]]
+        # Peers may ignore a lying validator's lane, so it must report only the executed transactions.
+        expected_sequences = {
+            sequence
+            for sequence, transaction in stream["transactions"].items()
+            if transaction.id in self.chain.by_id or not self.is_excused(event["validator"], False)
+        }
         self.expect_equal(
             "stream_completeness",
             f"unreported sequences of connection {event['connection']} to validator {event['validator']}",
-            sorted(set(stream["transactions"]) - stream["reported"])
+            sorted(expected_sequences - stream["reported"])
             if not (stream.get("is_exclusive") and stream["has_refusal"])
             else [],
             [],

@@ -46,6 +46,8 @@ OPTIONAL_FAULTS = [
     "starve-executor",
     "freeze-disk",
     "full-disk",
+    "exhaust-disk",
+    "wrong-clock",
     "wipe-third",
     "long-stall",
     "rate-limit",
@@ -96,6 +98,7 @@ METRIC_PATTERN = re.compile(
 )
 RECEIPT_FETCH_PATTERN = re.compile(r'^mesa_stage_seconds_count{stage="(receipt_fetch)"} (\d+)', re.M)
 IMAGE_BYTES, FIRST_GROUP_ID, PROXY_PORT_OFFSET = 3 << 29, 41000, 60
+TMPFS_BYTES, CLOCK_OFFSETS_S = 400 << 20, [1, 3, 20, 3600, 365 * 86400]
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
@@ -154,6 +157,7 @@ class Cluster:
         # node_directories has the directories that a disaster recovery has numbered anew.
         self.node_directories, self.key_paths, self.has_disaster = {}, {}, asyncio.Event()
         self.wallet_directory = directory / "wallets"
+        self.clock_library, self.clock_link = directory / "clock_offset.so", directory / "clock-offset"
         self.halting_nodes, self.membership_lock = set(), asyncio.Lock()
         self.store = options.history_store and STORE_TYPES[options.history_store](directory.parent, self)
         os.environ.update(self.store.environment if self.store else {})
@@ -227,6 +231,9 @@ class Cluster:
             argument for stake in filter(None, options.stakes.split(",")) for argument in ("--stakes", stake)
         ]
         await require_process(*command)
+        if "wrong-clock" in options.faults:
+            source = Path(__file__).with_name("clock_offset.c")
+            await require_process("cc", "-shared", "-fPIC", source, "-o", self.clock_library)
         if self.store:
             await self.store.start_store()
         if options.latency_ms:
@@ -316,8 +323,8 @@ class Cluster:
             self.add_store_table(node)
 
     async def create_image(self, node):
-        """Moves the node's data directory to its own ext4 file system in a loop file, if a selected fault
-        needs that."""
+        """Moves the node's data directory to its own ext4 file system in a loop file, or to a tmpfs, if a
+        selected fault needs that."""
         link, volume = self.get_data_directory(node), self.get_volume(node)
         link.mkdir(exist_ok=True)
         if self.has_images:
@@ -335,6 +342,11 @@ class Cluster:
             )
             volume.mkdir()
             await self.mount_image(node)
+        elif "exhaust-disk" in self.options.faults:
+            volume.mkdir()
+            await require_process("mount", "-t", "tmpfs", "-o", f"size={TMPFS_BYTES}", "tmpfs", volume)
+            self.mounted_nodes.add(node)
+        if node in self.mounted_nodes:
             shutil.move(link, volume / "data")
             link.symlink_to(volume / "data")
             await require_process("sync", "--file-system", volume)
@@ -367,6 +379,9 @@ class Cluster:
                 log_file.write(f"--- start at {self.client.get_time():.3f}\n".encode())
                 log_file.flush()
                 arguments = ["--trusted-set", self.trusted_sets[node]] if node in self.trusted_sets else []
+                environment = dict(os.environ)
+                if node == 0 and "wrong-clock" in self.options.faults:
+                    environment.update(LD_PRELOAD=self.clock_library, CLOCK_OFFSET_LINK=self.clock_link)
                 self.processes[node] = subprocess.Popen(
                     [
                         self.binary,
@@ -379,6 +394,7 @@ class Cluster:
                     stdout=log_file,
                     stderr=log_file,
                     group=FIRST_GROUP_ID + node,
+                    env=environment,
                 )
 
     def signal_nodes(self, nodes, signal_number):
@@ -631,6 +647,33 @@ class Cluster:
             os.sched_setaffinity(thread, os.sched_getaffinity(0))
             os.setpriority(os.PRIO_PROCESS, thread, 0)
 
+    async def exhaust_disk(self, node):
+        """Fills the node's volume, and frees it later. The process must neither exit nor need a restart."""
+        filler = self.get_volume(node) / "filler"
+        for _ in range(self.random.choice([1, 3, 6])):
+            free_bytes = self.random.choice([0, 0, 50_000, 2_000_000])
+            if (length := shutil.disk_usage(filler.parent).free - free_bytes) > 0:
+                offset = filler.stat().st_size if filler.exists() else 0
+                await run_process("fallocate", "--offset", offset, "--length", length, filler)
+            await asyncio.sleep(2)
+            if self.random.random() < 0.15:
+                await self.kill_nodes([node])
+                self.start_nodes([node])
+        filler.unlink(missing_ok=True)
+        await require_process("sync", "--file-system", filler.parent)
+
+    async def offset_clock(self):
+        """Steps the system clock of node 0, restarts it in half of the cases, and corrects the clock."""
+        offset_s = self.random.choice(CLOCK_OFFSETS_S) * self.random.choice([-1, 1])
+        self.client.record_event("clock_offset", validator=0, offset_s=offset_s)
+        self.clock_link.symlink_to(str(offset_s))
+        if has_restart := self.random.random() < 0.5:
+            await self.kill_nodes([0])
+            self.start_nodes([0])
+        self.print_message(f"offset_s={offset_s}, has_restart={has_restart}")
+        await asyncio.sleep(self.random.uniform(3, 10))
+        self.clock_link.unlink()
+
     def choose_lost_nodes(self, nodes):
         """Returns nodes that, with the unsynced ones, have 1/3 to under 2/3 of the stake of each set, or
         None."""
@@ -720,6 +763,8 @@ class Cluster:
                 [generator.choice(self.client.gateways)],
                 generator.choice(GATEWAY_FAULTS + disk_faults),
             )
+        elif fault == "wrong-clock":
+            nodes = [0] * (0 in validators)
         elif fault in INJECTED_KINDS:
             nodes = (
                 [0] * (0 in validators)
@@ -734,7 +779,7 @@ class Cluster:
                 min(
                     len(nodes),
                     generator.choice([1, 1, 1, 2, 3])
-                    if fault in ("kill", "pause", "power-loss", "crash-loop")
+                    if fault in ("kill", "pause", "power-loss", "crash-loop", "exhaust-disk")
                     else 1,
                 ),
             )
@@ -805,6 +850,10 @@ class Cluster:
             await self.kill_nodes(nodes, expects_exit=True)
             filler.unlink(missing_ok=True)
             await require_process("sync", "--file-system", filler.parent)
+        elif fault == "exhaust-disk":
+            await asyncio.gather(*map(self.exhaust_disk, nodes))
+        elif fault == "wrong-clock":
+            await self.offset_clock()
         elif fault == "corrupt-live":
             with contextlib.suppress(FileNotFoundError):
                 self.print_message(

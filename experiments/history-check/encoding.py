@@ -610,6 +610,20 @@ def compute_path_root(leaf, index, path):
     return leaf
 
 
+def compute_list_root(nodes, siblings):
+    """Returns the root of the leaves in nodes, by index, or None if siblings has the wrong length."""
+    offset = 0
+    for _ in range(16):
+        parents = {}
+        for parent in sorted({index >> 2 for index in nodes}):
+            for index in range(4 * parent, 4 * parent + 4):
+                if index not in nodes:
+                    nodes[index], offset = siblings[offset : offset + 32], offset + 32
+            parents[parent] = compute_node([nodes[4 * parent + child] for child in range(4)])
+        nodes = parents
+    return nodes[0] if offset == len(siblings) else None
+
+
 FIELD_PRIME = 2**255 - 19
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME) % FIELD_PRIME

@@ -216,6 +216,18 @@ def list_mutations(chain):
             lambda event: flip_bit(get_value(event), "path", 100),
         ),
         (
+            "list_proofs",
+            "record altered",
+            match_call("getAccountListProof", lambda value: len(value["list"]) > 100),
+            lambda event: flip_bit(get_value(event), "list", 16),
+        ),
+        (
+            "list_proofs",
+            "sibling altered",
+            match_call("getAccountListProof", lambda value: len(value["list"]) > 100),
+            lambda event: flip_bit(get_value(event), "list", -1),
+        ),
+        (
             "proofs",
             "owner altered",
             match_call("getAccountProof"),

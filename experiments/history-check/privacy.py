@@ -12,7 +12,13 @@ PUBLIC_METHODS = {
     "findHeight",
     "getSignedHeight",
 }
-PARTICIPANT_METHODS = {"getRawBlocks", "getAccountProof", "getReceiptProof", "getPostings"}
+PARTICIPANT_METHODS = {
+    "getRawBlocks",
+    "getAccountProof",
+    "getAccountListProof",
+    "getReceiptProof",
+    "getPostings",
+}
 
 
 def iterate_objects(value):

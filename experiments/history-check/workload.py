@@ -1053,6 +1053,9 @@ class Workload:
         )
         if self.predecessor_transactions and generator.random() < 0.2:
             transaction = generator.choice(self.predecessor_transactions)
+        if self.client.is_upgraded and generator.random() < 0.03:
+            wallets = generator.choices(range(150), k=generator.choice([1, 2, 10, 100, 1000]))
+            return "getAccountListProof", {"wallets": wallets, "asset": generator.randrange(4)}
         if self.client.is_upgraded and generator.random() < 0.08:
             postings = {
                 "afterHeight": height - 1,
@@ -1218,7 +1221,7 @@ class Workload:
             if method not in ("getSlot", "getSetProofs", "getGenesis", "getSignedHeight"):
                 params.update(
                     commitment=self.random.choice(COMMITMENTS)
-                    if method != "getAccountProof"
+                    if method not in ("getAccountProof", "getAccountListProof")
                     else "confirmed",
                     minContextSlot=0,
                 )
