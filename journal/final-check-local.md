@@ -2,7 +2,7 @@
 
 A model that wrote none of the product compared what clients sent and received, under load and faults, with the [promises](../docs/promises.md). The client, the serial model and the checks of [`experiments/history-check`](../experiments/history-check/README.md) follow the documents, and share no code with the product.
 
-**No run showed a lost transaction, a wrong answer or a node that did not recover.** One run of `mesa check-promises` failed, through [a bug in its own client](bugs/promise-checker-ignores-expired-grant.md), which is fixed.
+**No run showed a lost transaction, a wrong result or a node that did not recover.** The [second check](#the-second-check) found two wrong answers: an incomplete `getAccountListProof`, and a refused token on a node with a wrong clock. In the first, one run of `mesa check-promises` failed, through [a bug in its own client](bugs/promise-checker-ignores-expired-grant.md), which is fixed.
 
 ## Commits
 
@@ -12,7 +12,7 @@ A model that wrote none of the product compared what clients sent and received, 
 | 9db51543 | The 11 runs below pass: 652,478 entries, 307 faults, 4 recoveries, 5 changes | **Fails**, by that bug | Passes | Pass |
 | 1428f223 with the fix of that bug | Runs 1 to 6 pass again: 191,507 entries, 163 faults, 5 recoveries, 5 changes | Passes | Passes | Pass |
 
-Later commits were not checked here. The fault counts include draws that the harness skipped, such as a lost disk that would have reached 1/3 of the stake.
+The fault counts include draws that the harness skipped, such as a lost disk that would have reached 1/3 of the stake.
 
 ## Runs on 9db51543
 
@@ -62,7 +62,7 @@ The observations are the sums of those 11 runs, and none is a violation. The fir
 | [Disaster recovery](../docs/recovery.md) | The successor keeps every block that a client saw, and its state; retired keys do not start; the sealed archive's statuses | 6,308 |
 | [Access control](../docs/access.md) | Private answers disclose no foreign balance, record, batch or hash | 8,782 |
 
-## Not covered
+## Not covered by the first check
 
 - Latency, the peak load, 40 validators and 20M accounts. Most runs stayed near 1,000 entries a second or below, on a small state. See [the check in five sites](final-check-five-sites.md).
 - Promises 23 and 26, which clients cannot observe, and 29 beyond the two payout reproductions. The commands, the client libraries and the payment queue are outside this harness.
@@ -86,3 +86,60 @@ Seven scripts showed faults of ff3b092f. Four run unchanged. Three call `mesa re
 - A finalized postings feed with a `guardian` filter started before that guardian was finalized, and rightly lacked an earlier posting. The setup now waits.
 - The first outage of a directory store replaced a symbolic link. Nodes resolve `location` once, so running nodes noticed nothing, and two gateways that started meanwhile kept the empty target while they reported `ready`. The fault now exchanges the directory itself. An operator who repoints such a link must restart the nodes.
 - One run could not create its bucket, and one hung because Python discarded a task's cancellation.
+
+## The second check
+
+It followed rule A6, the catch-up without signature checks, the handling of a full disk, the new history reads, parallel sealing, `getAccountListProof` and the payout's single search. The harness gained list proofs, the faults `exhaust-disk` and `wrong-clock`, and `check_payouts.py`. Only runs 5 and 9 to 15 request list proofs.
+
+Up to eight runs shared 12 cores, at a load average of up to 400. Each has four validators unless it says otherwise, and all but run 15 have one or two gateways. The seed is 50 plus the run's number. 17ee5313 has fault injection, and the other builds do not.
+
+| Run | Build | Options of `check.py` | Faults | Entries | Fault count | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 17ee5313 | S3, 3 validator changes | D, G, S | 22,530 | 29 | Passes |
+| 2 | 17ee5313 | Upgrade from ff3b092f, archive, directory store, 2 changes | D, G, S, `archive-fault` | 34,217 | 32 | Passes |
+| 3 | 17ee5313 | Directory store, 1 change | D, G, S, `power-loss`, `wipe-third` (2 recoveries) | 18,231 | 24 | Passes |
+| 4 | 17ee5313 | | G, `full-disk`, kills, power losses | 28,489 | 25 | Passes |
+| 5 | 17ee5313 | | G, `wrong-clock` (15), kills, pauses | 49,995 | 20 | **Fails**: refused tokens |
+| 6 | 17ee5313 | Directory store | G, S, C, kills, lost disks, power losses | 29,596 | 67 | Passes |
+| 7 | 17ee5313 | | G, `transient-bug`, `halting-bug`, kills, partitions, outages | 25,324 | 16 | Passes |
+| 8 | 17ee5313 | `--latency-ms 40` | G, `byzantine`, kills, partitions, pauses | 21,674 | 39 | Failed by an error of the checker |
+| 9 | 17ee5313 | Directory store | `exhaust-disk` on tmpfs (15), kills, pauses | 23,766 | 21 | **Fails**: one list proof |
+| 10 | 1b5f1f55 | Directory store | S, `exhaust-disk` on ext4 (3), power losses, lost disks, outages | 35,164 | 13 | Passes |
+| 11 | 1b5f1f55 | `--validators 7 --drop-lost --latency-ms 40` | D, G, `wipe-third` (2 recoveries), `starve-executor`, `rate-limit` | 28,506 | 19 | **Fails**: one list proof |
+| 12 | a1cf4393 | Directory store, `--presigned 120000`, which reached 29,178 entries in a second | D, G, S | 153,595 | 18 | Passes |
+| 13 | a1cf4393 | Upgrade from ff3b092f, S3, 1 change, `--latency-ms 20` | D, G, S | 28,125 | 28 | Failed by a stray SIGHUP |
+| 14 | a1cf4393 | Archive, directory store | D, G, `archive-fault`, `power-loss-all`, `freeze-disk`, `exhaust-disk` | 35,356 | 24 | Passes |
+| 15 | 17ee5313 | `--validators 7 --latency-ms 60` | `byzantine`, kills, pauses, partitions, packet loss | 30,115 | 21 | Passes |
+
+In each failed run, every other check passed. The self-tests of runs 1 and 14 detected 52 of 52 and 54 of 54 corrupted records.
+
+| Other check | Build | Size | Verdict |
+| --- | --- | --- | --- |
+| `check-promises --local 4 --gateways 2 --load-rate 2000`, all 18 faults | 17ee5313 | 22,543 signed, beside the load | Passes |
+| The same with the default faults and `--load-rate 10000` | a1cf4393 | 16,274 signed, beside the load | Passes |
+| `bench --heavy-client unpaid-fees`, `check-promises --rpc` and `audit`, through kills and pauses | a1cf4393 | 99,843 entries. 18,321 of the heavy client's 2,340,000 transactions executed | Passes |
+| `check_payouts.py` | 1b5f1f55 | 12,000 rows, 41 faults, 23 killed commands, 60 runs of a copied file | Each row is paid once |
+| The reproduction of a slow fsync | 17ee5313 | The longest gap is 3.8 s of a permitted 6 | Passes |
+| The reproduction of a catch-up on a limited link | 17ee5313 | `ready` within 5 s | Passes with `rpc.access = "public"`. Unchanged, its load is refused by the private default |
+
+### Violations
+
+**`getAccountListProof` omitted accounts that existed at its context** (promises 14 and 15). It looked the ids up in the confirmed state, and proved them in a later block. In runs 9 and 11 that block had opened a listed wallet's account. Beside `--heavy-client mass-opening`, 257 of 6,132 answers were incomplete. A stale node also answered with an omitted wallet, where `getBalances` returns `catching_up`. A payout is unaffected, because it reads each omitted wallet again.
+
+**A private node whose clock is ahead refuses valid tokens** with `unauthorized` (promise 12), because it judges their expiry by the system clock. Run 5 had 32 such violations, at offsets of an hour and a year.
+
+Rules version 5 otherwise held in that run: 4,808 blocks with payments were backdated by at most 83 ms, and 2,516 uses of a trade key's own nonces and 843 `frozen` receipts equal the model's.
+
+### Errors of the harness
+
+- Run 8 expected outcomes from a validator that was forging and withholding its own lane. None of the unreported transactions had executed, and no promise covers their inclusion. A lying validator must now report only executed transactions, and the same record then passes.
+- In run 13 a paused gateway received SIGHUP when the shell that had started the run exited. So did one validator of the run with unpaid fees, which was then restarted by hand. Keep that shell open.
+- The first `check_payouts.py` repeated `--pay-again` for a complete payout, which the command rightly refused.
+
+### Not covered
+
+- Latency, a large state, the overlay, BLS, and a store that loses objects for good.
+- Whether A6, the omitted signature checks and parallel sealing were exercised: the runs create their conditions, but count none of them.
+- Wrong clocks on several nodes or on a gateway, and a disk that the chain's own growth fills.
+- A payout's list proofs, which need 32 payees, and a payout beside another payer. The payment queue and the client libraries.
+- `.ci/check-upgrade` and the loss reproductions.
