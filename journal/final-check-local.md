@@ -89,7 +89,7 @@ Seven scripts showed faults of ff3b092f. Four run unchanged. Three call `mesa re
 
 ## The second check
 
-It followed rule A6, the catch-up without signature checks, the handling of a full disk, the new history reads, parallel sealing, `getAccountListProof` and the payout's single search. The harness gained list proofs, the faults `exhaust-disk` and `wrong-clock`, and `check_payouts.py`. Only runs 5 and 9 to 15 request list proofs.
+It followed rule A6, the catch-up without signature checks, the handling of a full disk, the new history reads, parallel sealing, `getAccountListProof` and the payout's single search. The harness gained list proofs, the faults `exhaust-disk` and `wrong-clock`, and `check_payouts.py`. Only runs 5 and 9 to 16 request list proofs.
 
 Up to eight runs shared 12 cores, at a load average of up to 400. Each has four validators unless it says otherwise, and all but run 15 have one or two gateways. The seed is 50 plus the run's number. 17ee5313 has fault injection, and the other builds do not.
 
@@ -110,6 +110,7 @@ Up to eight runs shared 12 cores, at a load average of up to 400. Each has four 
 | 13 | a1cf4393 | Upgrade from ff3b092f, S3, 1 change, `--latency-ms 20` | D, G, S | 28,125 | 28 | Failed by a stray SIGHUP |
 | 14 | a1cf4393 | Archive, directory store | D, G, `archive-fault`, `power-loss-all`, `freeze-disk`, `exhaust-disk` | 35,356 | 24 | Passes |
 | 15 | 17ee5313 | `--validators 7 --latency-ms 60` | `byzantine`, kills, pauses, partitions, packet loss | 30,115 | 21 | Passes |
+| 16 | a1cf4393 | Run 13 with its seed, from a shell that stayed open | D, G, S | 32,517 | 26 | Passes |
 
 In each failed run, every other check passed. The self-tests of runs 1 and 14 detected 52 of 52 and 54 of 54 corrupted records.
 
