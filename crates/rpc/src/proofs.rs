@@ -28,6 +28,8 @@ const MAX_SET_PROOF_BYTES: usize = 256 << 10;
 const ABANDONMENT_BLOCK_COUNT: u64 = 16;
 /// About the most that one account adds to the proof of a full list.
 const LISTED_ACCOUNT_BYTES: usize = 1024;
+/// A list is proven again if one of its wallets has opened an account meanwhile.
+const MAX_LIST_PROOF_ATTEMPTS: usize = 8;
 
 /// Links the block at `height`, which has reached `commitment`, to a confirmation that shows this.
 pub(crate) fn prove_by_confirmation(
@@ -164,17 +166,36 @@ pub(crate) async fn prove_account_list(
 ) -> RpcResult<Response<AccountListProofInfo>> {
     check_limit("the wallet count", wallets.len(), MAX_PAGE_ITEMS)?;
     let _charge = client.try_charge(Resource::RequestBytes, wallets.len() * LISTED_ACCOUNT_BYTES)?;
-    let find_accounts = move |backend: &Backend| {
-        let view = backend.store.read_state(ReadLevel::Confirmed);
-        let accounts = wallets.iter().flat_map(|wallet| view.list_accounts(*wallet));
-        Ok(BTreeSet::from_iter(accounts.filter(|(_, account)| account.asset == asset).map(|(id, _)| id)))
+    let (wallets, staleness) = (Arc::new(BTreeSet::from_iter(wallets)), backend.get_staleness());
+    let find_accounts = || {
+        let wallets = wallets.clone();
+        backend.run_read(client, move |backend| {
+            let view = backend.store.read_state(ReadLevel::Confirmed);
+            let accounts = wallets.iter().flat_map(|wallet| view.list_accounts(*wallet));
+            Ok(BTreeSet::from_iter(accounts.filter(|(_, account)| account.asset == asset).map(|(id, _)| id)))
+        })
     };
-    let listed_ids = Arc::from_iter(backend.run_read(client, find_accounts).await?);
-    // Every chain has account 0.
-    let query = ProofQuery { account_id: listed_ids.last().copied().unwrap_or(AccountId(0)), listed_ids };
-    let (context, proof, block) = prove_query(backend, client, query, commitment).await?;
-    let value = AccountListProofInfo { list: proof.list, state: encode_state(&proof.commitment), block };
-    Ok(Response { context, value })
+    let mut account_ids = find_accounts().await?;
+    if account_ids.len() < wallets.len() && staleness.is_some() {
+        let error = RpcError::new(ErrorCode::NotFound, format!("a wallet has no account of asset {asset}"));
+        return backend.check_absence::<GetAccountListProof>(Err(error), staleness, None);
+    }
+    for _ in 0..MAX_LIST_PROOF_ATTEMPTS {
+        let listed_ids: Arc<[AccountId]> = account_ids.into_iter().collect();
+        // Every chain has account 0.
+        let account_id = listed_ids.last().copied().unwrap_or(AccountId(0));
+        let query = ProofQuery { account_id, listed_ids: listed_ids.clone() };
+        let (context, proof, block) = prove_query(backend, client, query, commitment).await?;
+        // The proven block is above the state of the first lookup, so it may have opened further accounts.
+        account_ids = find_accounts().await?;
+        if account_ids.range(..AccountId(proof.commitment.accounts.length)).eq(listed_ids.iter()) {
+            let state = encode_state(&proof.commitment);
+            return Ok(Response { context, value: AccountListProofInfo { list: proof.list, state, block } });
+        }
+    }
+    let message =
+        format!("the wallets opened accounts during each of {MAX_LIST_PROOF_ATTEMPTS} proofs; retry");
+    Err(RpcError::new(ErrorCode::Timeout, message))
 }
 
 pub(crate) async fn prove_account(

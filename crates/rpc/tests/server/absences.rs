@@ -3,10 +3,10 @@
 use mesa_api::methods::GetFills;
 use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, ClientOptions};
-use mesa_types::{AccountId, Instruction, Leg, Side, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, Instruction, Leg, Side, Slot, WalletId};
 use serde_json::{Value, json};
 
-use crate::chain::{ROOT_DEPTH, TestChain};
+use crate::chain::{ROOT_DEPTH, TestChain, derive_key};
 use crate::support::*;
 
 async fn read_confirmed(fixture: &Fixture, method: &str, mut params: Value) -> Value {
@@ -209,4 +209,19 @@ async fn restored_chain_reports_the_absence_of_its_own_open_transaction() {
     assert_eq!(read_transaction().await["result"].get("value"), Some(&Value::Null));
     fixture.confirm_empty_blocks(ROOT_DEPTH);
     assert_eq!(read_transaction().await["result"]["value"]["nonce"], 5);
+}
+
+#[tokio::test]
+async fn list_proof_has_an_account_that_was_opened_after_the_lookup() {
+    let fixture = Fixture::start().await;
+    let wallet = WalletId(4);
+    let opening = Instruction::OpenWallet { key: derive_key(wallet.0).get_public_key() };
+    fixture.chain.confirm_block(&[fixture.sign_instruction(1, 0, opening)]);
+    let opening = Instruction::OpenAccount { wallet, asset: AssetId(1) };
+    fixture.chain.controls.lock().entries_before_proof = Some(vec![fixture.sign_instruction(1, 1, opening)]);
+
+    let params = json!({ "wallets": [1, wallet], "asset": 1 });
+    let value = read_confirmed(&fixture, "getAccountListProof", params).await;
+    let proof: mesa_api::AccountListProofInfo = serde_json::from_value(value).unwrap();
+    assert_eq!(Vec::from_iter(proof.list.leaves.iter().map(|(id, _)| *id)), [3, 9]);
 }

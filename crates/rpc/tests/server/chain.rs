@@ -44,6 +44,8 @@ pub struct Controls {
     /// The next mempool lookup first confirms a block with these entries.
     pub entries_during_lookup: Option<Vec<Bytes>>,
     pub unavailable: Option<Unavailable>,
+    /// A block with these entries is confirmed before the next account proof.
+    pub entries_before_proof: Option<Vec<Bytes>>,
     /// With this, account proofs never resolve, and each holds a clone of it.
     pub stalled_proofs: Option<Arc<()>>,
     /// Changes each block between the executors and the store.
@@ -479,6 +481,8 @@ impl Node for TestChain {
                 std::future::pending().await
             });
         }
+        let entries = self.controls.lock().entries_before_proof.take();
+        entries.inspect(|entries| _ = self.confirm_block(entries));
         let mut executor = self.executor.lock();
         let confirmed_id = executor.get_tip().block_id;
         let abandoned_entries = self.controls.lock().abandoned_entries.take();

@@ -34,6 +34,7 @@ fn list_absent_reads() -> Vec<(&'static str, Value)> {
         ("getBalance", json!({ "account": 99 })),
         ("getBalances", json!({ "accounts": [7, 99] })),
         ("getNonces", json!({ "wallets": [99] })),
+        ("getAccountListProof", json!({ "wallets": [1, 99], "asset": 0, "commitment": "confirmed" })),
         ("getWallet", json!({ "wallet": 99 })),
         ("getOrders", json!({ "market": 0, "wallet": 99 })),
         ("getBook", json!({ "market": 9 })),
