@@ -192,7 +192,14 @@ fn a_batch_of_lookups_ends_each_search_at_its_record() {
     let (model, objects) = (ChainModel::new(260, 6), MemoryObjects::new(0));
     let config = HistoryStoreConfig { write_thread_count: 3, ..objects.build_config(4) };
     SteppedNode::start_writer(&model, config).finalize_to(&model, 252).seal_and_merge();
-    let reader = SteppedNode::start_reader(&model, &objects, 252);
+    // A search starts at the segment of the last match, so the reads of several threads depend on their order.
+    let config = HistoryStoreConfig {
+        cache_bytes: 0,
+        read_thread_count: 1,
+        ..HistoryStoreConfig::new(objects.clone())
+    };
+    let reader =
+        SteppedNode::start(&model, 252, StoreConfig { history_store: Some(config), ..build_config() });
     reader.stepped.run_sealing().unwrap();
     assert_eq!(reader.stepped.store.get_history_store_status().unwrap().segment_count, 9);
     let receipts = (200..230).flat_map(|height| {
