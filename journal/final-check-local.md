@@ -2,7 +2,7 @@
 
 A model that wrote none of the product compared what clients sent and received, under load and faults, with the [promises](../docs/promises.md). The client, the serial model and the checks of [`experiments/history-check`](../experiments/history-check/README.md) follow the documents, and share no code with the product.
 
-**No run showed a lost transaction, a wrong result or a node that did not recover.** The [second check](#the-second-check) found two wrong answers: an incomplete `getAccountListProof`, and a refused token on a node with a wrong clock. In the first, one run of `mesa check-promises` failed, through [a bug in its own client](bugs/promise-checker-ignores-expired-grant.md), which is fixed.
+**No run showed a lost transaction, a wrong result or a node that did not recover.** The [second check](#the-second-check) found two wrong answers: an incomplete `getAccountListProof`, which is fixed, and a refused token on a node with a wrong clock. In the first, one run of `mesa check-promises` failed, through [a bug in its own client](bugs/promise-checker-ignores-expired-grant.md), which is fixed.
 
 ## Commits
 
@@ -89,9 +89,9 @@ Seven scripts showed faults of ff3b092f. Four run unchanged. Three call `mesa re
 
 ## The second check
 
-It followed rule A6, the catch-up without signature checks, the handling of a full disk, the new history reads, parallel sealing, `getAccountListProof` and the payout's single search. The harness gained list proofs, the faults `exhaust-disk` and `wrong-clock`, and `check_payouts.py`. Only runs 5 and 9 to 16 request list proofs.
+It followed rule A6, the catch-up without signature checks, the handling of a full disk, the new history reads, parallel sealing, `getAccountListProof` and the payout's single search. The harness gained list proofs, the faults `exhaust-disk` and `wrong-clock`, and `check_payouts.py`. Only runs 5 and 9 to 17 request list proofs.
 
-Up to eight runs shared 12 cores, at a load average of up to 400. Each has four validators unless it says otherwise, and all but run 15 have one or two gateways. The seed is 50 plus the run's number. 17ee5313 has fault injection, and the other builds do not.
+Up to eight runs shared 12 cores, at a load average of up to 400. Each has four validators unless it says otherwise, and all but run 15 have one or two gateways. Up to run 15, the seed is 50 plus the run's number. Of the release builds, only 17ee5313 has fault injection.
 
 | Run | Build | Options of `check.py` | Faults | Entries | Fault count | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -111,6 +111,7 @@ Up to eight runs shared 12 cores, at a load average of up to 400. Each has four 
 | 14 | a1cf4393 | Archive, directory store | D, G, `archive-fault`, `power-loss-all`, `freeze-disk`, `exhaust-disk` | 35,356 | 24 | Passes |
 | 15 | 17ee5313 | `--validators 7 --latency-ms 60` | `byzantine`, kills, pauses, partitions, packet loss | 30,115 | 21 | Passes |
 | 16 | a1cf4393 | Run 13 with its seed, from a shell that stayed open | D, G, S | 32,517 | 26 | Passes |
+| 17 | The fix in 51cb988b, development profile | Run 9 with its seed | As run 9 | 53,974 | 19 | Passes |
 
 In each failed run, every other check passed. The self-tests of runs 1 and 14 detected 52 of 52 and 54 of 54 corrupted records.
 
@@ -125,9 +126,9 @@ In each failed run, every other check passed. The self-tests of runs 1 and 14 de
 
 ### Violations
 
-**`getAccountListProof` omitted accounts that existed at its context** (promises 14 and 15). It looked the ids up in the confirmed state, and proved them in a later block. In runs 9 and 11 that block had opened a listed wallet's account. Beside `--heavy-client mass-opening`, 257 of 6,132 answers were incomplete. A stale node also answered with an omitted wallet, where `getBalances` returns `catching_up`. A payout is unaffected, because it reads each omitted wallet again.
+**`getAccountListProof` omitted accounts that existed at its context** (promises 14 and 15). It looked the ids up in the confirmed state, and proved them in a later block. In runs 9 and 11 that block had opened a listed wallet's account. Beside `--heavy-client mass-opening`, 257 of 6,132 answers were incomplete. A stale node also answered with an omitted wallet, where `getBalances` returns `catching_up`. A payout is unaffected, because it reads each omitted wallet again. 51cb988b fixes both: 0 of 6,957 answers were then incomplete, and the stale node returned `catching_up`.
 
-**A private node whose clock is ahead refuses valid tokens** with `unauthorized` (promise 12), because it judges their expiry by the system clock. Run 5 had 32 such violations, at offsets of an hour and a year.
+**A private node whose clock is ahead refuses valid tokens** with `unauthorized` (promise 12), because it judges their expiry by the system clock. Run 5 had 32 such violations, at offsets of an hour and a year. The behavior is unchanged and now [documented](../docs/operations.md#a-wrong-clock), so `wrong-clock` still fails `access_control`.
 
 Rules version 5 otherwise held in that run: 4,808 blocks with payments were backdated by at most 83 ms, and 2,516 uses of a trade key's own nonces and 843 `frozen` receipts equal the model's.
 
