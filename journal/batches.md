@@ -28,7 +28,7 @@ one thread of a shared Xeon, the dev profile, 3M accounts, 16-byte references, a
 | 10 | 115 ns | 84 ns | 240 ns |
 | 200 | 84 ns | 70 ns | 227 ns |
 
-The target of 1M payments/s with a p99 under 150 ms on four validators is not yet shown. These runs used
+The target is 1M payments/s with a p99 under 150 ms on four validators. The first runs missed it. They used
 `mesa bench --local N --workload batches --wallets 1000000 --accounts 2000000 --warmup-seconds 2` for 8 or 9 s, in the dev profile, on 14 cores of a machine with a load average of 60 to 100. None had a violation.
 
 | Validators | Offered payments/s | Confirmed payments/s | p99, ms | us per payment on each validator |
@@ -40,6 +40,17 @@ The target of 1M payments/s with a p99 under 150 ms on four validators is not ye
 
 The latencies mostly measure the machine: at 500,000 the validators used 6 of the 14 cores, yet `executor-0` ran for 0.65 s of 3 s and waited 2.1 s in the run queue.
 By CPU time, four validators need 11 to 13 cores at 1M, and the busiest thread about 0.4 of one. In the profile, BLAKE3 has 15%, and decoding payments 8%, because several stages decode each batch and read its references byte by byte.
+
+### Four validators on an idle host
+
+`mesa bench --local 4 --workload batches --wallets 1000000 --accounts 2000000 --rate 5000 --seconds 12 --warmup-seconds 2` ran three times with a release build of 1b5f1f55, over loopback on an idle 32-core AMD EPYC without AVX-512 IFMA. No earlier build ran beside it.
+It meets the target. Each run confirmed and finalized all 12,081,600 payments, in 60,408 transactions of the default seed, and the history check found no violation.
+
+| Payments/s | p50, ms | p99 | Worst second's p99 | us per payment on each validator |
+| --- | --- | --- | --- | --- |
+| 1,005,162 | 22.1 | 31.5 | 33.5 | 3.0 |
+| 1,005,350 | 22.3 | 32.1 | 33.8 | 3.1 |
+| 1,005,214 | 23.1 | 32.7 | 34.0 | 3.2 |
 
 ## The atomic batch
 

@@ -78,7 +78,7 @@ The changes were measured together. Each share is from a profile of the read thr
 | The same in `SCHED_IDLE` | 8 | 76,900 | 41 / 44 | |
 | All changes | 16 | 135,300, 123,000, 106,700 | **78** / 40, 64 / 51, **76** / 47 | 8.7, 7.5, 6.2 |
 
-Sixteen threads reach the target by leaving no core idle, which delays payments by over 1.5 times. The default therefore stays at one thread per core. **That default was not measured with all changes, and the old and new builds did not run alternately.**
+Sixteen threads reach the target by leaving no core idle, which delays payments by over 1.5 times. The default therefore stays at one thread per core. The builds of this table did not run alternately, unlike [those with the default](#the-default-settings-against-the-earlier-build).
 
 - `sparse-history` rose from 13,300 to 59,300 records/s, which is 12,000 pages/s (one run each, before the tokens).
 - **The postings feed still misses its target.** It takes 3.6 us of CPU per receipt, and no function has over 9% of that. Twice the threads did not help, so the guess that its four threads were the limit is wrong or incomplete.
@@ -97,6 +97,31 @@ The runtime's eight threads had the priority of block execution. Now the calling
 
 In the run with 1,571 ms, the machine's CPUs waited 35 s for their host, against 0.4 to 15 s in the other five, and the validator's own clients had 159 ms. The host is the likely cause, but that is not shown.
 Calls from many addresses stay on the runtime, so they probably still delay payments as in the first row.
+
+## The default settings against the earlier build
+
+Release builds of 5806ce1f and 1b5f1f55 ran alternately on an idle 32-core AMD EPYC without AVX-512 IFMA, with the default of 8 read threads. Both used the script and the `measure_reads` of 1b5f1f55, and their own `mesa bench`:
+
+```sh
+LOAD_SECONDS=8 PREPARATION_SECONDS=9 MEASUREMENTS='postings none balances history sparse-history heavy-reads' experiments/gateway-capacity/measure
+```
+
+| Measurement | 5806ce1f | Its payments' p99, ms | 1b5f1f55 | Its payments' p99, ms |
+| --- | --- | --- | --- | --- |
+| `none`, cores | 3.9, 3.7, 3.7 | 44.8, 39.7, 38.9 | 3.6, 3.7, 3.6 | 38.8, 41.1, 40.7 |
+| `postings`, times the chain | 5.0, 6.2, 7.0 | 48.7, 38.1, 40.2 | **8.7, 8.5, 8.2** | 38.7, 39.8, 40.2 |
+| `balances`, p99 in ms | 22.8, 12.7, 8.9 | 87.0, 65.9, 54.2 | 15.0, 10.3, 7.6 | 44.4, 42.0, 43.2 |
+| `history`, records/s | 51,700, 45,000, 47,800 | 44.8, 45.9, 49.9 | 135,800, 123,200, 132,900 | 48.3, 51.2, 49.2 |
+| `sparse-history`, records/s | 15,200, 15,300, 17,900 | 40.5, 46.0, 40.4 | **61,900, 63,400, 72,100** | 49.1, 46.1, 44.0 |
+| `heavy-reads`, reads/s | 296,000, 293,000, 293,000 | 65.0, 69.4, 74.9 | 356,000, 381,000, 343,000 | 45.1, 47.5, 47.2 |
+
+No transaction was refused or timed out. The CPUs waited 7.5 s for their host in the first run of 5806ce1f, and at most 2.2 s in the others.
+
+- The default reaches 100,000 records/s in pages of 46 or 47 records, so 16 threads are not needed. The gain on the same requests is 2.8 times. A page's p99 fell from between 279 and 316 ms to between 95 and 107.
+- **Pages of 4 or 5 records and the postings feed miss their targets** of 100,000 records/s and 10 times the chain.
+- No reader raises the payments' p99 by more than 1.3 times. The flood raises it by 1.16 times, and did by 1.45 to 1.93.
+- The history had about 3M transactions and fit in memory. The history readers and the flood's backlog last about 6 of the 8 s that the payments' p99 covers.
+- The subscriptions and the floods of payments were not repeated.
 
 ## The default of 10,000 tx/s
 

@@ -72,7 +72,23 @@ Fewer statements per commit and notifications in place of the polls could save a
 The binding's commit syncs the same log before anything is sent, so a power loss could neither pay twice nor lose an outcome. But `TermsChanged` reports a stored payment, and could rest on a row that was not durable. After a power loss, the refused terms could then be paid under that id.
 The change was also a gain from less durability alone, and its size was never measured, so every insert has its fsync again.
 
-With the fsync, a dev build of `measure_queue` and 4 validators shared 8 cores of a Xeon whose load average was 110. At 1,000/s, p50 / p99 were 369 / 445, 376 / 452 and 373 / 452 ms, against 334 / 345, 334 / 346 and 335 / 348 without a queue. At 25,000/s, p99 was 1,023, 973 and 1,230 ms. An idle host has not been measured.
+With the fsync, a dev build of `measure_queue` and 4 validators shared 8 cores of a Xeon whose load average was 110. At 1,000/s, p50 / p99 were 369 / 445, 376 / 452 and 373 / 452 ms, against 334 / 345, 334 / 346 and 335 / 348 without a queue. At 25,000/s, p99 was 1,023, 973 and 1,230 ms.
+
+### With the fsync, on an idle host
+
+`.ci/with-postgres run experiments/queue_time.sh MESA MEASURE_QUEUE 17000 1000:6 20000:8` ran release builds of 5806ce1f and 1b5f1f55 alternately, on an idle 32-core AMD EPYC without AVX-512 IFMA. Both builds sync every insert. These are p50 / p99 in ms:
+
+| Path | 5806ce1f | 1b5f1f55 | Added to the p99 by 1b5f1f55 |
+| --- | --- | --- | --- |
+| No queue, 1,000/s | 332 / 340, 332 / 340, 332 / 339 | 331 / 338, 332 / 339, 332 / 338 | |
+| PostgreSQL, 1,000/s | 347 / 497, 349 / 482, 347 / 488 | 340 / 349, 342 / 353, 341 / 352 | 11, 14, 14 |
+| SQLite, 1,000/s | 350 / 441, 349 / 456, 351 / 423 | 344 / 361, 344 / 362, 342 / 358 | **23, 23**, 20 |
+| PostgreSQL, 20,000/s | 386 / 516, 385 / 524, 386 / 556 | 382 / 536, 391 / 560, 384 / 531 | |
+| SQLite, 20,000/s | 412 / 561, 409 / 536, 418 / 562 | 428 / 603, 411 / 553, 425 / 573 | |
+
+**SQLite misses the target of 20 ms in two runs of three.** The limit on open rounds alone reduced its added p99 from between 84 and 116 ms. Without the fsync it had added 10 or 11 ms, so the fsync costs about 10 ms, although those runs were on another host.
+
+Both stores keep up with 20,000/s. The program prints 18,900 to 19,146/s for both builds, because its elapsed time includes the 0.4 s until the last payment is finalized. At that rate the new build is no faster, and its median p99 is 12 ms higher with either store, which is less than the spread of the runs.
 
 ## Other payers
 
