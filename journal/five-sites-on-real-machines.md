@@ -134,3 +134,18 @@ The build was b15f66f6, on machines with AVX-512. [`docs/performance.md`](../doc
 - **`one-sender`.** Its first second had a p99 of 336, as before the credit, although the simulator had predicted 105 to 135. The slowest 1% waited 139 ms in the lane. We presume the idle lane's send limit, which gives one wallet about 2,000 pending transactions, and did not isolate it. The later seconds improved from up to 219 to at most 147. The run had 40 s instead of 60, so its first second decides its p99.
 - **Wrong voters.** The p99 rose for 10 s to 983, and was 92 to 132 from 13 s after the fault's start. The slowest 1% spent 461 ms in ordering and 308 in voting. We did not separate the re-runs from the slowest honest machine, which every quorum needs.
 - **One site with four starved validators** had a p99 of 79 on these machines, whose load machines sent up to 14 ms late at p99, and [49 on others](randomized-switches.md#results).
+
+## Set 9: the credit
+
+The cause of that first second was [a bug in the credit](bugs/credit-never-started.md). Does `one-sender` meet its target without it?
+
+The build was a1cf4393, and these machines had no AVX-512, so the runs do not compare with set 8. Their load machines sent at most 3 ms late at p99.
+
+| 60 s, one run each | p50 | p99 | Each site's p99 | Finalized p99 |
+| --- | --- | --- | --- | --- |
+| `reference` | 72 | 97 | 90, 91, 93, 101, 100 | 508 |
+| `one-sender` | 75 | 284 | 97, 285 (the sender's), 105, 110, 112 | 650 |
+
+The reference load no longer has a slow first second: its sites had 92 to 106. One second had about 290, after a gap of 198 whose cause we did not find.
+
+`one-sender` still misses. Its first second fell to 198, but 20 later ones had 150 to 326, and 198,000 transactions were hedged. The traces explain only 170 ms of the slowest 1%, so the rest precedes admission. We presume that one connection at 95,000 tx/s is at its limit without AVX-512, and that each move resends a backlog.
