@@ -61,6 +61,9 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let identity = Arc::new(identity);
     let (chain_id, validator) = (identity.chain_id, identity.validator);
     tracing::info!(%chain_id, %validator, core_count, signature_backend = mesa_crypto::get_backend_name(), "starting");
+    // Archives serve their blocks to the keys of validators. A start on a full disk already reads them.
+    mesa_client::add_process_key(identity.keys.get_signing_key(), None);
+    mesa_client::add_process_chain(chain_id);
     let settings = identity.get_settings(config);
     run_pending_rebuild(&settings, &directory)?;
     let (supervisor, fatal_errors) = Supervisor::new();
@@ -77,9 +80,6 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
     let (sync, sync_queues) = SyncHandle::new();
     let (receipts, receipt_events) = ReceiptHandle::new();
-    // Archives serve their blocks to the keys of validators.
-    mesa_client::add_process_key(identity.keys.get_signing_key(), None);
-    mesa_client::add_process_chain(chain_id);
     let startup = Startup {
         config,
         identity: &identity,

@@ -245,9 +245,18 @@ fn a_new_archive_takes_pruned_blocks_but_no_abandoned_ones_from_a_halted_archive
     new_archive.assert_has_payments(&network);
 }
 
-/// A file size limit stands in for the full disk, so the first write of the log fails.
 #[test]
 fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
+    check_start_on_full_disk(false);
+}
+
+#[test]
+fn a_start_on_a_full_disk_authenticates_to_a_private_archive() {
+    check_start_on_full_disk(true);
+}
+
+/// A file size limit stands in for the full disk, so the first write of the log fails.
+fn check_start_on_full_disk(is_private: bool) {
     // The first listed archive never runs, so the expired blocks accumulate.
     let (absent_archive, mut archive) = (Archive::new(), Archive::new());
     let archive_addresses = vec![absent_archive.get_address()];
@@ -288,8 +297,14 @@ fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
     assert_eq!(read_first_stored_height(&data_path), 1, "no archive has answered");
 
     let address = archive.get_address();
+    archive.extra_tuning = if is_private { "rpc.access = 'private'\n" } else { "" };
     archive.start_process(&network.cluster, &[]);
     archive.wait_until_status(&network, |status| {
+        // This process has no token, so only the validator can tell when a private archive serves its blocks.
+        if is_private {
+            run_on_full_disk();
+            return read_first_stored_height(&data_path) > 1;
+        }
         let method = GetRawBlocks { first_height: 1, limit: Some(1), omit_receipts: true };
         let options = ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS);
         let read = async { Connection::connect(&address).await?.read(&method, options).await };
