@@ -64,6 +64,7 @@ impl HistoryStoreOptions {
         let client = BlockingClient::new(self.build_opener(chain_id).context("in [tuning.history_store]")?)?;
         let Self { is_writer, cache_bytes, snapshot_interval_blocks, .. } = *self;
         Ok(HistoryStoreConfig {
+            location: self.location.trim_end_matches('/').into(),
             is_writer,
             cache_bytes,
             snapshot_interval_blocks,

@@ -1,7 +1,7 @@
 //! The settings and callbacks of a [`crate::ChainStore`].
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mesa_types::{Hash, ReceiptList};
 
@@ -32,6 +32,8 @@ pub struct StoreConfig {
     pub history_retention_blocks: Option<u64>,
     /// Whether pruning also waits for [`crate::ChainStore::set_archived_heights`].
     pub prunes_only_archived: bool,
+    /// The clock that gives the age of a [`crate::ReadBack`].
+    pub read_clock: fn() -> Instant,
     /// With less free space, only one full snapshot is kept. `None` selects 5% of the file system, up to 2 GiB.
     pub min_free_disk_bytes: Option<u64>,
     /// Where old history is kept.
@@ -72,6 +74,7 @@ impl Default for StoreConfig {
             ancestor_slot_span: 0,
             history_retention_blocks: None,
             prunes_only_archived: false,
+            read_clock: Instant::now,
             min_free_disk_bytes: None,
             history_store: None,
             block_time_rule: BlockTimeRule { window: 1, slot_duration_ms: 0 },

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use mesa_types::{ChainId, ValidatorId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::remove_file_gradually;
 use crate::error::{IoContext, Result, StorageError};
@@ -285,9 +285,14 @@ impl DataDirectory {
     }
 
     /// Keeps only the newest full snapshot and its diffs, if the node has loaded or written them: their sidecars are
-    /// valid, and none is above `history_height`. Returns whether it has removed a snapshot.
-    pub(crate) fn remove_older_snapshots(&self, history_height: u64) -> Result<bool> {
-        let _guard = self.snapshot_lock.lock();
+    /// valid, and none is above `history_height`. `is_intact` verifies the content of the newest one, given its height.
+    /// Returns whether it has removed a snapshot.
+    pub(crate) fn remove_older_snapshots(
+        &self,
+        history_height: u64,
+        is_intact: impl FnOnce(u64) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut guard = self.snapshot_lock.lock();
         let heights = self.list_snapshot_heights()?;
         let is_full = |height: &u64| !is_diff_snapshot(&self.get_snapshot_path(*height));
         let Some(index) = heights.iter().position(is_full) else { return Ok(false) };
@@ -302,6 +307,12 @@ impl DataDirectory {
         let is_usable =
             |height: &u64| *height <= history_height && self.read_stored_snapshot(*height).is_ok();
         if paths.is_empty() || !kept_heights.iter().all(is_usable) {
+            return Ok(false);
+        }
+        // The verification can take minutes, during which a snapshot may be published or withdrawn.
+        if !MutexGuard::unlocked(&mut guard, || is_intact(heights[0]))?
+            || self.list_snapshot_heights()? != heights
+        {
             return Ok(false);
         }
         tracing::info!(?older_heights, "removing the older snapshots to free disk space");

@@ -3,13 +3,14 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use crate::background::run_at_low_priority;
 use crate::error::{IoContext, Result, StorageError};
 use crate::file_system::use_file_system;
 use crate::files::{self, NamedFile};
 use crate::history::sealed::verification::StoreVerifier;
 use crate::log::SEGMENT_BYTES;
 use crate::workers::Shared;
-use crate::{BlockLog, ChainStore, DataDirectory, StoreConfig, is_diff_snapshot};
+use crate::{BlockLog, ChainStore, DataDirectory, is_diff_snapshot};
 
 /// The size and the free space of a file system.
 #[derive(Clone, Copy, Debug)]
@@ -80,34 +81,48 @@ impl DataDirectory {
         let byte_count = (DiskSpace::measure(self.get_path())?.size_bytes / 64).min(64 << 20);
         Ok(self.probe_allocation(byte_count).err().filter(StorageError::is_out_of_space))
     }
-
-    /// Removes the older snapshots if the disk lacks `byte_count` above its reserve. Returns whether it removed one.
-    pub(crate) fn restore_reserve(&self, config: &StoreConfig, byte_count: u64, height: u64) -> Result<bool> {
-        let space = DiskSpace::measure(self.get_path())?;
-        Ok(space.is_below_reserve(config.min_free_disk_bytes, byte_count)
-            && self.remove_older_snapshots(height)?)
-    }
 }
 
 impl Shared {
+    /// Removes the older snapshots once it has verified the newest, and withdraws that if it is damaged. Returns whether it
+    /// removed one.
+    pub(crate) fn remove_older_snapshots(&self) -> Result<bool> {
+        self.directory.remove_older_snapshots(self.get_history_height(), |height| {
+            let path = self.directory.get_snapshot_path(height);
+            let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&path));
+            let Err(error) = verdict.add_context("verify", &path).flatten() else { return Ok(true) };
+            tracing::warn!(height, %error, "the older snapshots stay, because the newest one fails its verification");
+            if error.is_damage() && self.directory.quarantine_snapshot(height)? {
+                self.request_snapshot_after_damage();
+            }
+            Ok(false)
+        })
+    }
+
+    /// Removes the older snapshots if the disk lacks `byte_count` above its reserve. Returns whether it removed one.
+    fn restore_reserve(&self, byte_count: u64) -> Result<bool> {
+        let space = DiskSpace::measure(self.directory.get_path())?;
+        Ok(space.is_below_reserve(self.history.config.min_free_disk_bytes, byte_count)
+            && self.remove_older_snapshots()?)
+    }
+
     /// Removes the older snapshots if the disk lacks its reserve, or if they only keep expired history.
     pub(crate) fn release_older_snapshots(&self) -> Result<()> {
         let (directory, history, height) = (&self.directory, &self.history, self.get_history_height());
-        directory.restore_reserve(&history.config, 0, height)?;
+        self.restore_reserve(0)?;
         if history.config.history_retention_blocks.is_some()
             && let [newest_height, .., oldest_height] = directory.list_snapshot_heights()?[..]
             && history.is_snapshot_obsolete(oldest_height, newest_height, height)
         {
-            directory.remove_older_snapshots(height)?;
+            self.remove_older_snapshots()?;
         }
         Ok(())
     }
 
     /// Frees what it can unless the disk has `byte_count` above its reserve.
     fn free_space_for(&self, byte_count: u64) -> Result<()> {
-        let height = self.get_history_height();
-        match self.directory.restore_reserve(&self.history.config, byte_count, height)? {
-            true => self.history.prune_now(height),
+        match self.restore_reserve(byte_count)? {
+            true => self.history.prune_now(self.get_history_height()),
             false => Ok(()),
         }
     }

@@ -40,8 +40,8 @@ pub use file_system::FileSystemInfo;
 #[cfg(feature = "fault-injection")]
 pub use file_system::simulated::{DiskFault, SimulatedFileSystem};
 pub use files::{create_directory, replace_file};
-pub use history::height_set::HeightSet;
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
+pub use history::read_back::ReadBack;
 pub use history::receipt_groups::ReceiptGroup;
 pub use history::sealed::objects::{HistoryStoreConfig, HistoryStoreStatus, ObjectStore};
 pub use history::sealed::snapshots::SealedSnapshots;

@@ -5,7 +5,7 @@ use mesa_types::BlockId;
 use crate::error::Result;
 use crate::history::scrub::Scrub;
 use crate::history::sealed::merge::IndexMerger;
-use crate::history::sealed::verification::StoreVerifier;
+use crate::history::sealed::verification::{StoreVerifier, VerifierState};
 use crate::store::BackgroundQueues;
 use crate::{ChainStore, DataDirectory, LogReader, Snapshot, SnapshotSidecar, StoreConfig, StoreHooks};
 
@@ -15,6 +15,7 @@ pub struct SteppedStore {
     queues: BackgroundQueues,
     /// The store. Finalize its blocks with [`Self::finalize_block`].
     pub store: ChainStore,
+    verifier_state: VerifierState,
 }
 
 impl SteppedStore {
@@ -29,7 +30,7 @@ impl SteppedStore {
     ) -> Result<Self> {
         let (store, queues) =
             ChainStore::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
-        Ok(Self { queues, store })
+        Ok(Self { queues, store, verifier_state: VerifierState::default() })
     }
 
     /// Finalizes a block, and waits until the state and the history have it. The history is not durable yet.
@@ -67,6 +68,18 @@ impl SteppedStore {
                 result => return result.map(drop),
             }
         }
+    }
+
+    /// Runs one step of [`Self::run_sealing`], which continues the read-back of the previous call. Returns whether more
+    /// work may remain.
+    pub fn run_sealing_step(&mut self) -> Result<bool> {
+        let shared = &*self.store.shared;
+        let mut verifier =
+            StoreVerifier::new(shared.history_store.as_ref().expect("it is configured"), shared);
+        verifier.state = std::mem::take(&mut self.verifier_state);
+        let result = verifier.run_step();
+        self.verifier_state = verifier.state;
+        result
     }
 
     /// Rebuilds and merges the indexes of the history store, and removes the replaced ones at once.

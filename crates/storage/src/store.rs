@@ -26,8 +26,8 @@ use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::time_descents::TimeDescents;
 use crate::workers::{Shared, Task};
 use crate::{
-    ChainPosition, DataDirectory, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar, StateView,
-    StoreConfig, StoreHooks,
+    ChainPosition, DataDirectory, DiskSpace, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar,
+    StateView, StoreConfig, StoreHooks,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -164,16 +164,17 @@ impl ChainStore {
             wallets: ChangeIndex::new(tables.wallets.get_length(), header.height),
             accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
         };
-        directory.restore_reserve(&config, 0, header.height)?;
+        // The caller has just verified the snapshot that remains.
+        if DiskSpace::measure(directory.get_path())?.is_below_reserve(config.min_free_disk_bytes, 0) {
+            directory.remove_older_snapshots(header.height, |_| Ok(true))?;
+        }
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
         stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));
         let shared = Shared {
             directory: directory.clone(),
             history: stored_history,
             history_store: (config.history_store.clone())
-                .map(|store_config| {
-                    HistoryStore::new(store_config, header.chain_id, config.compute_receipts_hash)
-                })
+                .map(|store_config| HistoryStore::new(store_config, directory, config.compute_receipts_hash))
                 .transpose()?,
             median_bounds: Default::default(),
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,

@@ -196,7 +196,7 @@ impl Shared {
                 Err(error) if error.is_out_of_space() && self.stop.check_signal().is_ok() => {
                     self.is_snapshot_requested.fetch_or(capture.must_be_full, Ordering::Relaxed);
                     // The log may have used the space during the write, and would do so in every later attempt.
-                    self.directory.remove_older_snapshots(self.get_history_height())?;
+                    self.remove_older_snapshots()?;
                     self.history.request_maintenance();
                     StorageEvent::SnapshotSkipped { height: capture.header.height, error }
                 }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
-use mesa_storage::{ChainStore, DataDirectory, HeightSet, ReadLevel};
+use mesa_storage::{ChainStore, DataDirectory, ReadBack, ReadLevel};
 use mesa_sync::LocalChain;
 use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
@@ -24,8 +24,7 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 struct ArchiveHeights {
     /// The height of the finalized block that it served last. It reports no damage below it.
     tip: u64,
-    /// The expired heights that it has served. A backfill can add stored blocks below them, so one height is not enough.
-    verified: HeightSet,
+    verified: ReadBack,
 }
 
 pub(crate) struct ArchiveWatch {
@@ -141,40 +140,43 @@ struct ArchiveReader<'a> {
     chain_id: ChainId,
     store: &'a Arc<ChainStore>,
     /// It outlasts a failed poll, because a volume can take hours to read.
-    verified: HeightSet,
+    verified: ReadBack,
 }
 
 impl<'a> ArchiveReader<'a> {
     fn new(address: &'a str, chain_id: ChainId, store: &'a Arc<ChainStore>) -> Self {
-        Self { address, chain_id, store, verified: HeightSet::default() }
+        Self { address, chain_id, store, verified: ReadBack::default() }
     }
 
     /// Compares the archive's tip with the stored chain, and then reads expired blocks back until `deadline`.
     async fn fetch_heights(&mut self, deadline: Instant) -> anyhow::Result<ArchiveHeights> {
+        let mut start_time = Instant::now();
         let (connection, tip) =
             timeout(REQUEST_TIMEOUT, fetch_tip_height(self.address, self.store)).await??;
-        self.verified.retain_range(&(0..tip + 1));
+        self.verified.truncate_heights(tip);
         loop {
-            let (store, verified) = (self.store.clone(), self.verified.clone());
-            let expired = tokio::task::spawn_blocking(move || store.find_expired_heights(&verified, tip));
-            let Some(heights) = expired.await?? else { break };
+            let (store, mut verified) = (self.store.clone(), self.verified.clone());
+            let find_expired = move || (store.find_expired_heights(&mut verified, tip), verified);
+            let expired;
+            (expired, self.verified) = tokio::task::spawn_blocking(find_expired).await?;
+            let Some(heights) = expired? else { break };
             let limit = (heights.end - heights.start).min(mesa_api::limits::MAX_PAGE_ITEMS as u64) as u32;
             let method =
                 GetRawBlocks { first_height: heights.start, limit: Some(limit), omit_receipts: false };
             let blocks = timeout(REQUEST_TIMEOUT, fetch_blocks(&connection, method)).await??;
             let (chain_id, store) = (self.chain_id, self.store.clone());
+            let served_heights = heights.start..heights.end.min(heights.start + blocks.len() as u64);
             let verify_blocks = move || {
-                let verify_height = |(height, block)| {
+                heights.zip(blocks).try_for_each(|(height, block)| {
                     verify_block(&chain_id, &store, height, block)
                         .with_context(|| format!("its block at height {height} is wrong"))
-                        .map(|()| height)
-                };
-                heights.zip(blocks).map(verify_height).collect::<anyhow::Result<Vec<_>>>()
+                })
             };
-            for height in tokio::task::spawn_blocking(verify_blocks).await?? {
-                self.verified.insert(height);
-            }
-            if Instant::now() >= deadline {
+            tokio::task::spawn_blocking(verify_blocks).await??;
+            let end_time = Instant::now();
+            self.verified.record_heights(served_heights, start_time..end_time);
+            start_time = end_time;
+            if end_time >= deadline {
                 break;
             }
         }
@@ -230,11 +232,10 @@ async fn fetch_tip_height(address: &str, store: &Arc<ChainStore>) -> anyhow::Res
     // A result's hash covers the chain id and every earlier block.
     let actual = fetch_blocks(&connection, method).await?[0].result.compute_hash();
     let store = store.clone();
-    let summary = tokio::task::spawn_blocking(move || store.read_summary(height)).await??;
-    let expected = summary
-        .with_context(|| format!("this validator has no block at height {height}"))?
-        .result
-        .compute_hash();
+    // After a state sync, only the snapshot has the result of the finalized height.
+    let expected = tokio::task::spawn_blocking(move || store.find_result_hash(height))
+        .await?
+        .with_context(|| format!("this validator has no result at height {height}"))?;
     ensure!(actual == expected, "its result at height {height} is {actual}, expected {expected}");
     Ok((connection, height))
 }

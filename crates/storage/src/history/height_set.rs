@@ -5,16 +5,10 @@ use std::ops::Range;
 
 /// A set of heights.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HeightSet(
+pub(crate) struct HeightSet(
     /// The end of each maximal range, by its start.
     BTreeMap<u64, u64>,
 );
-
-impl From<Range<u64>> for HeightSet {
-    fn from(heights: Range<u64>) -> Self {
-        Self(BTreeMap::from_iter((!heights.is_empty()).then_some((heights.start, heights.end))))
-    }
-}
 
 impl HeightSet {
     pub(crate) fn find_range(&self, height: u64) -> Option<Range<u64>> {

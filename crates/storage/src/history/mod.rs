@@ -18,6 +18,7 @@ pub(crate) mod memory;
 mod pruned_time;
 mod pruning;
 pub(crate) mod query;
+pub(crate) mod read_back;
 mod receipt_check;
 pub(crate) mod receipt_groups;
 mod retention;

@@ -4,12 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::block_file::DATA_FILE;
-use super::height_set::HeightSet;
+use super::read_back::ReadBack;
 use super::volume::Volume;
 use super::{Context, History, PRUNED_EXTENSION, RETAINED_VOLUME_COUNT};
 use crate::background::{StopSignal, remove_file_gradually};
 use crate::error::Result;
 use crate::files::{self, NamedFile};
+
+/// A round reads back only the volumes that start within this many blocks, because its end discards the surplus.
+const ROUND_BLOCKS: u64 = 16_384;
 
 /// The stored blocks that one pruning deletes.
 #[derive(Default)]
@@ -40,8 +43,8 @@ impl History {
     /// Returns the height up to which pruning has made the log's records unnecessary.
     pub fn find_pruned_log_height(&self, finalized_height: u64) -> Result<u64> {
         let first_stored_height = self.volumes.read().first().map_or(1, |volume| volume.get_heights().start);
-        let first_kept_height =
-            self.find_first_kept_height(finalized_height)?.min(self.find_first_unarchived_height());
+        let first_unarchived_height = self.find_first_unarchived_height(&self.retention.round.lock());
+        let first_kept_height = self.find_first_kept_height(finalized_height)?.min(first_unarchived_height);
         let has_snapshot = !self.context.directory.list_snapshots()?.is_empty();
         Ok(if has_snapshot { first_stored_height.min(first_kept_height) - 1 } else { 0 })
     }
@@ -69,20 +72,30 @@ impl History {
         plan
     }
 
-    /// Returns the next heights up to `last_height` that an archive which has served `verified` must serve.
+    /// Returns the next heights up to `last_height` that the destination of `read_back` must serve. It first empties a
+    /// `read_back` of an earlier round.
     pub fn find_expired_heights(
         &self,
-        verified: &HeightSet,
+        read_back: &mut ReadBack,
         last_height: u64,
         finalized_height: u64,
     ) -> Result<Option<Range<u64>>> {
+        self.retention.round.lock().discard_outdated(read_back);
         let plan = self.plan_pruning(self.find_first_kept_height(finalized_height)?.min(last_height + 1));
-        let list_unverified = |volume: &Arc<Volume>| {
-            let heights = volume.get_heights();
-            verified.find_next_absent(heights.start)..heights.end.min(plan.end_height) + 1
+        let list_unverified = |heights: Range<u64>| {
+            read_back.heights.find_next_absent(heights.start)..heights.end.min(plan.end_height) + 1
         };
-        let volumes = plan.whole_volumes.iter().chain(&plan.trimmed_volume);
-        Ok(volumes.map(list_unverified).find(|heights| !heights.is_empty()))
+        let mut volumes = plan
+            .whole_volumes
+            .iter()
+            .chain(&plan.trimmed_volume)
+            .map(|volume| volume.get_heights())
+            .peekable();
+        let max_height = volumes.peek().map_or(0, |heights| heights.start) + ROUND_BLOCKS;
+        Ok(volumes
+            .take_while(|heights| heights.start <= max_height)
+            .map(list_unverified)
+            .find(|heights| !heights.is_empty()))
     }
 
     /// The caller holds `maintenance_lock`.
@@ -93,8 +106,11 @@ impl History {
         let Context { directory, log, .. } = &*self.context;
         // A backfill must not add a block between the check of the archives and the deletion.
         let backfill_guard = self.backfill_lock.lock();
-        let first_kept_height =
-            self.find_first_kept_height(finalized_height)?.min(self.find_first_unarchived_height());
+        let round = self.retention.round.lock();
+        let (first_unarchived_height, is_stale) =
+            (self.find_first_unarchived_height(&round), round.is_stale((self.config.read_clock)()));
+        drop(round);
+        let first_kept_height = self.find_first_kept_height(finalized_height)?.min(first_unarchived_height);
         let plan = self.plan_pruning(first_kept_height);
         let first_remaining = self.volumes.read().get(plan.whole_volumes.len()).cloned();
         let first_stored_height = first_remaining.map_or(1, |volume| volume.get_heights().start);
@@ -105,13 +121,24 @@ impl History {
         {
             return Ok(());
         }
+        if is_stale {
+            tracing::debug!(
+                end_height = plan.end_height,
+                "the read-back is too old for a pruning, and is repeated"
+            );
+            self.retention.round.lock().start_next_round();
+            return Ok(());
+        }
         if plan.end_height > 0 {
             self.restore_checkpoints(plan.end_height, finalized_height, stop)?;
             self.record_pruning(&plan, stop)?;
         }
         self.volumes.write().drain(..plan.whole_volumes.len());
         plan.trimmed_volume.iter().for_each(|volume| volume.hide_blocks_below(plan.end_height));
-        drop(backfill_guard);
+        let mut round = self.retention.round.lock();
+        round.pruned_height = round.pruned_height.max(log_height);
+        round.start_next_round();
+        drop((round, backfill_guard));
         for volume in plan.whole_volumes {
             // The checkpoint leaves a concurrent one nothing to write.
             volume.write_checkpoint(false, &StopSignal::default())?;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use super::History;
-use super::height_set::HeightSet;
+use super::read_back::{ReadBack, ReadBackRound};
 use crate::error::Result;
 use crate::files::Metadata;
 use crate::{DataDirectory, StoreConfig};
@@ -26,12 +26,10 @@ impl Metadata for PrunedHeight {
 }
 
 pub(super) struct RetentionHeights {
-    /// By archive, the heights that were read back from it.
-    archived: Mutex<Vec<HeightSet>>,
+    pub round: Mutex<ReadBackRound>,
     /// The height that every archive reports to store.
     archive_tip: AtomicU64,
-    /// The same two for the history store.
-    sealed: Mutex<HeightSet>,
+    /// The same for the history store.
     sealed_tip: AtomicU64,
     /// The highest height that this node or a quorum has pruned.
     pruned: AtomicU64,
@@ -49,9 +47,8 @@ impl RetentionHeights {
             };
         let archive_tip_height = if config.prunes_only_archived { 0 } else { u64::MAX };
         Ok(Self {
-            archived: Mutex::default(),
+            round: Mutex::default(),
             archive_tip: archive_tip_height.into(),
-            sealed: Mutex::default(),
             sealed_tip: if config.prunes_only_sealed() { 0 } else { u64::MAX }.into(),
             pruned: pruned_height.into(),
             file_lock: Mutex::default(),
@@ -81,27 +78,30 @@ impl History {
     }
 
     /// Returns a height below which every stored block was read back from every archive and the history store.
-    pub(super) fn find_first_unarchived_height(&self) -> u64 {
+    pub(super) fn find_first_unarchived_height(&self, round: &ReadBackRound) -> u64 {
         let volumes = self.list_volumes();
-        let find_first_unverified = |verified: &HeightSet| {
+        let find_first_unverified = |ReadBack { heights: verified, .. }: &ReadBack| {
             let stored = volumes.iter().map(|volume| volume.get_heights());
             let mut unverified = stored.map(|heights| verified.find_next_absent(heights.start)..heights.end);
             let height =
                 unverified.find(|heights| !heights.is_empty()).map_or(u64::MAX, |heights| heights.start);
-            height.min(verified.get_last_height() + 1)
+            height.min(verified.get_last_height().max(round.pruned_height) + 1)
         };
         let mut height = u64::MAX;
         if self.config.prunes_only_archived {
-            height = self.retention.archived.lock().iter().map(find_first_unverified).min().unwrap_or(1);
+            height = round.archived.iter().map(find_first_unverified).min().unwrap_or(1);
         }
         if self.config.prunes_only_sealed() {
-            height = height.min(find_first_unverified(&self.retention.sealed.lock()));
+            height = height.min(find_first_unverified(&round.sealed));
         }
         height
     }
 
-    pub(super) fn set_sealed_heights(&self, heights: HeightSet) {
-        if std::mem::replace(&mut *self.retention.sealed.lock(), heights.clone()) != heights {
+    pub(super) fn set_sealed_heights(&self, mut read_back: ReadBack) {
+        let mut round = self.retention.round.lock();
+        round.discard_outdated(&mut read_back);
+        if round.sealed != read_back {
+            round.sealed = read_back;
             self.request_maintenance();
         }
     }
@@ -110,10 +110,11 @@ impl History {
         self.retention.sealed_tip.store(height, Ordering::Relaxed);
     }
 
-    pub fn set_archived_heights(&self, heights: Vec<HeightSet>) {
-        let mut archived = self.retention.archived.lock();
-        if *archived != heights {
-            *archived = heights;
+    pub fn set_archived_heights(&self, mut read_backs: Vec<ReadBack>) {
+        let mut round = self.retention.round.lock();
+        read_backs.iter_mut().for_each(|read_back| round.discard_outdated(read_back));
+        if round.archived != read_backs {
+            round.archived = read_backs;
             self.request_maintenance();
         }
     }

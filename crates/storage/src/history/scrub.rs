@@ -53,6 +53,14 @@ impl PassSchedule {
     }
 }
 
+impl Shared {
+    /// Counts a damaged snapshot, and requests its replacement.
+    pub fn request_snapshot_after_damage(&self) {
+        self.history.context.counters.count_damage();
+        self.is_snapshot_requested.store(true, Ordering::Relaxed);
+    }
+}
+
 pub(crate) struct Scrub<'a> {
     shared: &'a Shared,
     /// The heights that the current pass has yet to verify, or `None` between passes.
@@ -239,8 +247,7 @@ impl<'a> Scrub<'a> {
                 && error.is_damage()
             {
                 tracing::warn!(height, %error, "a snapshot's sidecar is damaged; a new snapshot will be written");
-                self.shared.history.context.counters.count_damage();
-                self.shared.is_snapshot_requested.store(true, Ordering::Relaxed);
+                self.shared.request_snapshot_after_damage();
                 has_intact_diff = crate::is_diff_snapshot(&directory.get_snapshot_path(height));
                 continue;
             }
@@ -259,8 +266,7 @@ impl<'a> Scrub<'a> {
             match result {
                 Err(error) if error.is_damage() && directory.quarantine_snapshot(height)? => {
                     tracing::warn!(height, %error, "the scrub withdrew a damaged snapshot; a new one will be written");
-                    self.shared.history.context.counters.count_damage();
-                    self.shared.is_snapshot_requested.store(true, Ordering::Relaxed);
+                    self.shared.request_snapshot_after_damage();
                 }
                 // A newer snapshot replaced it meanwhile.
                 Err(error) if error.is_damage() => {}

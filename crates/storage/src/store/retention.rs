@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::ChainStore;
-use crate::HeightSet;
+use crate::ReadBack;
 use crate::error::Result;
 
 impl ChainStore {
@@ -20,10 +20,10 @@ impl ChainStore {
         self.shared.history.get_pruned_time(*heights.end()).filter(|_| self.is_pruned(&heights))
     }
 
-    /// Limits pruning to the blocks that are in each of `heights`, which has one set per archive. The sets may shrink,
-    /// and are not kept across a restart.
-    pub fn set_archived_heights(&self, heights: Vec<HeightSet>) {
-        self.shared.history.set_archived_heights(heights);
+    /// Limits pruning to the blocks that are in each of `read_backs`, which has one per archive. They permit at most one
+    /// pruning, and only while they are recent.
+    pub fn set_archived_heights(&self, read_backs: Vec<ReadBack>) {
+        self.shared.history.set_archived_heights(read_backs);
     }
 
     /// Deletes the expired history in this call, instead of in the background.
@@ -37,10 +37,14 @@ impl ChainStore {
         self.shared.history.set_archive_tip_height(height);
     }
 
-    /// Returns consecutive heights up to `last_height`, from the lowest one that is not in `verified`, whose pruning waits
-    /// only for [`Self::set_archived_heights`].
-    pub fn find_expired_heights(&self, verified: &HeightSet, last_height: u64) -> Result<Option<Range<u64>>> {
-        self.shared.history.find_expired_heights(verified, last_height, self.shared.get_history_height())
+    /// Returns consecutive heights up to `last_height`, from the lowest one that is not in `read_back`, whose pruning waits
+    /// only for [`Self::set_archived_heights`]. It first empties a `read_back` that can permit no pruning any more.
+    pub fn find_expired_heights(
+        &self,
+        read_back: &mut ReadBack,
+        last_height: u64,
+    ) -> Result<Option<Range<u64>>> {
+        self.shared.history.find_expired_heights(read_back, last_height, self.shared.get_history_height())
     }
 
     /// Spares the backfill of `heights`, of which no holder remains, durably. That applies only to the lowest

@@ -2,10 +2,11 @@
 //!
 //! Storage does not execute or verify, so the receipts and deltas are random and the signatures are zero.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use bytemuck::Pod;
 use crossbeam_channel::Receiver;
@@ -256,6 +257,34 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
     }
 }
 
+thread_local! {
+    static ELAPSED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns a time that only [`advance_clock`] on the same thread changes.
+pub fn read_clock() -> Instant {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *START_TIME + ELAPSED_TIME.get()
+}
+
+pub fn advance_clock(duration: Duration) {
+    ELAPSED_TIME.set(ELAPSED_TIME.get() + duration);
+}
+
+/// Returns a current read-back of the heights up to `last_height`.
+pub fn build_read_back(store: &ChainStore, last_height: u64) -> ReadBack {
+    let mut read_back = ReadBack::default();
+    // The call selects the round before an injected fault can fail it.
+    let _ = store.find_expired_heights(&mut read_back, last_height);
+    read_back.record_heights(1..last_height + 1, read_clock()..read_clock());
+    read_back
+}
+
+/// Permits one pruning of the heights up to `last_height`.
+pub fn set_archived_height(store: &ChainStore, last_height: u64) {
+    store.set_archived_heights(vec![build_read_back(store, last_height)]);
+}
+
 /// Settings that never start a snapshot or a scrub, keep every confirmation and flush the index often.
 pub fn build_config() -> StoreConfig {
     StoreConfig {
@@ -264,6 +293,7 @@ pub fn build_config() -> StoreConfig {
         empty_confirmation_interval: 1,
         index_memory_entries: 300,
         scrub_bytes_per_second: 0,
+        read_clock,
         ..StoreConfig::default()
     }
 }
@@ -341,9 +371,9 @@ impl Node {
 
 /// Polls `condition`, which a background thread makes true.
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + Duration::from_secs(60);
     while !condition() {
-        assert!(std::time::Instant::now() < deadline, "the condition did not hold within the timeout");
+        assert!(Instant::now() < deadline, "the condition did not hold within the timeout");
         std::thread::sleep(Duration::from_millis(2));
     }
 }

@@ -149,3 +149,22 @@ fn a_small_snapshot_is_written_and_downloaded_within_the_headroom() {
     node.store.reserve_download_space(64 << 10).unwrap();
     download.write_chunk(0, &[1; 64 << 10]).unwrap();
 }
+
+#[test]
+fn low_disk_space_keeps_the_older_snapshot_if_the_newest_is_damaged() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let verifier_model = build_large_state_model();
+    let verify_snapshot = Box::new(move |path: &std::path::Path| {
+        let snapshot = Snapshot::read(path)?;
+        let is_intact = snapshot == verifier_model.build_snapshot(snapshot.header.height);
+        let error = StorageError::Corrupt { path: path.into(), reason: "the state differs".into() };
+        is_intact.then_some(()).ok_or(error)
+    });
+    let config = StoreConfig { min_free_disk_bytes: Some(8 << 20), ..build_snapshot_config() };
+    let mut node = Node::start_with(&disk.path, &model, config, None, verify_snapshot);
+    [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    disk.file_system.flip_bits(&node.directory.get_snapshot_path(60), 400_000, 1);
+    disk.set_free_bytes(4 << 20);
+    node.store.prune_history().unwrap();
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![30]));
+}

@@ -313,7 +313,7 @@ fn the_highest_pruned_block_time_survives_a_restart() {
         let mut node = Node::start(path.path(), &model, config.clone());
         node.advance_to(&model, 200);
         node.store.flush().unwrap();
-        node.store.set_archived_heights(vec![(1..201).into()]);
+        set_archived_height(&node.store, 200);
         wait_until(|| !node.store.list_history_gaps().is_empty());
         let last_height = node.store.list_history_gaps()[0].end - 1;
         let latest_block = model.get_block(if window == 1 { 50 } else { last_height + 2 * window - 2 });
@@ -374,9 +374,11 @@ fn an_archive_outage_adds_few_volumes_and_they_are_pruned_after_it() {
     let volume_count = std::fs::read_dir(path.path().join("history")).unwrap().count();
     assert!((10..25).contains(&volume_count), "{volume_count} volumes");
     node.store.set_archive_tip_height(420);
-    node.store.set_archived_heights(vec![(1..421).into()]);
     node.advance_to(&model, 420);
-    wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 395));
+    wait_until(|| {
+        set_archived_height(&node.store, 420);
+        node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 395)
+    });
 }
 
 #[test]

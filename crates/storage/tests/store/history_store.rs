@@ -12,15 +12,15 @@ use crate::memory_objects::MemoryObjects;
 const ABSENT_ID: TransactionId = TransactionId([7; 32]);
 
 /// A node whose background work runs when the test says.
-struct SteppedNode {
-    stepped: SteppedStore,
+pub struct SteppedNode {
+    pub stepped: SteppedStore,
     _log: BlockLog,
     _disk: SimulatedFileSystem,
 }
 
 impl SteppedNode {
     /// Starts on an empty disk, from the state at `height`.
-    fn start(model: &ChainModel, height: u64, config: StoreConfig) -> Self {
+    pub fn start(model: &ChainModel, height: u64, config: StoreConfig) -> Self {
         let disk = SimulatedFileSystem::new(0);
         let directory = DataDirectory::open(&disk.get_root().join("data"), CHAIN_ID).unwrap();
         let (log, _) = BlockLog::open(&directory, height).unwrap();
@@ -31,12 +31,12 @@ impl SteppedNode {
         Self { stepped, _log: log, _disk: disk }
     }
 
-    fn start_writer(model: &ChainModel, config: HistoryStoreConfig) -> Self {
+    pub fn start_writer(model: &ChainModel, config: HistoryStoreConfig) -> Self {
         Self::start(model, 0, StoreConfig { history_store: Some(config), ..build_config() })
     }
 
     /// It keeps 20 blocks, and serves none from the store.
-    fn start_validator(model: &ChainModel, objects: &Arc<MemoryObjects>, is_writer: bool) -> Self {
+    pub fn start_validator(model: &ChainModel, objects: &Arc<MemoryObjects>, is_writer: bool) -> Self {
         let config = StoreConfig {
             history_store: Some(HistoryStoreConfig {
                 is_writer,
@@ -51,7 +51,7 @@ impl SteppedNode {
     }
 
     /// It has neither local history nor a cache.
-    fn start_reader(model: &ChainModel, objects: &Arc<MemoryObjects>, height: u64) -> Self {
+    pub fn start_reader(model: &ChainModel, objects: &Arc<MemoryObjects>, height: u64) -> Self {
         let config = HistoryStoreConfig {
             cache_bytes: 0,
             read_thread_count: 3,
@@ -60,7 +60,7 @@ impl SteppedNode {
         Self::start(model, height, StoreConfig { history_store: Some(config), ..build_config() })
     }
 
-    fn finalize_to(&self, model: &ChainModel, last_height: u64) -> &Self {
+    pub fn finalize_to(&self, model: &ChainModel, last_height: u64) -> &Self {
         let store = &self.stepped.store;
         for height in store.get_position(ReadLevel::Confirmed).height + 1..=last_height {
             store.confirm_block(model.get_block(height).clone()).unwrap();
@@ -72,12 +72,12 @@ impl SteppedNode {
         self
     }
 
-    fn seal_and_merge(&self) {
+    pub fn seal_and_merge(&self) {
         self.stepped.run_sealing().and_then(|()| self.stepped.run_merges()).unwrap();
     }
 
     /// Returns whether the store has failed, and the highest pruned height.
-    fn prune_history(&self) -> (bool, u64) {
+    pub fn prune_history(&self) -> (bool, u64) {
         let has_failed = self.stepped.run_sealing().is_err();
         self.stepped.store.prune_history().unwrap();
         (has_failed, self.stepped.store.list_history_gaps().first().map_or(0, |gap| gap.end - 1))
@@ -100,7 +100,7 @@ fn list_records(
 }
 
 /// Returns the answer of every kind of read of the heights up to `last_height`.
-fn list_answers(store: &ChainStore, model: &ChainModel, last_height: u64) -> Vec<Result<String>> {
+pub fn list_answers(store: &ChainStore, model: &ChainModel, last_height: u64) -> Vec<Result<String>> {
     fn format_answer(result: Result<impl std::fmt::Debug>) -> Result<String> {
         result.map(|value| format!("{value:?}"))
     }

@@ -9,6 +9,7 @@ mod full_disk;
 mod history;
 mod history_store;
 mod memory_objects;
+mod remaining_copy;
 mod retention;
 mod serving;
 mod simulation;

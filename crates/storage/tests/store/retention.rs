@@ -202,7 +202,7 @@ fn a_full_disk_loses_the_data_of_expired_volumes_before_the_pruning_is_recorded(
     let mut node = Node::start(&path, &model, config.clone());
     node.advance_to_snapshot(&model, 90);
     file_system.schedule_fault(DiskFault::NoSpace, 0);
-    node.store.set_archived_heights(vec![(1..91).into()]);
+    set_archived_height(&node.store, 90);
     assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
     assert_eq!(file_system.read_file(&path.join("history/0000000000000001/data")).len(), 0);
     drop(node);
@@ -242,13 +242,13 @@ fn backfilled_blocks_below_verified_ones_are_pruned_only_once_every_archive_has_
     let mut node = Node::start_with(path.path(), &model, config, Some(90), Box::new(|_| Ok(())));
     node.advance_to_snapshot(&model, 180);
     let store = &node.store;
-    let verify_expired = |verified: &mut HeightSet| {
+    let verify_expired = |verified: &mut ReadBack| {
         while let Some(heights) = store.find_expired_heights(verified, 180).unwrap() {
-            heights.for_each(|height| _ = verified.insert(height));
+            verified.record_heights(heights, read_clock()..read_clock());
         }
     };
     // The second archive is down, so the blocks that the state sync skipped are backfilled.
-    let mut verified = vec![HeightSet::default(); 2];
+    let mut verified = vec![ReadBack::default(); 2];
     verify_expired(&mut verified[0]);
     store.set_archived_heights(verified.clone());
     crate::history::run_backfill(store, &model);

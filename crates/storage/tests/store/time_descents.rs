@@ -42,7 +42,7 @@ fn a_pruned_descent_makes_no_time_ambiguous() {
     // The background scan records the descent within a second.
     std::thread::sleep(std::time::Duration::from_millis(1500));
     assert!(node.store.find_repeated_times(4500, 200).unwrap().is_some());
-    node.store.set_archived_heights(vec![(1..201).into()]);
+    set_archived_height(&node.store, 200);
     wait_until(|| node.store.list_history_gaps().first().is_some_and(|gap| gap.end > 51));
     assert_eq!(node.store.find_repeated_times(4500, 200).unwrap(), None);
 }

@@ -178,7 +178,7 @@ fn a_start_completes_an_interrupted_trim_of_backfilled_blocks() {
         let trim_config =
             StoreConfig { history_retention_blocks: Some(40), prunes_only_archived: true, ..build_config() };
         let run_trim = |node: &Node| {
-            node.store.set_archived_heights(vec![(1..SNAPSHOT_HEIGHT + 1).into()]);
+            set_archived_height(&node.store, SNAPSHOT_HEIGHT);
             node.store.prune_history()
         };
         let config = StoreConfig {
@@ -319,11 +319,14 @@ fn a_trim_stops_at_the_blocks_that_the_archives_have_served() {
     let config = StoreConfig { prunes_only_archived: true, ..build_retention_config(40) };
     let node = Node::start(path.path(), &model, config);
     assert_eq!(node.store.list_history_gaps(), []);
-    assert_eq!(node.store.find_expired_heights(&HeightSet::default(), 150), Ok(Some(1..151)));
-    node.store.set_archived_heights(vec![(1..261).into(), (1..151).into()]);
+    assert_eq!(node.store.find_expired_heights(&mut ReadBack::default(), 150), Ok(Some(1..151)));
+    node.store.set_archived_heights([260, 150].map(|height| build_read_back(&node.store, height)).into());
     node.store.prune_history().unwrap();
     assert_pruned_below(&node.store, &model, 150);
-    assert_eq!(node.store.find_expired_heights(&(1..151).into(), 300), Ok(Some(151..261)));
+    assert_eq!(
+        node.store.find_expired_heights(&mut build_read_back(&node.store, 150), 300),
+        Ok(Some(151..261))
+    );
 }
 
 /// Checks that no lookup of a finalized transaction up to `SNAPSHOT_HEIGHT` returns a definite absence.

@@ -17,7 +17,8 @@ use mesa_types::{
 };
 
 use super::HistoryStore;
-use super::tree::{CompressedPage, Key, PageReference, PageStore, TreeCursor, TreeWriter};
+use super::catalog::Segment;
+use super::tree::{CompressedPage, Key, Leaf, PageReference, PageStore, TreeCursor, TreeWriter};
 use crate::error::Result;
 use crate::files::encode;
 use crate::history::receipt_groups::compute_group_nodes;
@@ -140,15 +141,53 @@ impl<'a> BlockWriter<'a> {
 pub(crate) struct BlockReader<'a> {
     cursor: TreeCursor<'a>,
     store: &'a HistoryStore,
+    /// The segment's root.
+    root: PageReference,
+    /// The heights for which the cursor's root is valid. After a fallback, it is that of an earlier catalog.
+    cursor_heights: Range<u64>,
+    /// The number of the catalog that lists the segment, if a read may fall back to earlier ones.
+    catalog_number: Option<u64>,
 }
 
 impl<'a> BlockReader<'a> {
     pub(super) fn new(cursor: TreeCursor<'a>, store: &'a HistoryStore) -> Self {
-        Self { cursor, store }
+        Self { root: cursor.root, cursor, store, cursor_heights: 0..u64::MAX, catalog_number: None }
+    }
+
+    /// After damage, reads through the roots of the catalogs before `catalog_number`. A merge or a repair puts the root of
+    /// old blocks into a new object, which a backup of a live store can lack.
+    pub(super) fn with_fallback(self, catalog_number: u64) -> Self {
+        Self { catalog_number: Some(catalog_number), ..self }
+    }
+
+    fn find_leaf(&mut self, height: u64, part: u32) -> Result<Leaf> {
+        if !self.cursor_heights.contains(&height) {
+            (self.cursor.root, self.cursor_heights) = (self.root, 0..u64::MAX);
+        }
+        let key = build_block_key(height, part);
+        let (error, mut end_number) = match (self.cursor.find_leaf(key), self.catalog_number) {
+            (Err(error), Some(number)) if error.is_damage() => (error, number),
+            (result, _) => return result,
+        };
+        let mut root = self.root;
+        loop {
+            let catalog = self.store.find_earlier_catalog(&root, height, end_number)?;
+            let Some(Segment { heights, blocks, .. }) =
+                catalog.find_segment(height).ok().filter(|_| catalog.number < end_number)
+            else {
+                return Err(error);
+            };
+            (root, end_number) = (*blocks, catalog.number);
+            (self.cursor.root, self.cursor_heights) = (root, heights.clone());
+            match self.cursor.find_leaf(key) {
+                Err(error) if error.is_damage() => {}
+                result => return result,
+            }
+        }
     }
 
     fn read_part<T>(&mut self, height: u64, part: u32, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
-        let leaf = self.cursor.find_leaf(build_block_key(height, part))?;
+        let leaf = self.find_leaf(height, part)?;
         let mut bytes = &leaf.content[..];
         let mut parts = std::iter::from_fn(|| {
             let (height, part, length) = <(u64, u32, u32)>::deserialize(&mut bytes).ok()?;
@@ -234,7 +273,7 @@ impl<'a> BlockReader<'a> {
     }
 
     pub(super) fn describe_damage(&mut self, height: u64, reason: &str) -> crate::StorageError {
-        match self.cursor.find_leaf(build_block_key(height, 0)) {
+        match self.find_leaf(height, 0) {
             Ok(leaf) => leaf.reference.describe_damage(format!("block {height}: {reason}")),
             Err(error) => error,
         }

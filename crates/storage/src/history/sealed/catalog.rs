@@ -11,6 +11,7 @@
 //! - `index/FIRST-END-NONCE/NUMBER`: the pages of a tree of `key:56 bits, height:48 bits, receipt index:24 bits`. A
 //!   writer removes a replaced index after one to two minutes.
 //! - `snapshots/HEIGHT`: the root of a tree with the encoding of a snapshot, whose pages are below `blocks/`.
+//! - `rollbacks/NUMBER`: an empty object, with which the operator accepts the loss of the newest catalogs.
 //!
 //! An object has about 4 MiB. Each page has about 16 KiB before Zstandard compresses it, and every reference to a page
 //! has its BLAKE3 hash.
@@ -31,6 +32,8 @@ use crate::files::Metadata;
 const CATALOG_PREFIX: &str = "catalogs";
 /// Bounds the names that the search for the newest catalog lists.
 const CATALOGS_PER_PREFIX: u64 = 1000;
+/// Bounds the consecutive lost catalogs that the search for an earlier one reads.
+const MAX_SKIPPED_CATALOGS: usize = 4;
 
 /// The blocks and the index of consecutive heights: a sealed volume, or several after a merge.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -97,6 +100,43 @@ impl HistoryStore {
         Ok(Some(catalog))
     }
 
+    /// Returns `None` if the catalog is absent or damaged.
+    pub(super) fn find_intact_catalog(&self, number: u64) -> Result<Option<Catalog>> {
+        match self.read_catalog(number) {
+            Err(error) if error.is_damage() => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Returns the last intact catalog before those in which `root` has `height`. Catalog `end_number` is one of those.
+    pub(super) fn find_earlier_catalog(
+        &self,
+        root: &PageReference,
+        height: u64,
+        end_number: u64,
+    ) -> Result<Arc<Catalog>> {
+        if let Some(earlier) = self.earlier_catalogs.get(&root.hash) {
+            return Ok(earlier);
+        }
+        let (mut earlier, mut numbers) = (Catalog::new(self.chain_id), 1..end_number);
+        while !numbers.is_empty() {
+            let middle = numbers.start.midpoint(numbers.end);
+            let mut candidates = (middle..numbers.end).take(MAX_SKIPPED_CATALOGS);
+            match candidates.find_map(|number| self.find_intact_catalog(number).transpose()).transpose()? {
+                Some(catalog) if !catalog.find_segment(height).is_ok_and(|found| found.blocks == *root) => {
+                    (numbers.start, earlier) = (catalog.number + 1, catalog);
+                }
+                _ => numbers.end = middle,
+            }
+        }
+        let earlier = Arc::new(earlier);
+        // An unmounted store has no catalog, but only temporarily.
+        if earlier.number > 0 {
+            self.earlier_catalogs.insert(root.hash, earlier.clone());
+        }
+        Ok(earlier)
+    }
+
     /// Fails for a store that was emptied or unmounted during the commit of catalog `number`. A writer would otherwise
     /// extend it, and validators would prune blocks that the restored store lacks.
     fn check_earlier_catalogs(&self, number: u64) -> Result<()> {
@@ -124,7 +164,7 @@ impl HistoryStore {
         Ok(Catalog::new(self.chain_id))
     }
 
-    /// Reads the newest catalog. It is older than the last result only if the store has lost that.
+    /// Reads the newest catalog. On a writer or a validator, it fails if the store has lost an earlier result.
     pub(super) fn load_catalog(&self) -> Result<Arc<Catalog>> {
         let mut known = self.catalog.lock();
         if known.number == 0 || self.read_catalog(known.number)?.as_ref() != Some(&known) {
@@ -134,6 +174,9 @@ impl HistoryStore {
             *known = next.into();
         }
         self.check_earlier_catalogs(known.number)?;
+        if let Some(watermark) = &self.watermark {
+            watermark.lock().record_catalog(self, &known)?;
+        }
         Ok(known.clone())
     }
 

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use super::HistoryStore;
-use super::blocks::build_block_key;
+use super::blocks::{BlockReader, build_block_key};
 use super::catalog::{Catalog, Segment};
 use super::index::{IndexStream, IndexWriter, append_entries};
-use super::tree::{INDEX_PREFIX, PackPrefix, PageReference, TreeWriter};
+use super::tree::{INDEX_PREFIX, PackPrefix, PageReference, TreeCursor, TreeWriter};
 use crate::background::StopSignal;
 use crate::error::{IoContext, Result};
 
@@ -130,7 +130,7 @@ impl<'a> IndexMerger<'a> {
         // Damaged blocks prevent a rebuild, but must delay neither another one nor the merges.
         let mut result = Ok(false);
         for segment in catalog.segments.iter().rev().filter(|segment| segment.is_index_damaged) {
-            result = self.rebuild_index(segment).map(|()| true);
+            result = self.rebuild_index(segment, catalog.number).map(|()| true);
             if result.is_ok() {
                 break;
             }
@@ -160,10 +160,11 @@ impl<'a> IndexMerger<'a> {
     }
 
     /// Splits a volume with a new index from the start of `segment`.
-    fn rebuild_index(&self, segment: &Segment) -> Result<()> {
+    fn rebuild_index(&self, segment: &Segment, catalog_number: u64) -> Result<()> {
         let (store, mut entries, mut heights) =
             (self.store, Vec::new(), segment.heights.start..segment.heights.start);
-        let mut reader = store.open_sequential_reader(segment);
+        let cursor = TreeCursor::open_sequential(&store.pages, segment.blocks);
+        let mut reader = BlockReader::new(cursor, store).with_fallback(catalog_number);
         while heights.end < segment.heights.end && entries.len() < store.get_config().volume_index_entries {
             self.stop.check_signal()?;
             append_entries(&reader.read_block(heights.end)?, &mut entries);

@@ -9,6 +9,7 @@ mod index;
 pub(crate) mod merge;
 pub(crate) mod objects;
 pub(crate) mod reader;
+mod rollback;
 mod sealing;
 pub(crate) mod snapshots;
 mod tree;
@@ -18,22 +19,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use mesa_types::ChainId;
+use mesa_types::{ChainId, Hash};
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 
 pub(super) use self::blocks::BlockReader;
-use self::catalog::{Catalog, Segment};
+use self::catalog::Catalog;
 use self::concurrency::ThreadBudget;
 use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
-use self::tree::{PageStore, TreeCursor};
-use crate::ChainStore;
+use self::rollback::CatalogWatermark;
+use self::tree::PageStore;
 use crate::background::{StopSignal, lower_thread_priority};
 use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
+use crate::{ChainStore, DataDirectory};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each consecutive failure doubles the delay up to this, because a failed write leaves objects behind.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+const CACHED_CATALOG_COUNT: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct HistoryStore {
@@ -46,6 +50,10 @@ pub(crate) struct HistoryStore {
     last_match_height: AtomicU64,
     /// The newest one that was read. Its lock is held during requests.
     catalog: Mutex<Arc<Catalog>>,
+    /// `None` on a node that only serves reads, which serves whatever the store has.
+    watermark: Option<Mutex<CatalogWatermark>>,
+    /// By the hash of a root of blocks in which a read has found damage, the last catalog before that root.
+    earlier_catalogs: Cache<Hash, Arc<Catalog>>,
     /// A catalog, and the height up to which it is known to have this node's chain.
     linked: Mutex<(Arc<Catalog>, u64)>,
     /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
@@ -58,7 +66,7 @@ impl HistoryStore {
     /// Makes no request.
     pub fn new(
         config: HistoryStoreConfig,
-        chain_id: ChainId,
+        directory: &DataDirectory,
         compute_receipts_hash: Option<ReceiptsHasher>,
     ) -> Result<Self> {
         let read_threads = ThreadBudget::new(config.read_thread_count);
@@ -69,7 +77,11 @@ impl HistoryStore {
             .build()
             .map_err(std::io::Error::other)
             .add_context("start the threads of", "the history store".as_ref())?;
+        let chain_id = directory.get_chain_id();
         let catalog = Arc::new(Catalog::new(chain_id));
+        let watermark = (config.is_writer || config.limits_pruning)
+            .then(|| CatalogWatermark::open(directory, &config.location).map(Mutex::new))
+            .transpose()?;
         Ok(Self {
             chain_id,
             compute_receipts_hash,
@@ -79,6 +91,8 @@ impl HistoryStore {
             last_match_height: AtomicU64::default(),
             linked: Mutex::new((catalog.clone(), 0)),
             catalog: Mutex::new(catalog),
+            watermark,
+            earlier_catalogs: Cache::new(CACHED_CATALOG_COUNT),
             is_unreachable: AtomicBool::default(),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),
@@ -87,10 +101,6 @@ impl HistoryStore {
 
     pub fn get_config(&self) -> &HistoryStoreConfig {
         &self.pages.config
-    }
-
-    fn open_sequential_reader(&self, segment: &Segment) -> BlockReader<'_> {
-        BlockReader::new(TreeCursor::open_sequential(&self.pages, segment.blocks), self)
     }
 
     pub fn record_failure(&self, error: &StorageError) {

@@ -25,6 +25,8 @@ pub trait ObjectStore: Debug + Send + Sync {
 pub struct HistoryStoreConfig {
     /// The objects of this chain.
     pub objects: Arc<dyn ObjectStore>,
+    /// Identifies the store. Within one location, the node refuses a rollback that the operator has not accepted.
+    pub location: String,
     /// Whether this node seals volumes, merges indexes and repairs damage.
     pub is_writer: bool,
     /// Whether reads of the heights that the disk lacks use the store.
@@ -61,6 +63,7 @@ impl HistoryStoreConfig {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         Self {
             objects,
+            location: String::new(),
             is_writer: false,
             serves_reads: true,
             limits_pruning: false,

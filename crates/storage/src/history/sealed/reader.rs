@@ -62,7 +62,8 @@ impl SealedView<'_> {
         read: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
     ) -> Result<T> {
         let cursor = TreeCursor::open_cached(&self.store.pages, self.catalog.find_segment(height)?.blocks);
-        self.run_read(&(height..height + 1), || read(&mut BlockReader::new(cursor, self.store)))
+        let mut reader = BlockReader::new(cursor, self.store).with_fallback(self.catalog.number);
+        self.run_read(&(height..height + 1), || read(&mut reader))
     }
 
     pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {

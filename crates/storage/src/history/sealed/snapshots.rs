@@ -38,6 +38,8 @@ impl HistoryStore {
         let Some(&height) = heights.first().filter(|height| is_linked && **height >= *next_height) else {
             return Ok(());
         };
+        // A substitute for the store must get no snapshot.
+        self.load_catalog()?;
         let last_height = self.pages.list_numbers(SNAPSHOT_PREFIX)?.pop().unwrap_or(0);
         *next_height = last_height.saturating_add(config.snapshot_interval_blocks.max(1));
         if height < *next_height {

@@ -62,7 +62,7 @@ pub(super) struct PageReference {
     content_length: u32,
     is_leaf: bool,
     /// Covers the compressed bytes.
-    hash: Hash,
+    pub hash: Hash,
 }
 
 fn format_pack_name(prefix: &PackPrefix, number: u32) -> String {
@@ -195,7 +195,7 @@ pub(super) struct Leaf {
 /// Searches one tree.
 pub(super) struct TreeCursor<'a> {
     pages: &'a PageStore,
-    root: PageReference,
+    pub root: PageReference,
     is_sequential: bool,
     /// The most recently used one is last.
     recent_pages: VecDeque<(Hash, Page)>,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use mesa_types::Hash;
 
@@ -14,7 +15,7 @@ use super::tree::TreeCursor;
 use crate::error::{Result, StorageError};
 use crate::history::height_set::intersect_ranges;
 use crate::workers::Shared;
-use crate::{CHECKPOINT_INTERVAL, HeightSet, SHARED_CHECKPOINT_INTERVAL};
+use crate::{CHECKPOINT_INTERVAL, ReadBack, SHARED_CHECKPOINT_INTERVAL};
 
 /// A step reads back about this many receipts, so that sealing continues during a long read-back.
 const STEP_RECEIPT_COUNT: usize = 1 << 22;
@@ -24,61 +25,61 @@ pub(super) fn describe_other_chain(height: u64, actual: Hash, expected: Hash) ->
     StorageError::from_corruption(Path::new("the history store"), reason)
 }
 
-/// The state of the thread `storage-poll`.
-pub(crate) struct StoreVerifier<'a> {
-    store: &'a HistoryStore,
-    shared: &'a Shared,
-    /// The expired heights that were read back. It outlasts a failed request, because a volume can take hours to read.
-    verified: HeightSet,
+/// What a [`StoreVerifier`] keeps between its steps.
+#[derive(Default)]
+pub(crate) struct VerifierState {
+    /// It outlasts a failed request, because a volume can take hours to read.
+    verified: ReadBack,
     /// The last height at which the store was damaged. Until that is read back, the node repairs its own blocks from there on.
     damaged_height: Option<u64>,
     unconfirmed_volume: Option<WrittenVolume>,
+}
+
+/// The thread `storage-poll`.
+pub(crate) struct StoreVerifier<'a> {
+    store: &'a HistoryStore,
+    shared: &'a Shared,
+    pub state: VerifierState,
     /// Whether a step also seals. It is false while `storage-seal` runs.
     pub seals_volumes: bool,
 }
 
 impl<'a> StoreVerifier<'a> {
     pub fn new(store: &'a HistoryStore, shared: &'a Shared) -> Self {
-        Self {
-            store,
-            shared,
-            verified: HeightSet::default(),
-            damaged_height: None,
-            unconfirmed_volume: None,
-            seals_volumes: store.get_config().is_writer,
-        }
+        Self { store, shared, state: VerifierState::default(), seals_volumes: store.get_config().is_writer }
     }
 
     /// Polls the store, reads expired blocks back, and seals at most one volume. Returns whether more work may remain.
     pub fn run_step(&mut self) -> Result<bool> {
         let (store, history) = (self.store, &self.shared.history);
+        let start_time = (history.config.read_clock)();
         let catalog = store.load_catalog().and_then(|catalog| {
             store.is_unreachable.store(false, Ordering::Relaxed);
             Ok((self.find_linked_height(&catalog)?, catalog))
         });
         // A store that does not answer may have lost its data.
         let (linked_height, catalog) =
-            catalog.inspect_err(|_| history.set_sealed_heights(HeightSet::default()))?;
+            catalog.inspect_err(|_| history.set_sealed_heights(ReadBack::default()))?;
         let (_, previous_height) =
             std::mem::replace(&mut *store.linked.lock(), (catalog.clone(), linked_height));
         if catalog.get_last_height() < previous_height {
             let reason =
                 format!("it ends at height {}, but had {previous_height}", catalog.get_last_height());
             store.record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
-            self.verified = HeightSet::default();
+            self.state.verified = ReadBack::default();
         }
         let config = store.get_config();
         let read_result = match config.limits_pruning {
-            true => self.verify_expired_blocks(&catalog, linked_height),
+            true => self.verify_expired_blocks(&catalog, linked_height, start_time),
             false => Ok(false),
         };
         history.set_sealed_heights(if read_result.is_ok() {
-            self.verified.clone()
+            self.state.verified.clone()
         } else {
-            HeightSet::default()
+            ReadBack::default()
         });
-        let has_sealed =
-            self.seals_volumes && store.seal_volume(self.shared, &catalog, &mut self.unconfirmed_volume)?;
+        let has_sealed = self.seals_volumes
+            && store.seal_volume(self.shared, &catalog, &mut self.state.unconfirmed_volume)?;
         Ok(read_result? || has_sealed)
     }
 
@@ -109,33 +110,40 @@ impl<'a> StoreVerifier<'a> {
             catalog.last_result_hash
         } else {
             let cursor = TreeCursor::open_cached(&self.store.pages, catalog.find_segment(height)?.blocks);
-            BlockReader::new(cursor, self.store).read_head(height)?.summary.result.compute_hash()
+            let mut reader = BlockReader::new(cursor, self.store).with_fallback(catalog.number);
+            reader.read_head(height)?.summary.result.compute_hash()
         };
         if actual == expected { Ok(height) } else { Err(describe_other_chain(height, actual, expected)) }
     }
 
     /// Returns whether it has verified a block.
-    fn verify_expired_blocks(&mut self, catalog: &Catalog, linked_height: u64) -> Result<bool> {
+    fn verify_expired_blocks(
+        &mut self,
+        catalog: &Catalog,
+        linked_height: u64,
+        mut start_time: Instant,
+    ) -> Result<bool> {
         let (store, shared) = (self.store, self.shared);
-        let damaged_height = self.damaged_height.filter(|height| !self.verified.contains(*height));
         shared.history.set_sealed_tip_height(
-            damaged_height.map_or(linked_height, |height| linked_height.min(height - 1)),
+            self.state.damaged_height.map_or(linked_height, |height| linked_height.min(height - 1)),
         );
         let expired = shared.history.find_expired_heights(
-            &self.verified,
+            &mut self.state.verified,
             linked_height,
             shared.get_history_height(),
         )?;
         let Some(heights) = expired else { return Ok(false) };
         let segment = catalog.find_segment(heights.start)?;
         let Range { start, end } = intersect_ranges(&heights, &segment.heights);
-        let (mut reader, mut receipt_count) = (store.open_sequential_reader(segment), 0);
+        // It has no fallback, so a writer repairs a damaged root while it still has the blocks.
+        let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
+        let mut receipt_count = 0;
         for height in start..end {
             shared.stop.check_signal()?;
             match self.verify_block(&mut reader, height) {
                 Ok(count) => receipt_count += count,
                 Err(error) if error.is_damage() => {
-                    self.damaged_height = Some(height);
+                    self.state.damaged_height = Some(height);
                     shared.history.set_sealed_tip_height(height - 1);
                     if store.get_config().is_writer {
                         store.replace_blocks(shared, segment, height..end)?;
@@ -144,7 +152,10 @@ impl<'a> StoreVerifier<'a> {
                 }
                 Err(error) => return Err(error),
             }
-            self.verified.insert(height);
+            self.state.damaged_height.take_if(|damaged_height| *damaged_height == height);
+            let end_time = (shared.history.config.read_clock)();
+            self.state.verified.record_heights(height..height + 1, start_time..end_time);
+            start_time = end_time;
             if receipt_count >= STEP_RECEIPT_COUNT {
                 break;
             }

@@ -1,6 +1,7 @@
 //! Runs the log and the store on a simulated file system, through crashes, I/O errors and damage that a seed selects.
 
 mod checks;
+mod deletion;
 mod full_disk;
 mod history_store;
 mod process;
@@ -65,6 +66,8 @@ struct Simulation {
     is_state_lost: bool,
     /// The history store, from seed 450 on.
     objects: Option<Arc<MemoryObjects>>,
+    /// Whether the node reads its pruned heights from the history store.
+    serves_reads: bool,
     /// The heights of the objects with blocks that were damaged.
     damaged_sealed_heights: BTreeSet<u64>,
     steps: Vec<String>,
@@ -101,6 +104,7 @@ impl Simulation {
             has_new_log_damage: false,
             is_state_lost: false,
             objects: (seed >= 450).then(|| MemoryObjects::new(seed)),
+            serves_reads: true,
             damaged_sealed_heights: BTreeSet::new(),
             steps: Vec::new(),
         }

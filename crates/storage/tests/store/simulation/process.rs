@@ -38,10 +38,10 @@ impl<'a> Process<'a> {
         let directory = simulation.open_directory()?;
         let (snapshot, sidecar) = load_newest_snapshot(&directory)?;
         let (height, mut config) = (snapshot.header.height, simulation.config.clone());
-        config.history_store = simulation
-            .objects
-            .as_ref()
-            .map(|objects| objects.build_config(simulation.random.random_range(1..12)));
+        config.history_store = simulation.objects.as_ref().map(|objects| HistoryStoreConfig {
+            serves_reads: simulation.serves_reads,
+            ..objects.build_config(simulation.random.random_range(1..12))
+        });
         simulation
             .steps
             .push(format!("start at {height} with retention {:?}", config.history_retention_blocks));
@@ -142,7 +142,7 @@ impl<'a> Process<'a> {
                 .max(self.simulation.archived_height);
             self.simulation.archived_height = height;
             self.stepped.store.set_archive_tip_height(height);
-            self.stepped.store.set_archived_heights(vec![(1..height + 1).into()]);
+            set_archived_height(&self.stepped.store, height);
         }
         self.run_store_threads();
         let result = self.record_step("run the maintenance").stepped.run_maintenance();
