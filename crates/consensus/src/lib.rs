@@ -71,4 +71,5 @@ pub use sum_verifier::SumVerifier;
 pub use suspicion::{Suspicion, ValidatorMask};
 pub use timeout_rule::TimeoutRule;
 pub use timers::Timer;
+pub use verification::select_timeout_groups;
 pub use window::Window;

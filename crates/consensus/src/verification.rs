@@ -8,9 +8,28 @@ use crate::authenticator::SetAuthenticators;
 use crate::budget::Work;
 use crate::message::Proposal;
 use crate::protocol::Protocol;
-use crate::stake::Tally;
+use crate::stake::{StakeTable, Tally};
 use crate::statement::{Statement, Timeout, TimeoutCertificate};
 use crate::window::get_window;
+
+/// Returns the `groups` that a timeout certificate may hold, if their signers are a quorum. It verifies no signature.
+///
+/// Each needs its own `high_slot` and must add stake, so one validator cannot supply many valid groups. A validator
+/// that restarts or lies may be in several.
+pub fn select_timeout_groups(
+    stakes: &StakeTable,
+    groups: &[(Slot, QuorumSignature)],
+) -> Option<Vec<(Slot, QuorumSignature)>> {
+    let (mut signers, mut selected) = (Tally::new(stakes), Vec::<(Slot, QuorumSignature)>::new());
+    for (high_slot, group) in groups {
+        let adds_stake = group.signers.iter().any(|id| stakes.get_stake(id) > 0 && !signers.contains(id));
+        if adds_stake && selected.iter().all(|(slot, _)| slot != high_slot) {
+            signers.insert_all(stakes, group.signers.iter());
+            selected.push((*high_slot, group.clone()));
+        }
+    }
+    stakes.is_quorum(signers.get_stake()).then_some(selected)
+}
 
 /// Stateless checks against the validator set of each statement's window.
 #[derive(Clone, Copy)]
@@ -45,20 +64,9 @@ impl Verifier<'_> {
     }
 
     /// Whether a quorum signed the TIMEOUTs of `proof`. It does not verify `proof.certificate`.
-    ///
-    /// Each group needs its own `high_slot` and a new signer, so one validator cannot supply many valid groups.
     pub fn verify_timeout_groups(&self, proof: &TimeoutCertificate) -> bool {
-        let stakes = self.protocol.get_stakes(proof.window);
-        let (mut signers, mut high_slots) = (Tally::new(stakes), Vec::<Slot>::new());
-        for (high_slot, group) in &proof.groups {
-            let previous_stake = signers.get_stake();
-            signers.insert_all(stakes, group.signers.iter());
-            if signers.get_stake() == previous_stake || high_slots.contains(high_slot) {
-                return false;
-            }
-            high_slots.push(*high_slot);
-        }
-        stakes.is_quorum(signers.get_stake())
+        select_timeout_groups(self.protocol.get_stakes(proof.window), &proof.groups)
+            .is_some_and(|groups| groups.len() == proof.groups.len())
             && proof.groups.iter().all(|(high_slot, group)| {
                 self.verify_aggregate(&Timeout { window: proof.window, high_slot: *high_slot }, group)
             })

@@ -16,6 +16,7 @@ use crate::quorum_delay::QuorumDelay;
 use crate::rules::{SafetyRule, build_timeout};
 use crate::stake::Tally;
 use crate::statement::{BlockCertificate, Signed, Timeout, TimeoutCertificate};
+use crate::verification::select_timeout_groups;
 use crate::window::Window;
 
 /// Each TIMEOUT multiplies the timeout by 5/4, up to about 18 times its initial value (W3).
@@ -222,12 +223,10 @@ impl Core {
             let Some(aggregate) = self.timeouts.aggregate_parts(&statement, |stake| stake > 0) else {
                 continue;
             };
-            if aggregate.signers.iter().any(|signer| !signers.contains(signer)) {
-                signers.insert_all(stakes, aggregate.signers.iter());
-                groups.push((statement.high_slot, aggregate));
-            }
+            signers.insert_all(stakes, aggregate.signers.iter());
+            groups.push((statement.high_slot, aggregate));
         }
-        if stakes.is_quorum(signers.get_stake()) {
+        if let Some(groups) = select_timeout_groups(stakes, &groups) {
             let certificate = self.state.highest_certificate.clone();
             self.record_timeout_certificate(Arc::new(TimeoutCertificate {
                 window,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mesa_consensus::window::get_window;
-use mesa_consensus::{BlockCertificate, Message, Timeout, TimeoutCertificate, Window};
+use mesa_consensus::{BlockCertificate, Message, Timeout, TimeoutCertificate, Window, select_timeout_groups};
 use mesa_network::Channel;
 use mesa_types::{BlockId, ChainId, Confirmation, Hash, QuorumSignature, SignerSet, Slot, ValidatorId, Vote};
 
@@ -194,7 +194,16 @@ impl Overlay {
         }
     }
 
-    fn accept_timeout_certificate(&mut self, source: ValidatorId, proof: Arc<TimeoutCertificate>) {
+    /// Accepts verified `groups` that [`select_timeout_groups`] has returned.
+    fn accept_timeout_certificate(
+        &mut self,
+        source: ValidatorId,
+        window: Window,
+        groups: Vec<(Slot, QuorumSignature)>,
+    ) {
+        // A sender's block certificate was not verified if we had a higher one.
+        let certificate = (*self.certificates.highest).clone();
+        let proof = Arc::new(TimeoutCertificate { window, groups, certificate });
         self.record_timeout_certificate(&proof);
         self.publish_certificate(
             source,
@@ -204,13 +213,13 @@ impl Overlay {
     }
 
     pub(super) fn handle_certificate(&mut self, from: ValidatorId, certificate: Arc<BlockCertificate>) {
-        let group = match &*certificate {
+        let (topic, quorum) = match &*certificate {
             _ if !self.certificates.is_new(&certificate) => return,
             BlockCertificate::Genesis(_) => return,
             BlockCertificate::Acks(ack, quorum) => (Topic::Ack(*ack), quorum),
             BlockCertificate::Votes(Confirmation { vote, signature }) => (Topic::Vote(*vote), signature),
         };
-        if !self.verify_quorum(&[group]) {
+        if !self.has_quorum(&topic, quorum.signers.iter()) || !self.verify_aggregate(&topic, quorum) {
             return self.record_fault(from);
         }
         self.schedule_pull(from, certificate.get_block_id());
@@ -223,20 +232,16 @@ impl Overlay {
         if window < self.certificates.get_window() {
             return;
         }
-        let groups: Vec<_> = proof
-            .groups
-            .iter()
-            .map(|(slot, group)| (Topic::Timeout(Timeout { window, high_slot: *slot }), group))
-            .collect();
-        if !groups.iter().all(|(topic, _)| self.is_backed(topic)) || !self.verify_quorum(&groups) {
-            return self.record_fault(from);
+        let is_valid = |(high_slot, group): &(Slot, QuorumSignature)| {
+            let topic = Topic::Timeout(Timeout { window, high_slot: *high_slot });
+            self.is_backed(&topic) && self.verify_aggregate(&topic, group)
+        };
+        match select_timeout_groups(self.config.protocol.get_stakes(window), &proof.groups) {
+            Some(groups) if groups.iter().all(is_valid) => {
+                self.accept_timeout_certificate(from, window, groups)
+            }
+            _ => self.record_fault(from),
         }
-        // The sender's block certificate was not verified if we had a higher one.
-        let certificate = (*self.certificates.highest).clone();
-        self.accept_timeout_certificate(
-            from,
-            Arc::new(TimeoutCertificate { window, groups: proof.groups.clone(), certificate }),
-        );
     }
 
     /// Whether `signers` hold a quorum for `topic`. One that occurs twice counts once.
@@ -247,15 +252,9 @@ impl Overlay {
         stakes.is_quorum(stakes.sum_stake(signers))
     }
 
-    fn verify_quorum(&self, groups: &[(Topic, &QuorumSignature)]) -> bool {
-        groups.len() <= self.grid.get_validator_count()
-            && groups.first().is_some_and(|(topic, _)| {
-                self.has_quorum(topic, groups.iter().flat_map(|(_, group)| group.signers.iter()))
-            })
-            && groups.iter().all(|(topic, group)| {
-                let verifier = build_verifier(&self.config, &self.authenticators, topic);
-                verifier.authenticator.verify_aggregate(verifier.domain, &verifier.digest, group)
-            })
+    fn verify_aggregate(&self, topic: &Topic, aggregate: &QuorumSignature) -> bool {
+        let verifier = build_verifier(&self.config, &self.authenticators, topic);
+        verifier.authenticator.verify_aggregate(verifier.domain, &verifier.digest, aggregate)
     }
 
     /// Forms the certificate of `topic` if the known rows reach a quorum.
@@ -298,12 +297,10 @@ impl Overlay {
                 Topic::Veto(_) => {}
             }
         }
-        if let Topic::Timeout(Timeout { window, .. }) = topic {
-            let certificate = (*self.certificates.highest).clone();
-            self.accept_timeout_certificate(
-                own_id,
-                Arc::new(TimeoutCertificate { window, groups: timeout_groups, certificate }),
-            );
+        if let Topic::Timeout(Timeout { window, .. }) = topic
+            && let Some(groups) = select_timeout_groups(self.get_stakes(&topic), &timeout_groups)
+        {
+            self.accept_timeout_certificate(own_id, window, groups);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use mesa_consensus::{RecoveryPhase, Status, TimeoutRule};
 use mesa_overlay::{Grid, Overlay};
 use mesa_simulator::{
-    BehaviorKind, Costs, Fault, PayloadCosts, Scenario, Simulation, from_millis, get_percentile,
+    BehaviorKind, Costs, Fault, PayloadCosts, Scenario, Simulation, StallScope, from_millis, get_percentile,
 };
 use mesa_types::{Hash, ValidatorId};
 use rayon::prelude::*;
@@ -174,6 +174,41 @@ fn network_confirms_with_just_under_a_third_faulty() {
             assert_eq!(simulation.get_status(index).unwrap().counters.invalid_signature_count, expected);
         }
     }
+}
+
+/// Runs until ten further blocks are confirmed, during which no core may refuse a certificate of its overlay.
+fn check_resumption(network: &mut Network) {
+    let height = network.iter_statuses().map(|status| status.confirmed_height).max().unwrap();
+    network.run_until(600, |network| network.get_confirmed_height() >= height + 10);
+    assert!(network.iter_statuses().all(|status| status.counters.invalid_signature_count == 0));
+}
+
+#[test]
+fn a_validator_that_signs_several_timeouts_for_a_window_does_not_stop_the_network() {
+    let mut network = Network::start_with_byzantine(65, vec![7], BehaviorKind::RepeatedTimeouts);
+    network.run_slots(10);
+    network.inject_fault(Fault::DropBlocks(true));
+    network.run_slots(60);
+    network.inject_fault(Fault::DropBlocks(false));
+    check_resumption(&mut network);
+}
+
+/// Two groups of 23 stall at different times, so a slot can be certified between a restarted validator's two TIMEOUTs.
+#[test]
+fn a_restart_within_a_stalled_window_does_not_stop_the_network() {
+    (0..16).into_par_iter().for_each(|seed: u32| {
+        let mut network = Network::start(Scenario::new_large(seed.into(), 65));
+        let slot_duration = network.scenario.slot_duration;
+        network.run_slots(10 + seed % 4);
+        network.inject_fault(Fault::Stall((0..23).collect(), StallScope::Process, slot_duration * 30));
+        network.run_slots(2);
+        network.inject_fault(Fault::Stall((23..46).collect(), StallScope::Process, slot_duration * 70));
+        network.run_slots(34);
+        network.inject_fault(Fault::Kill(vec![64]));
+        network.inject_fault(Fault::Start(vec![64]));
+        network.run_slots(36);
+        check_resumption(&mut network);
+    });
 }
 
 #[test]
