@@ -144,7 +144,7 @@ impl Driver {
             {
                 return;
             }
-            Event::Input(Input::Proposal { proposal, .. }) => {
+            Event::Input(Input::Proposal { from, proposal }) => {
                 let get_progress = || {
                     let governance = self.store.read_state(ReadLevel::Confirmed).get_governance();
                     (
@@ -152,7 +152,18 @@ impl Driver {
                         self.health.get_status().certified_slot,
                     )
                 };
-                if !self.replay_filter.admit_block(&proposal.block, get_progress) {
+                let mut ancestor_id = self.replay_filter.record_ancestor(&proposal.block);
+                let is_admitted = self.replay_filter.admit_block(&proposal.block, get_progress);
+                if !is_admitted {
+                    let certificate = self.replica.get_core().get_highest_certificate();
+                    ancestor_id =
+                        self.replay_filter.resume_search(certificate.get_slot(), certificate.get_block_id());
+                }
+                if let Some(id) = ancestor_id {
+                    self.peer_sender
+                        .send_outbound(Outbound::Message { to: *from, message: Message::BlockRequest(id) });
+                }
+                if !is_admitted {
                     return;
                 }
             }

@@ -235,6 +235,11 @@ impl Core {
         self.tree.get_confirmed_tip().height
     }
 
+    /// Returns the verified block certificate with the highest slot.
+    pub fn get_highest_certificate(&self) -> &crate::BlockCertificate {
+        &self.state.highest_certificate
+    }
+
     /// Returns the highest slots that a quorum is known to have certified and confirmed.
     pub fn get_quorum_slots(&self) -> [Slot; 2] {
         [self.state.highest_certificate.get_slot(), self.certificates.highest_confirmed_slot]

@@ -75,3 +75,36 @@ fn consensus_receives_a_block_of_a_retired_set_only_if_over_a_third_of_the_curre
     assert_eq!(count_admitted(&histories[0], (1, committee.get_set().start_slot)), 4);
     assert_eq!(count_admitted(&histories[2], (1, Slot(0))), 3_000, "a scheduled set delays no new block");
 }
+
+#[test]
+fn consensus_receives_an_unreported_block_of_a_retired_set_only_if_it_precedes_a_certified_one() {
+    let (genuine, forged) = (Chain::with_height(20), Chain::with_fork(20, 5));
+    let histories = [10; 3].map(Chain::with_height);
+    let sets = build_changed_sets(&genuine, &[1; 4]);
+    let (committee, chain_id) = (sets.get_latest(), sets.get_latest().get_chain_id());
+    let (filter, start_slot) =
+        (ReplayFilter::new(&sets, Some(committee.get_set().compute_hash())), committee.get_set().start_slot);
+    let build_block =
+        |block: &BatchBlock| Block::new(&chain_id, block.summary.header, Default::default()).unwrap();
+    let [genuine, forged] =
+        [genuine, forged].map(|chain| Vec::from_iter(chain.blocks.iter().map(build_block)));
+    let count_admitted = |blocks: &[Block]| {
+        blocks.iter().filter(|block| filter.admit_block(block, || (1, start_slot))).count()
+    };
+    let resume_search = |certified_slot| {
+        count_admitted(&genuine);
+        let list_members = || Members::new(committee.clone(), OWN_ID, &[]);
+        Peers::with_histories(&histories)
+            .run_task(async |fetcher| filter.fetch_ids(fetcher, list_members, 0).await);
+        filter.resume_search(certified_slot, genuine[19].get_id())
+    };
+    assert_eq!(resume_search(start_slot), None, "the members have reported blocks");
+    assert_eq!(resume_search(Slot(start_slot.0 - 1)), None, "a retired set has signed the certificate");
+    let mut missing_id = resume_search(start_slot);
+    for index in (10..20).rev() {
+        assert_eq!(missing_id, Some(genuine[index].get_id()));
+        assert_eq!(filter.record_ancestor(&forged[index]), None);
+        missing_id = filter.record_ancestor(&genuine[index]);
+    }
+    assert_eq!((missing_id, count_admitted(&genuine), count_admitted(&forged)), (None, 20, 4));
+}

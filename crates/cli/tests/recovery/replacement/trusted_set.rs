@@ -8,6 +8,7 @@ use mesa_storage::read_set_proofs;
 use mesa_testnet::{PortReservation, spawn_child};
 use mesa_types::ValidatorSet;
 use mesa_validator::Config;
+use mesa_validator::admin::AdminRequest;
 
 use super::*;
 
@@ -201,4 +202,29 @@ fn an_empty_validator_replays_no_block_that_only_retired_keys_have_confirmed() {
     network.cluster.wipe_validator(2).unwrap();
     (1..3).for_each(|index| network.cluster.restart_validator(index).unwrap());
     network.cluster.wait_until_status(2, |status| status.finalized_slot > start_slot).unwrap();
+}
+
+/// The executors stop below the new set, so its first blocks are certified while the preceding ones are unconfirmed.
+#[test]
+fn a_returning_validator_with_the_new_trusted_set_votes_for_the_last_blocks_of_the_old_one() {
+    let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
+    let layout = TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(4) };
+    let cluster = &mut LocalCluster::start(PROGRAM, layout).unwrap();
+    schedule_change(cluster, "change", "--stake 0=1001", &[0, 1, 2]);
+    let start_slot = wait_for_set(cluster, 1);
+    let slot = Slot(start_slot.0 - 8);
+    let request =
+        AdminRequest::InjectFault { kind: "stall:3600000".into(), slot, repeat_interval_transactions: None };
+    (0..3).for_each(|index| cluster.send_admin_request(index, &request).unwrap());
+    let proofs = read_set_proofs(&cluster.get_config(0).data_directory).unwrap();
+    cluster.kill_validator(3).unwrap();
+    cluster.wait_until_status(0, |status| status.node.current_slot.0 > start_slot.0 + 8).unwrap();
+    cluster.kill_all().unwrap();
+
+    let path = cluster.get_directory().get_config_path(3);
+    Config { trusted_set: Some(proofs[0].set.compute_hash()), ..Config::load(&path).unwrap() }
+        .save(&path)
+        .unwrap();
+    [0, 1, 3].into_iter().for_each(|index| cluster.restart_validator(index).unwrap());
+    cluster.wait_until_status(3, |status| status.finalized_slot > start_slot).unwrap();
 }
