@@ -13,6 +13,7 @@
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
 mod credit;
+mod discarded_cost;
 mod exchange;
 mod interface;
 mod maker_priority;

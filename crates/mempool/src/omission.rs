@@ -8,6 +8,7 @@ use foldhash::HashSet;
 use mesa_consensus::window::{get_next_slot, is_last_slot};
 use mesa_types::{Block, BlockHeader, BlockId, Envelope, SequenceId, Slot, Transaction};
 
+use crate::discarded_cost::may_exceed_budget;
 use crate::exchange::Exchange;
 use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
 use crate::pool::Pool;
@@ -97,7 +98,10 @@ impl OmissionDetector {
             _ => self.samples.clear(),
         }
         for sample in &mut self.samples {
-            sample.entries.retain(|(_, entry)| is_packable(entry, wallets, header));
+            sample.entries.retain(|(_, entry)| {
+                is_packable(entry, wallets, header)
+                    && !may_exceed_budget(entry, tip, config.block_cost_target)
+            });
         }
         let entries = Vec::from_iter(pool.iter_lanes().filter_map(|(origin, lane)| {
             lane.iter_batches().take(SAMPLED_BATCH_COUNT).find_map(|batch| {

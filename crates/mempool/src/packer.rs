@@ -10,6 +10,7 @@ use foldhash::quality::FixedState;
 use mesa_types::block::MAX_BLOCK_ENTRIES;
 use mesa_types::{Slot, Transaction, ValidatorId, WalletId};
 
+use crate::discarded_cost::DiscardBudget;
 use crate::exchange::wire::BatchId;
 use crate::pool::{MIN_ENTRY_BYTES, Pool, PooledBatch, PooledEntry};
 use crate::wallet_table::Validity;
@@ -50,6 +51,7 @@ struct Packer<'a> {
     /// The entries that were reached before their predecessor.
     waiting: HashMap<(WalletId, u64), Candidate<'a>>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
+    discard_budget: DiscardBudget,
     segments: Vec<Segment>,
     byte_count: usize,
     entry_count: usize,
@@ -86,8 +88,19 @@ pub(crate) fn select_entries(
     let quantum_cost = (request.cost_target / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
     let quantum_bytes = (request.max_byte_count / lanes.len().max(1)).max(1);
     let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
-    let mut packer =
-        Packer { request, wallets, waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full };
+    let discard_budget = DiscardBudget::new(request.cost_target);
+    let mut packer = Packer {
+        request,
+        wallets,
+        waiting,
+        unpaid_bytes,
+        discard_budget,
+        segments,
+        byte_count,
+        entry_count,
+        cost,
+        is_full,
+    };
     while !packer.is_full
         && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
     {
@@ -131,7 +144,7 @@ impl<'a> Packer<'a> {
         candidate.2.nonce < self.wallets.predict_nonce(candidate.2.get_sequence())
     }
 
-    /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance.
+    /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance and the discard budget.
     fn append_entry(&mut self, (origin, batch, entry): Candidate<'a>) -> bool {
         let &PackingRequest { slot, rules_version, max_byte_count, cost_target } = self.request;
         let bytes = batch.get_entry_bytes(entry);
@@ -150,6 +163,9 @@ impl<'a> Packer<'a> {
         }
         if self.byte_count + entry.range.len() > max_byte_count {
             self.is_full = true;
+            return false;
+        }
+        if !self.discard_budget.try_charge_entry(entry.wallet, &transaction.body.instruction) {
             return false;
         }
         self.byte_count += entry.range.len();

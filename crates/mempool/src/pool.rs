@@ -6,6 +6,7 @@
 //! - A lane: wallets are served round-robin, and one may have as much pending as remains free. The lane's size follows
 //!   what recent blocks took from it, and their spare capacity.
 //! - Block space: lanes are served round-robin by cost. Packing pauses while eight full blocks await confirmation.
+//! - Work that failures can discard: half of a block's cost target, of which a wallet may take as much as remains free.
 //! - Unpaid block space: a sender's unconfirmed entries are limited by the fees paid for it. While no entries go
 //!   unpaid, it has 16,384 on credit, and each unpaid entry suspends all credit for one block. After an unpaid one it
 //!   has one at a time, and all such wallets share 4 KiB per lane and slot.

@@ -1,0 +1,93 @@
+//! Orders whose failure discards work that their cost bound does not cover.
+
+use mesa_mempool::PendingTransaction;
+use mesa_types::instruction::{Funding, Quote, SelfTrade, Side};
+use mesa_types::*;
+
+use crate::ledger::*;
+use crate::support::*;
+
+const COST_TARGET: u64 = 4_000_000;
+
+fn build_order(time_in_force: TimeInForce) -> Instruction {
+    let quote = Quote { client_order_id: 0, side: Side::Sell, price: 1, quantity: 600 };
+    Instruction::PlaceOrder {
+        market: MarketId(0),
+        quote,
+        time_in_force,
+        self_trade: SelfTrade::default(),
+        funding: Funding::Seat,
+    }
+}
+
+fn build_entry(wallet: u32, nonce: u64, instruction: &Instruction) -> PendingTransaction {
+    build_edited(wallet, nonce, |body| {
+        *body = TransactionBody::new(body.envelope, ShortList::default(), instruction.clone());
+        body.envelope.fee = body.compute_required_fee(5, MIN_FEE);
+    })
+}
+
+/// Returns each instruction, and how many of it take the slower executor 6 ms.
+fn list_instructions() -> [(Instruction, usize); 3] {
+    let cancel_all = Instruction::ReplaceQuotes { market: MarketId(0), quotes: ShortList::default() };
+    let build_batch = |part| Instruction::build_atomic_batch([part]).unwrap();
+    [
+        (build_order(TimeInForce::Fok), 200),
+        (build_batch(build_order(TimeInForce::Ioc)), 34),
+        (build_batch(cancel_all), 34),
+    ]
+}
+
+fn start_backlogs(instruction: &Instruction, wallet_count: u32) -> Network {
+    let network = Network::with_cost_target(4, 5, COST_TARGET);
+    for wallet in 100..100 + wallet_count {
+        for nonce in 0..2_000 {
+            network.submit_transaction(wallet as usize % 4, build_entry(wallet, nonce, instruction)).unwrap();
+        }
+    }
+    network
+}
+
+#[test]
+fn one_wallet_takes_half_of_the_discard_budget_and_delays_no_entry_of_its_lane() {
+    for (instruction, max_count) in list_instructions() {
+        let mut network = start_backlogs(&instruction, 1);
+        network.run_slots(4);
+        for nonce in 0..8 {
+            network.submit_nonces(0, 1, nonce..nonce + 1);
+            network.submit_transaction(0, build_entry(2, nonce, &instruction)).unwrap();
+            let keys = list_keys(&network.run_slot());
+            assert!(keys.contains(&(1, nonce)) && keys.contains(&(2, nonce)), "{keys:?}");
+            assert!((max_count / 4..=max_count / 2 + 2).contains(&keys.len()), "{keys:?}");
+        }
+    }
+}
+
+#[test]
+fn many_wallets_share_the_discard_budget_and_no_leader_is_reported_for_it() {
+    for (instruction, max_count) in list_instructions() {
+        let mut network = start_backlogs(&instruction, 12);
+        network.run_slots(4);
+        let entry_counts = Vec::from_iter((0..24).map(|_| network.run_slot().get_entry_count()));
+        assert!(
+            entry_counts.iter().all(|count| (max_count / 2..=max_count).contains(count)),
+            "{entry_counts:?}"
+        );
+        assert_eq!(network.omission_reports, []);
+    }
+}
+
+#[test]
+fn a_leader_that_omits_such_orders_with_a_free_budget_is_reported() {
+    let mut network = Network::new(4, LANE_VERSION);
+    network.run_slots(4);
+    (0..4).for_each(|origin| {
+        network.inject_batch(origin, [build_entry(origin.into(), 0, &build_order(TimeInForce::Fok))])
+    });
+    for _ in 0..4 {
+        network.faulty_payload = Some(Default::default());
+        network.run_slot();
+    }
+    network.exchange_frames();
+    assert_eq!(network.omission_reports.len(), 4);
+}
