@@ -86,23 +86,27 @@ fn is_seat_frozen(seat: &SeatInfo, market: &MarketInfo, asset: AssetId) -> bool 
     if asset == market.base_asset { seat.is_base_frozen } else { seat.is_quote_frozen }
 }
 
-/// Lists the markets in which `wallet` has a deposit of `asset` whose flag differs from `is_frozen`.
+/// Lists the markets in which `wallet` has a deposit of `asset` whose flag differs from `is_frozen`. Returns `None` if a
+/// private node hides the deposits.
 async fn list_changed_markets(
     client: &Client,
     wallet: WalletId,
     asset: AssetId,
     is_frozen: bool,
     options: ReadOptions,
-) -> anyhow::Result<Vec<MarketId>> {
+) -> anyhow::Result<Option<Vec<MarketId>>> {
     let mut ids = Vec::new();
     let markets = client.read(&GetMarkets {}, options).await?.value;
     for market in markets.iter().filter(|market| [market.base_asset, market.quote_asset].contains(&asset)) {
-        let seat = client.read(&GetOrders { market: market.id, wallet }, options).await?.value;
+        let seat = match client.read(&GetOrders { market: market.id, wallet }, options).await {
+            Err(error) if error.get_code() == Some(mesa_api::ErrorCode::Forbidden) => return Ok(None),
+            response => response?.value,
+        };
         ids.extend(
             seat.is_some_and(|seat| is_seat_frozen(&seat, market, asset) != is_frozen).then_some(market.id),
         );
     }
-    Ok(ids)
+    Ok(Some(ids))
 }
 
 /// Fails unless enough validators report that `wallet` has no unfrozen deposit of `asset` in `markets` from `slot` on.
@@ -144,7 +148,7 @@ impl FreezeArguments {
         let freeze_seat = |market| Instruction::FreezeSeat { asset, market, wallet, is_frozen };
         let list_markets = |options| list_changed_markets(client, wallet, asset, is_frozen, options);
         let (markets, instruction) = match &self.market {
-            Some(name) => (Vec::new(), freeze_seat(catalog.find_market(name)?.id)),
+            Some(name) => (Some(Vec::new()), freeze_seat(catalog.find_market(name)?.id)),
             None => {
                 let account = find_verified_account(client, wallet, info).await?.id;
                 let instruction = Instruction::FreezeWallet { asset, account, is_frozen };
@@ -158,7 +162,12 @@ impl FreezeArguments {
                 )
             }
         };
+        let (is_hidden, markets) = (markets.is_none(), markets.unwrap_or_default());
+        let has_asset = |market: &&MarketInfo| [market.base_asset, market.quote_asset].contains(&asset);
         if sender.draft.is_some() {
+            for MarketInfo { id, .. } in catalog.markets.iter().filter(has_asset).filter(|_| is_hidden) {
+                eprintln!("warning: the draft omits a possible deposit; write another with --market id:{id}");
+            }
             for market in markets {
                 eprintln!("warning: the draft omits a deposit; write another with --market id:{market}");
             }
@@ -167,15 +176,15 @@ impl FreezeArguments {
         sender.state.end_interrupted(&sender.wallet).await?;
         // A validator may omit a deposit, and the wallet can make one until the account is frozen.
         let is_unlisted = |market: &&MarketInfo| {
-            is_frozen
+            (is_frozen || is_hidden)
                 && self.market.is_none()
-                && [market.base_asset, market.quote_asset].contains(&asset)
+                && has_asset(market)
                 && !markets.contains(&market.id)
         };
         let mut unlisted_seats =
             Vec::from_iter(catalog.markets.iter().filter(is_unlisted).map(|market| freeze_seat(market.id)));
         let mut skipped_markets = Vec::new();
-        if let Some(seat) = unlisted_seats.first() {
+        if let Some(seat) = unlisted_seats.first().filter(|_| is_frozen) {
             let affordable_count = sender.wallet.count_affordable(seat.clone()).await?;
             // The other half remains for late deposits and for an unfreeze.
             if (markets.len() + 1 + unlisted_seats.len()) as u64 > affordable_count / 2 {
@@ -199,8 +208,18 @@ impl FreezeArguments {
         }
         // A market may be new. The journals stay pending meanwhile, so `mesa resolve` reports an interruption.
         if let (Some(slot), None) = (slot, &self.market) {
-            let markets = list_markets(ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
-            reports.extend(sender.submit_together(markets.into_iter().map(freeze_seat).collect()).await?);
+            let options = ReadOptions::CONFIRMED.with_min_slot(slot);
+            if let Some(markets) = list_markets(options).await? {
+                reports.extend(sender.submit_together(markets.into_iter().map(freeze_seat).collect()).await?);
+            } else {
+                let markets = client.read(&GetMarkets {}, options).await?.value;
+                let new_markets = markets.iter().skip(catalog.markets.len()).filter(has_asset);
+                for report in
+                    sender.submit_together(new_markets.map(|market| freeze_seat(market.id)).collect()).await?
+                {
+                    reports.extend(report.discard_failure(Code::NoSeat, &sender.state));
+                }
+            }
         }
         let mut result = Ok(());
         for report in reports {

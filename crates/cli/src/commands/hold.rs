@@ -146,7 +146,9 @@ async fn find_verified_hold(
     to: WalletId,
     id: u64,
 ) -> anyhow::Result<ResolvedHold<'_>> {
-    let mut holds = list_holds(sender.get_client(), &sender.catalog, from).await?.into_iter();
+    // Both parties list a hold, and a private node shows only the sender's list.
+    let mut holds =
+        list_holds(sender.get_client(), &sender.catalog, sender.wallet.get_id()).await?.into_iter();
     let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
     let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
     let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];

@@ -134,3 +134,17 @@ fn a_freeze_is_atomic() {
     );
     assert!(!is_deposit_frozen(&shell));
 }
+
+#[test]
+fn issuer_freezes_and_unfreezes_deposits_that_a_private_node_hides() {
+    let mut network = mesa_testnet::TestNetwork::new_local(1);
+    (network.parameters.rules_version, network.parameters.slot_duration_ms) = (Some(4), Some(4));
+    network.tuning.rpc.access = mesa_node::Access::Private;
+    let (shell, _proxy) = add_deposit(Shell::start_network(network));
+    shell.run_text("market create CHF/ACME --lot-size 1 --tick-size 1 --key operator");
+    for (command, expected) in [("freeze", true), ("unfreeze", false)] {
+        shell.run_text(&format!("asset {command} bob --asset CHF --key operator"));
+        assert_eq!(is_deposit_frozen(&shell), expected);
+        assert_eq!(shell.run_json("balance bob --asset CHF")["accounts"][0]["frozen"] == true, expected);
+    }
+}
