@@ -131,10 +131,11 @@ impl BatchEvent for EventInfo {
     }
 }
 
-/// A batch has a failed payment, and an event of a later rules version hides the result of this one.
+/// A batch has a failed payment, and a private node or an event of a later rules version hides the result of this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "an unknown event hides the result of payment {payment_index} of transaction {id}; upgrade the client"
+    "a private node or an unknown event hides the result of payment {payment_index} of transaction {id}; present \
+     the payer's key, or upgrade the client"
 )]
 pub struct UnknownPaymentResult {
     /// The batch's transaction.
@@ -146,6 +147,15 @@ pub struct UnknownPaymentResult {
 impl Receipt {
     /// Returns the result of the payment at `payment_index` of a `transfer_batch`. Only [`Code::Applied`] paid.
     pub fn get_payment_code(&self, payment_index: usize) -> Result<Code, UnknownPaymentResult> {
+        self.find_payment_code(payment_index, false)
+    }
+
+    /// `is_complete` tells that the caller has counted an event for each payment.
+    fn find_payment_code(
+        &self,
+        payment_index: usize,
+        is_complete: bool,
+    ) -> Result<Code, UnknownPaymentResult> {
         // The `index` of an applied batch is 0 unless a payment failed.
         if self.code != Code::Applied || self.index == 0 {
             return Ok(self.code);
@@ -154,18 +164,34 @@ impl Receipt {
             EventInfo::PaymentFailed { index, code } if usize::from(index) == payment_index => Some(code),
             _ => None,
         });
-        let is_hidden =
-            self.events.iter().position(|event| *event == EventInfo::Unknown).is_some_and(|end| {
-                self.events[..end].iter().filter(|event| event.starts_payment()).count() <= payment_index
-            });
+        // The others' payments are omitted only for a reader that sees neither the fee account nor the paying account.
+        let is_unrestricted = self.events.iter().any(
+            |event| matches!(event, EventInfo::Fee(change) | EventInfo::Debit(change) if !change.is_hidden),
+        );
+        let is_shown = payment_index < self.count_known_payments() && (is_unrestricted || is_complete);
         failure
-            .or((!is_hidden).then_some(Code::Applied))
+            .or(is_shown.then_some(Code::Applied))
             .ok_or(UnknownPaymentResult { id: self.id, payment_index })
     }
 
-    /// Like [`Self::get_payment_code`] for each of the `payment_count` payments.
+    /// Like [`Self::get_payment_code`] for each of the `payment_count` payments, which must be all of the batch.
     pub fn list_payment_codes(&self, payment_count: usize) -> Result<Vec<Code>, UnknownPaymentResult> {
-        (0..payment_count).map(|index| self.get_payment_code(index)).collect()
+        let has_failure = self.events.iter().any(|event| matches!(event, EventInfo::PaymentFailed { .. }));
+        let is_complete = has_failure && self.count_known_payments() == payment_count;
+        (0..payment_count).map(|index| self.find_payment_code(index, is_complete)).collect()
+    }
+
+    /// Counts the payments that precede the first unknown event.
+    fn count_known_payments(&self) -> usize {
+        let known_events = self.events.iter().take_while(|event| **event != EventInfo::Unknown);
+        known_events.filter(|event| event.starts_payment()).count()
+    }
+
+    /// Whether this is an applied `transfer_batch` with a failed payment, whose event may be hidden.
+    pub fn has_failed_payment(&self) -> bool {
+        (self.code == Code::Applied && self.index != 0)
+            && self.events.iter().any(BatchEvent::starts_payment)
+            && !self.events.iter().any(BatchEvent::starts_instruction)
     }
 
     /// Whether the code, an event or a reason belongs to a later rules version.
@@ -290,6 +316,29 @@ mod tests {
         assert_eq!(hidden.get_payment_code(0), Ok(Code::Applied));
         assert_eq!(hidden.list_payment_codes(3), Err(UnknownPaymentResult { id, payment_index: 1 }));
         assert_eq!(decode(0, &[250]).list_payment_codes(2).unwrap(), [Code::Applied; 2]);
+    }
+
+    #[test]
+    fn restricted_receipt_never_reports_a_hidden_payment_as_applied() {
+        let change = BalanceEvent { account: AccountId(1), amount: 2, balance: 0, is_hidden: true };
+        let codes = [Code::Frozen, Code::Applied, Code::InsufficientFunds, Code::Applied];
+        for shown_mask in 0..1 << codes.len() {
+            let mut events = vec![EventInfo::Fee(change)];
+            for (index, code) in (0..).zip(codes).filter(|(index, _)| shown_mask >> index & 1 == 1) {
+                match code {
+                    Code::Applied => events.extend([EventInfo::Debit(change), EventInfo::Credit(change)]),
+                    code => events.push(EventInfo::PaymentFailed { index, code }),
+                }
+            }
+            let (id, index) = (TransactionId([1; 32]), Code::Frozen as u16);
+            let receipt = Receipt { id, code: Code::Applied, index, events };
+            assert_eq!(receipt.has_failed_payment(), shown_mask != 0);
+            assert_eq!(receipt.list_payment_codes(4).ok(), (shown_mask == 0b1111).then(|| codes.to_vec()));
+            for (index, code) in codes.into_iter().enumerate() {
+                let is_known = code != Code::Applied && shown_mask >> index & 1 == 1;
+                assert_eq!(receipt.get_payment_code(index).ok(), is_known.then_some(code));
+            }
+        }
     }
 
     #[test]

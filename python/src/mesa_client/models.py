@@ -3,6 +3,7 @@
 Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
 """
 
+import itertools
 import re
 from typing import Any, Generic, Literal, TypeVar
 
@@ -490,19 +491,26 @@ class Receipt(_Model):
     events: list[Event]
 
     def list_payment_codes(self, payment_count: int) -> list[str]:
-        """Returns the result of each payment of a `transfer_batch`. Only `applied` paid.
+        """Returns the results of a `transfer_batch` that has `payment_count` payments. Only `applied` paid.
 
-        Raises `ValueError` if a payment failed, and an event of a later rules version hides a result.
+        Raises `ValueError` if a payment failed, and a private node or an event of a later rules version hides
+        a result.
         """
         codes = {event.index: event.code for event in self.events if isinstance(event, PaymentFailed)}
-        types = list(map(type, self.events))
         # The `index` of an applied batch is 0 unless a payment failed.
-        if self.code == "applied" and self.index and UnknownEvent in types:
-            known_count = sum(kind in (Debit, PaymentFailed) for kind in types[: types.index(UnknownEvent)])
-            if hidden_indexes := set(range(known_count, payment_count)) - codes.keys():
+        if self.code == "applied" and self.index:
+            known_events = itertools.takewhile(lambda event: not isinstance(event, UnknownEvent), self.events)
+            shown_count = sum(isinstance(event, Debit | PaymentFailed) for event in known_events)
+            # The others' payments are omitted only for a reader that sees neither of these accounts.
+            is_unrestricted = any(
+                isinstance(event, Fee | Debit) and not event.is_hidden for event in self.events
+            )
+            if not (is_unrestricted or (codes and shown_count == payment_count)):
+                shown_count = 0
+            if hidden_indexes := set(range(shown_count, payment_count)) - codes.keys():
                 raise ValueError(
-                    f"an unknown event hides the result of payment {min(hidden_indexes)} of transaction "
-                    f"{self.id}; upgrade the client"
+                    f"a private node or an unknown event hides the result of payment {min(hidden_indexes)} "
+                    f"of transaction {self.id}; present the payer's key, or upgrade the client"
                 )
         return [codes.get(index, self.code) for index in range(payment_count)]
 

@@ -82,12 +82,18 @@ pub fn describe_failed_payments(receipt: &mesa_api::Receipt) -> Option<String> {
         EventInfo::PaymentFailed { index, code } => Some(format!("index {index} with {}", format_name(code))),
         _ => None,
     }));
-    (!failures.is_empty()).then(|| {
-        format!(
-            "{} of the batch's payments failed ({}; the first payment has index 0); every other one is paid, so do not repeat the batch",
-            failures.len(),
-            failures.join(", ")
-        )
+    let payment_count =
+        failures.len() + receipt.events.iter().filter(|event| matches!(event, EventInfo::Debit(_))).count();
+    receipt.has_failed_payment().then(|| {
+        if !failures.is_empty() && (0..payment_count).all(|index| receipt.get_payment_code(index).is_ok()) {
+            return format!(
+                "{} of the batch's payments failed ({}; the first payment has index 0); every other one is paid, so do not repeat the batch",
+                failures.len(),
+                failures.join(", ")
+            );
+        }
+        let shown = if failures.is_empty() { String::new() } else { format!(" ({}; the first payment has index 0)", failures.join(", ")) };
+        format!("at least one of the batch's payments failed{shown}; others are paid, so do not repeat the batch, and read all results with the payer's key")
     })
 }
 
