@@ -153,6 +153,11 @@ export class Client {
   }
 
   /** @internal */
+  get accessKeyCount(): number {
+    return this.#accessKeys.length;
+  }
+
+  /** @internal */
   createGateways(): Gateways {
     return new Gateways(this.#urls, { ...this.options, accessKeys: this.#accessKeys });
   }

@@ -1,6 +1,6 @@
 import type { Client } from "./client.js";
 import type { Connection } from "./connection.js";
-import { GatewayError, InputError } from "./errors.js";
+import { GatewayError, InputError, RpcError } from "./errors.js";
 import { decodeRecord, decodeValue, type Cursor, type TransactionRecord, type WireRecord } from "./models.js";
 
 /** The interval at which a gateway reports a subscription's height while nothing changes. */
@@ -55,8 +55,10 @@ export async function* subscribeToAccounts(
   const topic = { type: "accounts", accounts: [...accounts] };
   let cursor = { ...after };
   let subscribed: Connection | undefined;
+  let keyCount = 0;
 
-  async function receiveUpdate(connection: Connection): Promise<AccountsUpdate> {
+  /** Returns `undefined` if the client has a later key, for which the gateway may have hidden something. */
+  async function receiveUpdate(connection: Connection): Promise<AccountsUpdate | undefined> {
     try {
       if (!subscribed) {
         const params = {
@@ -66,22 +68,34 @@ export async function* subscribeToAccounts(
           afterHeight: cursor.height,
           afterChainId: chainId,
         };
+        keyCount = client.accessKeyCount;
         await connection.callMethod("subscribe", params);
         subscribed = connection;
       }
       const notification = await subscribed.receiveNotification(requestTimeoutMs + HEARTBEAT_INTERVAL_MS);
-      return decodeValue((value) => decodeUpdate(cursor, value), notification as Notification);
+      if (keyCount === client.accessKeyCount) {
+        return decodeValue((value) => decodeUpdate(cursor, value), notification as Notification);
+      }
     } catch (error) {
-      (subscribed ?? connection).close();
-      subscribed = undefined;
-      throw error;
+      if (!(error instanceof RpcError && error.code === "forbidden" && keyCount < client.accessKeyCount)) {
+        closeSubscription(connection);
+        throw error;
+      }
     }
+    closeSubscription(connection);
+    return undefined;
+  }
+
+  function closeSubscription(connection: Connection): void {
+    (subscribed ?? connection).close();
+    subscribed = undefined;
   }
 
   for (const item of signals) item.addEventListener("abort", closeGateways);
   try {
     while (!isAborted()) {
       const update = await gateways.retryAttempt(retryTimeoutMs, receiveUpdate);
+      if (!update) continue;
       cursor = { ...update.cursor };
       yield update;
     }

@@ -3,8 +3,9 @@
 //! A socket presents none until the node answers `unauthorized`, which it does again when they expire.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use futures_util::FutureExt;
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
 use mesa_api::methods::{Authenticate, GetChallenge};
 use mesa_api::{Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, TokenClaims, read_token_clock};
@@ -18,7 +19,7 @@ use tokio_tungstenite::tungstenite::Utf8Bytes;
 use crate::checks::require;
 use crate::connection::decode_response;
 use crate::socket::CONNECT_TIMEOUT;
-use crate::{Client, ClientError, Connection};
+use crate::{Client, ClientError, Connection, Signer};
 
 /// A socket presents the keys of the process and those of its client.
 const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
@@ -35,13 +36,23 @@ type AccessKey = (SigningKey, Option<WalletId>);
 pub(crate) struct Keyring(Mutex<Vec<AccessKey>>);
 
 impl Keyring {
-    fn add_key(&self, key: &SigningKey, wallet: Option<WalletId>) {
+    /// Returns whether the keyring now has `key`. It does not if it is full.
+    fn add_key(&self, key: &SigningKey, wallet: Option<WalletId>) -> bool {
         let mut keys = self.0.lock();
-        let is_new = keys.iter().all(|(other, _)| other.get_public_key() != key.get_public_key());
-        if is_new && keys.len() < MAX_KEYRING_KEYS {
-            keys.push((key.clone(), wallet));
+        if keys.iter().any(|(other, _)| other.get_public_key() == key.get_public_key()) {
+            return true;
         }
+        let has_capacity = keys.len() < MAX_KEYRING_KEYS;
+        keys.extend(has_capacity.then(|| (key.clone(), wallet)));
+        has_capacity
     }
+}
+
+pub(crate) fn build_key_limit_error() -> ClientError {
+    ClientError::InvalidInput(format!(
+        "the client already has {MAX_KEYRING_KEYS} access keys, which is the maximum; use another client, or add a \
+         guardian's or a participant's key first"
+    ))
 }
 
 /// Like [`Client::add_access_key`] for every client, connection and pipeline of this process. It suits a program with
@@ -70,10 +81,23 @@ fn select_process_chain(challenge: Challenge) -> ChainId {
 
 impl Client {
     /// Lets this client read on private nodes what `key` may see. `wallet` has that key, and gives it its own limits.
-    /// [`crate::Wallet`] adds its keys itself. Only the first 2,048 keys are used, so a program with more wallets needs
+    /// [`crate::Wallet`] adds its keys itself. A client holds at most 2,048 keys, so a program with more wallets needs
     /// to add a guardian's or a participant's first.
-    pub fn add_access_key(&self, key: &SigningKey, wallet: Option<WalletId>) {
-        self.get_endpoints().keyring.add_key(key, wallet);
+    pub fn add_access_key(&self, key: &SigningKey, wallet: Option<WalletId>) -> Result<(), ClientError> {
+        self.get_endpoints().keyring.add_key(key, wallet).then_some(()).ok_or_else(build_key_limit_error)
+    }
+
+    /// Adds the key of `signer` if it is local. Returns false if the key limit prevents that.
+    pub(crate) fn add_signer_key(&self, signer: &dyn Signer, wallet: WalletId) -> bool {
+        signer.get_local_key().is_none_or(|key| self.get_endpoints().keyring.add_key(key, Some(wallet)))
+    }
+
+    /// Adds a new key if the client has none, for the reads that need the token of any key.
+    pub(crate) fn ensure_access_key(&self) {
+        let keyring = &self.get_endpoints().keyring;
+        if keyring.0.lock().is_empty() {
+            keyring.add_key(&SigningKey::generate(), None);
+        }
     }
 }
 
@@ -137,7 +161,9 @@ pub(crate) enum TokenScope {
 #[derive(Default)]
 pub(crate) struct Authenticator {
     scope: TokenScope,
-    /// The number of times that all tokens were presented. It stays 0 on a public node.
+    /// Whether the node has asked for tokens. It is set before the first presentation, which may be cancelled.
+    is_private: AtomicBool,
+    /// The number of times that all tokens were presented.
     round: AtomicU64,
     /// The lengths of the two keyrings at the last presentation. It is locked during one.
     presented_counts: tokio::sync::Mutex<[usize; 2]>,
@@ -155,6 +181,21 @@ impl Authenticator {
         Self { scope, ..Self::default() }
     }
 
+    /// Whether the node needs tokens, and there are keys beyond the first `presented_count`.
+    pub fn has_later_keys(&self, presented_count: usize) -> bool {
+        self.is_private.load(Ordering::SeqCst)
+            && presented_count < self.iter_keyrings().map(|keyring| keyring.0.lock().len()).sum()
+    }
+
+    fn iter_keyrings(&self) -> impl Iterator<Item = &Keyring> {
+        let keyrings = match &self.scope {
+            TokenScope::Process => [Some(&PROCESS_KEYS), None],
+            TokenScope::Unchecked => [None, None],
+            TokenScope::Client(_, keyring) => [Some(&PROCESS_KEYS), Some(&**keyring)],
+        };
+        keyrings.into_iter().flatten()
+    }
+
     /// Returns the response to a request, which is repeated with new tokens if the node asks for them.
     pub async fn send_request(
         &self,
@@ -162,43 +203,57 @@ impl Authenticator {
         method: &'static str,
         params: &(impl Serialize + Sync),
     ) -> Result<Utf8Bytes, ClientError> {
-        let round = self.round.load(Ordering::Acquire);
-        if round > 0 {
-            Box::pin(self.present_tokens(transport, None)).await?;
-        }
-        let text = transport.exchange_messages(method, params).await?;
-        if !is_unauthorized(&text) {
-            return Ok(text);
-        }
-        Box::pin(self.present_tokens(transport, Some(round))).await?;
-        transport.exchange_messages(method, params).await
+        // The box ends the nesting of futures, which would exceed the recursion limit in a caller's check of `Send`.
+        Ok(self.send_counted_request(transport, method, params).boxed().await?.0)
     }
 
-    /// Presents the keys that are new, or all if the tokens of `refused_round` are still the latest.
+    /// Like [`Self::send_request`], and also returns the number of keys that were presented before the request.
+    pub async fn send_counted_request(
+        &self,
+        transport: &mut impl Transport,
+        method: &'static str,
+        params: &(impl Serialize + Sync),
+    ) -> Result<(Utf8Bytes, usize), ClientError> {
+        let (round, key_count) = match self.is_private.load(Ordering::SeqCst) {
+            true => self.present_tokens(transport, None).boxed().await?,
+            false => (0, 0),
+        };
+        let text = transport.exchange_messages(method, params).await?;
+        let is_refused = is_unauthorized(&text);
+        // The node may have answered a read between two `authenticate` calls of the first presentation.
+        let is_read = method.starts_with("get") || method.starts_with("find");
+        if !(is_refused || (is_read && key_count == 0 && self.has_later_keys(MAX_CALL_TOKENS))) {
+            return Ok((text, key_count));
+        }
+        self.is_private.store(true, Ordering::SeqCst);
+        let (_, key_count) = self.present_tokens(transport, Some(round)).boxed().await?;
+        Ok((transport.exchange_messages(method, params).await?, key_count))
+    }
+
+    /// Presents the keys that are new, or all if the tokens of `refused_round` are still the latest. Returns the round,
+    /// and the number of presented keys.
     async fn present_tokens(
         &self,
         transport: &mut impl Transport,
         refused_round: Option<u64>,
-    ) -> Result<(), ClientError> {
-        let (chain_id, keyring) = match &self.scope {
-            TokenScope::Process => (None, None),
-            TokenScope::Unchecked => return Ok(()),
-            TokenScope::Client(chain_id, keyring) => (Some(*chain_id), Some(&**keyring)),
-        };
+    ) -> Result<(u64, usize), ClientError> {
         let mut presented_counts = self.presented_counts.lock().await;
         let is_renewal = refused_round == Some(self.round.load(Ordering::Acquire));
         if is_renewal {
             *presented_counts = [0; 2];
         }
         let (mut counts, mut keys) = (*presented_counts, Vec::new());
-        for (keyring, count) in std::iter::once(&PROCESS_KEYS).chain(keyring).zip(&mut counts) {
+        for (keyring, count) in self.iter_keyrings().zip(&mut counts) {
             let all_keys = keyring.0.lock();
             keys.extend_from_slice(&all_keys[std::mem::replace(count, all_keys.len())..]);
         }
         for keys in keys.chunks(MAX_CALL_TOKENS) {
             let text = transport.exchange_messages(GetChallenge::NAME, &GetChallenge {}).await?;
             let challenge = decode_response(&text)?.value;
-            let chain_id = chain_id.unwrap_or_else(|| select_process_chain(challenge));
+            let chain_id = match self.scope {
+                TokenScope::Client(chain_id, _) => chain_id,
+                _ => select_process_chain(challenge),
+            };
             let tokens = keys
                 .iter()
                 .map(|(key, wallet)| sign_challenge(challenge, chain_id, key, *wallet))
@@ -209,6 +264,6 @@ impl Authenticator {
         }
         *presented_counts = counts;
         self.round.fetch_add(is_renewal.into(), Ordering::Release);
-        Ok(())
+        Ok((self.round.load(Ordering::Acquire), counts.iter().sum()))
     }
 }

@@ -127,6 +127,8 @@ impl Draft {
         check_input(fee <= max_fee, || format!("fee is {fee} minor units, expected at most {max_fee}"))?;
         let (actual, expected) = (self.file.chain_id, client.get_genesis().chain_id);
         check_input(actual == expected, || format!("chain_id is {actual}, expected {expected}"))?;
+        client.add_signer_key(key, wallet);
+        client.ensure_access_key();
         let check_keys = |connection| self.check_sponsor_key(connection, wallet, key.get_public_key());
         let (index, ()) = client.retry_race(check_keys).await?;
         // No proof shows that a wallet's keys are current.

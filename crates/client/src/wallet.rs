@@ -93,7 +93,7 @@ impl Drop for OpenSubmissions<'_> {
 impl Wallet {
     /// Reads the wallet's nonce and checks that `key` is its key or its trade key. A granted trade key signs trade nonces.
     pub async fn open(client: Client, id: WalletId, key: impl Signer + 'static) -> Result<Self, ClientError> {
-        key.get_local_key().inspect(|key| client.add_access_key(key, Some(id)));
+        let is_key_added = client.add_signer_key(&key, id);
         let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
         let public_key = key.get_public_key();
         if public_key != info.key && Some(public_key) != info.trade_key {
@@ -106,6 +106,9 @@ impl Wallet {
                 info.key,
             )
             .into());
+        }
+        if !is_key_added && info.accounts.iter().any(|account| account.is_hidden) {
+            return Err(crate::access::build_key_limit_error());
         }
         let fee_account = find_fee_account(&info)?;
         let is_trade_key = public_key != info.key;

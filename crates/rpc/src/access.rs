@@ -6,6 +6,7 @@ mod viewer;
 use std::collections::HashMap;
 use std::net::IpAddr;
 
+use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
 use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims, read_token_clock};
@@ -23,7 +24,7 @@ const PROXY_HEADERS: [&str; 3] = ["x-real-ip", "x-forwarded-for", "forwarded"];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
-    /// Those that reach a loopback listener without a proxy.
+    /// Those that reach a loopback listener under a loopback `Host`, without a proxy.
     #[default]
     Local,
     /// None.
@@ -38,13 +39,24 @@ pub struct RequestOrigin {
     is_local: bool,
 }
 
+/// Another name may belong to a tunnel, or to a web page whose owner has pointed it at this machine.
+fn is_loopback_host(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        match authority.host().trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(address) => address.to_canonical().is_loopback() || address.is_unspecified(),
+            Err(_) => authority.host().eq_ignore_ascii_case("localhost"),
+        }
+    })
+}
+
 impl RequestOrigin {
     pub(crate) fn new(listen_address: IpAddr, headers: &HeaderMap) -> Self {
-        let is_proxied = PROXY_HEADERS.iter().any(|name| headers.contains_key(*name));
+        let is_proxied = PROXY_HEADERS.iter().any(|name| headers.contains_key(*name))
+            || !headers.get_all(header::HOST).iter().all(is_loopback_host);
         Self { is_local: listen_address.to_canonical().is_loopback() && !is_proxied }
     }
 
-    /// Whether the request has reached a loopback listener without a proxy.
+    /// Whether the request has reached a loopback listener under a loopback `Host`, without a proxy.
     pub(crate) fn is_local(self) -> bool {
         self.is_local
     }
@@ -62,19 +74,12 @@ pub(crate) enum Audience {
 #[derive(Default)]
 pub(crate) struct Credentials {
     needs_token: bool,
-    /// Each key's expiry time, and whether it was a participant's when its token was presented.
-    keys: HashMap<PublicKey, (u64, bool)>,
+    /// Each key's expiry time. An expired key stays until it is renewed.
+    keys: HashMap<PublicKey, u64>,
     /// The earliest of those times, or 0. One expired token refuses every call, so that no answer silently loses a part.
     expiry_time: u64,
-    is_participant: bool,
     /// The `Authorization` header, if all of `keys` came from it.
     header: Option<HeaderValue>,
-}
-
-impl Credentials {
-    fn is_restricted(&self) -> bool {
-        self.needs_token && !self.is_participant
-    }
 }
 
 pub(crate) fn build_forbidden_error(subject: impl std::fmt::Display, holders: &str) -> RpcError {
@@ -84,10 +89,15 @@ pub(crate) fn build_forbidden_error(subject: impl std::fmt::Display, holders: &s
     )
 }
 
-impl ClientConnection {
-    /// Fails unless the connection belongs to `audience`. `subject` names the request.
-    pub fn check_audience(&self, subject: &str, audience: Audience) -> RpcResult<()> {
-        let credentials = self.credentials.read();
+impl Backend {
+    /// Fails unless `client` belongs to `audience`. `subject` names the request.
+    pub fn check_audience(
+        &self,
+        client: &ClientConnection,
+        subject: &str,
+        audience: Audience,
+    ) -> RpcResult<()> {
+        let credentials = client.credentials.read();
         if audience == Audience::Anyone || !credentials.needs_token {
             return Ok(());
         }
@@ -95,19 +105,20 @@ impl ClientConnection {
             let message = match credentials.keys.is_empty() {
                 true => format!("this node is private, and {subject} needs an access token"),
                 false => {
-                    format!("a token of this connection expired at Unix time {}", credentials.expiry_time)
+                    format!(
+                        "a token of this connection expired at Unix time {}; renew the token of each key, or reconnect",
+                        credentials.expiry_time
+                    )
                 }
             };
             return Err(RpcError::new(ErrorCode::Unauthorized, message));
         }
-        if audience == Audience::Participants && credentials.is_restricted() {
+        if audience == Audience::Participants && self.build_viewer(&credentials).is_some() {
             return Err(build_forbidden_error(subject, "a participant"));
         }
         Ok(())
     }
-}
 
-impl Backend {
     pub fn build_challenge(&self) -> Challenge {
         Challenge {
             chain_id: self.chain_id,
@@ -115,38 +126,48 @@ impl Backend {
         }
     }
 
-    fn is_participant(&self, view: &StateView<'_>, key: PublicKey) -> bool {
-        let is_validator = |info: &mesa_types::ValidatorInfo| info.key == key && info.stake > 0;
-        self.config.participant_keys.contains(&key)
+    /// Whether `has_key` accepts a configured participant's key, or that of a validator in the latest set of `view`.
+    fn has_participant(&self, view: &StateView<'_>, has_key: impl Fn(&PublicKey) -> bool) -> bool {
+        let is_validator = |info: &mesa_types::ValidatorInfo| info.stake > 0 && has_key(&info.key);
+        self.config.participant_keys.iter().any(&has_key)
             || match view.get_governance() {
                 Some(governance) => governance.set.members.iter().any(|member| is_validator(&member.info)),
                 None => self.genesis.validators.iter().any(is_validator),
             }
     }
 
-    /// Adds the keys of `tokens` to the credentials of `client`, and removes the expired ones.
+    /// Returns `None` if `credentials` may see everything in the current confirmed state.
+    fn build_viewer<'a>(&'a self, credentials: &'a Credentials) -> Option<Viewer<'a>> {
+        let view = credentials.needs_token.then(|| self.store.read_state(ReadLevel::Confirmed))?;
+        let is_participant = self.has_participant(&view, |key| credentials.keys.contains_key(key));
+        (!is_participant).then(|| Viewer::new(credentials, view))
+    }
+
+    /// Adds the keys of `tokens` to the credentials of `client`, or renews them.
     pub fn add_tokens(&self, client: &ClientConnection, tokens: &[impl AsRef<str>]) -> RpcResult<()> {
         check_limit("the token count", tokens.len(), MAX_CALL_TOKENS)?;
         let tokens = tokens.iter().map(|token| TokenClaims::verify_token(token.as_ref(), self.chain_id));
         let (tokens, mut keys) = (tokens.collect::<RpcResult<Vec<_>>>()?, HashMap::new());
         for TokenClaims { key, wallet, challenge } in tokens {
             let view = self.store.read_state(ReadLevel::Confirmed);
-            let (is_participant, wallet) =
-                (self.is_participant(&view, key), wallet.and_then(|id| view.get_wallet(id)));
+            let is_participant = self.has_participant(&view, |other| *other == key);
+            let wallet = wallet.and_then(|id| view.get_wallet(id));
             // Keys cost nothing, so one without a wallet shares the limits of its address.
             if is_participant || wallet.is_some_and(|wallet| [wallet.key, wallet.trade_key].contains(&key)) {
                 client.assign_to_key(key);
             }
-            keys.insert(key, (challenge.expiry_time, is_participant));
+            keys.insert(key, challenge.expiry_time);
         }
-        let (credentials, now) = (&mut *client.credentials.write(), read_token_clock());
-        for (key, entry) in credentials.keys.iter().filter(|(_, entry)| entry.0 > now) {
-            keys.entry(*key).or_insert(*entry);
-        }
-        check_limit("the connection's token count", keys.len(), MAX_CONNECTION_TOKENS)?;
-        credentials.expiry_time = keys.values().map(|entry| entry.0).min().unwrap_or(0);
-        credentials.is_participant = keys.values().any(|entry| entry.1);
-        (credentials.keys, credentials.header) = (keys, None);
+        let credentials = &mut *client.credentials.write();
+        let new_count = keys.keys().filter(|key| !credentials.keys.contains_key(key)).count();
+        check_limit(
+            "the connection's token count",
+            credentials.keys.len() + new_count,
+            MAX_CONNECTION_TOKENS,
+        )?;
+        credentials.keys.extend(keys);
+        credentials.expiry_time = credentials.keys.values().copied().min().unwrap_or(0);
+        credentials.header = None;
         Ok(())
     }
 
@@ -163,7 +184,9 @@ impl Backend {
             Access::Public => false,
         };
         let (header, mut credentials) = (headers.get(header::AUTHORIZATION), client.credentials.write());
-        if header.is_some() && (credentials.needs_token, credentials.header.as_ref()) == (needs_token, header)
+        if header.is_some()
+            && (credentials.needs_token, credentials.header.as_ref()) == (needs_token, header)
+            && read_token_clock() < credentials.expiry_time
         {
             return Ok(());
         }
@@ -186,10 +209,6 @@ impl Backend {
         client: &ClientConnection,
         rule: impl FnOnce(&Viewer<'_>) -> RpcResult<()>,
     ) -> RpcResult<()> {
-        let credentials = client.credentials.read();
-        match credentials.is_restricted() {
-            true => rule(&Viewer::new(&credentials, self.store.read_state(ReadLevel::Confirmed))),
-            false => Ok(()),
-        }
+        self.build_viewer(&client.credentials.read()).map_or(Ok(()), |viewer| rule(&viewer))
     }
 }

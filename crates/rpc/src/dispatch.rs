@@ -90,7 +90,7 @@ pub(crate) fn start_small_read(
     ) -> Option<SmallRead> {
         let params = Some(call.get_params()).filter(|params| params.len() <= MAX_INLINE_PARAMS_BYTES)?;
         let (method, options) = parse_read_params::<M>(params).ok()?;
-        client.check_audience(M::NAME, find_audience(M::NAME)?).ok()?;
+        backend.check_audience(client, M::NAME, find_audience(M::NAME)?).ok()?;
         let responder = call.id.map(|_| Responder::from_call(client, call))?;
         let is_readable = backend.is_readable(method.is_immutable(), options);
         let respond = move |backend: &Backend, barrier: RpcResult<()>| {
@@ -249,7 +249,11 @@ impl Route<'_> {
             let name: String = call.method.chars().take(MAX_MESSAGE_CHARACTERS).collect();
             RpcError::new(ErrorCode::MethodNotFound, format!("method {name:?} does not exist"))
         };
-        client.check_audience(&call.method, find_audience(&call.method).ok_or_else(build_missing_error)?)?;
+        backend.check_audience(
+            client,
+            &call.method,
+            find_audience(&call.method).ok_or_else(build_missing_error)?,
+        )?;
         match &*call.method {
             GetChallenge::NAME => call.parse_params().map(|GetChallenge {}| {
                 let (context, value) =
@@ -313,7 +317,14 @@ impl Route<'_> {
             GetBook::NAME => self.read_on_thread::<GetBook>(read_state).await,
             GetOrders::NAME => self.read_on_thread::<GetOrders>(read_state).await,
             GetHolds::NAME => self.read_on_thread::<GetHolds>(read_state).await,
-            GetHold::NAME => self.read_on_thread(lookups::read_hold).await,
+            GetHold::NAME => {
+                let ((method, commitment), responder) = (self.prepare_read().await?, responder.clone());
+                let answer = move |backend: &Backend| {
+                    let read = || lookups::read_hold(backend, &responder.client, method, commitment);
+                    Ok(responder.encode_read::<GetHold>(backend, None, read))
+                };
+                backend.run_read(client, answer).await
+            }
             FindWallets::NAME => self.read_on_thread::<FindWallets>(read_state).await,
             GetFills::NAME => self.read_on_thread::<GetFills>(read_history).await,
             GetTransactionStatuses::NAME => self.read_on_thread(Backend::read_statuses).await,

@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::access::Audience;
-use crate::backend::Backend;
+use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
 
 /// The query string that selects a [`FollowerSocket`] instead of JSON-RPC.
@@ -26,8 +26,13 @@ const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that counts against the server's limits like a subscription.
 pub struct FollowerSocket {
     socket: WebSocketStream<TokioIo<Upgraded>>,
+    backend: Arc<Backend>,
     client: Arc<ClientConnection>,
-    write_timeout: Duration,
+}
+
+/// Fails unless `client` is now a participant.
+pub(crate) fn check_follower(backend: &Backend, client: &ClientConnection) -> RpcResult<()> {
+    backend.check_audience(client, "following it", Audience::Participants)
 }
 
 impl FollowerSocket {
@@ -42,15 +47,17 @@ impl FollowerSocket {
         }
     }
 
-    /// Sends the nonempty `bytes`. It fails if they exceed the connection's share, or if the follower stops reading.
+    /// Sends the nonempty `bytes`. It fails if they exceed the connection's share, or if the follower stops reading
+    /// or is no longer a participant.
     pub async fn send_message(&mut self, mut bytes: Bytes) -> io::Result<()> {
+        check_follower(&self.backend, &self.client).map_err(io::Error::other)?;
         let _charge =
             self.client.try_charge(Resource::ResponseBytes, bytes.len()).map_err(io::Error::other)?;
         let mut data_type = Data::Binary;
         while !bytes.is_empty() {
             let fragment = bytes.split_to(bytes.len().min(FRAGMENT_BYTES));
             let frame = Message::Frame(Frame::message(fragment, OpCode::Data(data_type), bytes.is_empty()));
-            tokio::time::timeout(self.write_timeout, self.socket.send(frame))
+            tokio::time::timeout(self.backend.config.write_timeout, self.socket.send(frame))
                 .await?
                 .map_err(io::Error::other)?;
             data_type = Data::Continue;
@@ -60,15 +67,14 @@ impl FollowerSocket {
 }
 
 pub(crate) async fn serve_follower(
-    backend: &Backend,
+    backend: &Arc<Backend>,
     client: &Arc<ClientConnection>,
     socket: WebSocketStream<TokioIo<Upgraded>>,
 ) {
     let Ok(_charge) = client.try_charge(Resource::Subscriptions, 1) else { return };
-    let socket =
-        FollowerSocket { socket, client: client.clone(), write_timeout: backend.config.write_timeout };
+    let socket = FollowerSocket { socket, backend: backend.clone(), client: client.clone() };
     let wait_for_expiry = async {
-        while client.check_audience("following it", Audience::Participants).is_ok() {
+        while check_follower(backend, client).is_ok() {
             tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
         }
     };

@@ -22,10 +22,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::RpcConfig;
-use crate::access::{Audience, RequestOrigin};
+use crate::access::RequestOrigin;
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
+use crate::follower::{check_follower, serve_follower};
 use crate::large_messages::{LargeMessage, count_call, run_connection_task, wait_for_runtime_turn};
 use crate::origin::check_origin;
 use crate::responder::{Reply, Responder};
@@ -164,12 +165,12 @@ async fn upgrade_to_websocket(
 ) -> Response {
     let is_follower =
         request.uri().query().is_some_and(|query| query.split('&').any(|part| part == crate::FOLLOWER_QUERY));
-    if is_follower && let Err(error) = registration.0.check_audience("following it", Audience::Participants) {
+    if is_follower && let Err(error) = check_follower(&backend, &registration.0) {
         return (StatusCode::FORBIDDEN, error.message).into_response();
     }
     accept_websocket(request, move |socket| async move {
         if is_follower {
-            return crate::follower::serve_follower(&backend, &registration.0, socket).await;
+            return serve_follower(&backend, &registration.0, socket).await;
         }
         let (writer, reader) = socket.split();
         run_session(backend, registration.0.clone(), reader, writer).await;

@@ -7,6 +7,7 @@ use mesa_storage::{EXTENDED_INDEX_RULES_VERSION, StateView};
 use mesa_types::{AccountId, Instruction, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
+use crate::client::ClientConnection;
 use crate::history::{HistoryRead, build_page_request, check_not_restored, convert_page, defer_page_error};
 use crate::state::{StateRead, read_state};
 use crate::statuses::LOOKUP_BATCH_SIZE;
@@ -104,6 +105,7 @@ impl StateRead for GetHold {
 
 pub(crate) fn read_hold(
     backend: &Backend,
+    client: &ClientConnection,
     method: GetHold,
     commitment: Commitment,
 ) -> RpcResult<Response<HoldState>> {
@@ -116,7 +118,10 @@ pub(crate) fn read_hold(
             .map_err(|error| backend.convert_storage_error(error))?
         && record.block.height <= context.height
     {
-        value.ending = Some(backend.build_checked_record(&record)?.0);
+        let ending = backend.build_checked_record(&record)?.0;
+        // A block receipt also has other wallets' holds.
+        backend.apply_rule(client, |viewer| viewer.check_hold_ending(from, hold_id, &ending))?;
+        value.ending = Some(ending);
     }
     if value.hold.is_none() && value.ending.is_none() {
         retry_outdated(|| check_never_placed(backend, GetHold { from, hold_id }, context))?;

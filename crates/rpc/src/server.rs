@@ -107,8 +107,7 @@ impl RpcServer {
         if origin.is_local() || self.backend.config.access == Access::Public {
             return Ok(());
         }
-        let message =
-            "this node is private, so lookups need a monitoring_listen on loopback, without a proxy";
+        let message = "this node is private, so lookups need a monitoring_listen on loopback, without a proxy, and a URL with localhost or a loopback address";
         Err(RpcError::new(ErrorCode::Forbidden, message))
     }
 

@@ -211,16 +211,14 @@ impl Backend {
             Err(error) => return Err(self.convert_storage_error(error)),
         };
         let (id, height) = (key.id, record.block.height);
-        let describe_key = |key: &TransactionKey| {
-            format!("wallet {}, nonce {}, expirySlot {}", key.wallet, key.nonce, key.expiry_slot)
-        };
         Err(match self.decode_key(&record.entry).filter(|stored| stored.id == id && stored != key) {
-            Some(stored) => RpcError::from_values(
+            // The stored key names the sender, which a private node hides.
+            Some(_) => RpcError::new(
                 ErrorCode::InvalidParams,
-                &format!("the key of transaction {id}"),
-                describe_key(key),
-                "",
-                describe_key(&stored),
+                format!(
+                    "the key of transaction {id} is wallet {}, nonce {}, expirySlot {}, expected the signed values",
+                    key.wallet, key.nonce, key.expiry_slot
+                ),
             ),
             None => self.report_contradiction(format!(
                 "transaction {id} executed at height {height}, but its nonce says that it did not"

@@ -13,9 +13,20 @@ from .keys import SigningKey
 from .models import Challenge, Response
 
 T = TypeVar("T")
-MAX_KEYS = 2048
+_MAX_KEYS = 2048
+KEY_LIMIT_MESSAGE = (
+    f"the client already has {_MAX_KEYS} access keys, which is the maximum; use another client, or add a "
+    "guardian's or a participant's key first"
+)
 _MAX_CALL_TOKENS = 256
 _MAX_TOKEN_SECONDS = 24 * 3600
+
+
+def add_key(keys: dict[str, SigningKey], key: SigningKey) -> bool:
+    """Returns whether `keys` now has `key`. It does not if it is full."""
+    if len(keys) < _MAX_KEYS:
+        keys.setdefault(key.public_key, key)
+    return key.public_key in keys
 
 
 class Transport(Protocol):
@@ -30,22 +41,45 @@ class Authenticator:
         self._keys = keys
         self._lock = asyncio.Lock()
         self._presented_count = 0
-        # The number of times that all tokens were presented. It stays 0 on a public node.
+        # Whether the node has asked for tokens. The presentation that follows may be cancelled.
+        self._is_private = False
+        # The number of times that all tokens were presented.
         self._round = 0
+
+    def has_later_keys(self, presented_count: int) -> bool:
+        """Whether the node needs tokens, and there are keys beyond the first `presented_count`."""
+        return self._is_private and presented_count < len(self._keys)
 
     async def call_method(
         self, transport: Transport, method: str, params: Mapping[str, Any], result_type: type[T]
     ) -> T:
         """Repeats the call with new tokens if the node asks for them."""
-        if current_round := self._round:
+        return (await self.call_counted_method(transport, method, params, result_type))[0]
+
+    async def call_counted_method(
+        self, transport: Transport, method: str, params: Mapping[str, Any], result_type: type[T]
+    ) -> tuple[T, int]:
+        """Like `call_method`, and also returns the number of keys that were presented before the call."""
+        if self._is_private:
             await self._present_tokens(transport, None)
+        current_round, key_count = self._round, self._presented_count
+
+        def is_premature() -> bool:
+            """Whether the node may have answered a read during the first presentation of several calls."""
+            is_read = method.startswith(("get", "find"))
+            return is_read and key_count == 0 and self.has_later_keys(_MAX_CALL_TOKENS)
+
         try:
-            return await transport(method, params, result_type)
+            result = await transport(method, params, result_type)
+            if not is_premature():
+                return result, key_count
         except RpcError as error:
-            if error.name != "unauthorized":
+            if error.name != "unauthorized" and not is_premature():
                 raise
+        self._is_private = True
         await self._present_tokens(transport, current_round)
-        return await transport(method, params, result_type)
+        key_count = self._presented_count
+        return await transport(method, params, result_type), key_count
 
     async def _present_tokens(self, transport: Transport, refused_round: int | None) -> None:
         """Presents the keys that are new, or all if the tokens of `refused_round` are still the latest."""

@@ -9,7 +9,7 @@ from dataclasses import replace
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from . import instructions, models
-from .access import MAX_KEYS
+from .access import KEY_LIMIT_MESSAGE, add_key
 from .addresses import encode_address, parse_wallet
 from .catalog import verify_catalog
 from .chain_selection import SelectedChain
@@ -185,10 +185,10 @@ class Client:
     def add_access_key(self, key: SigningKey) -> None:
         """Lets this client read on private nodes what `key` may see. `Wallet` adds its keys itself.
 
-        Only the first 2,048 keys are used, so with more wallets, add a guardian's or a participant's first.
+        Raises `ValueError` above 2,048 keys, so with more wallets, add a guardian's or a participant's first.
         """
-        if len(self.endpoints.access_keys) < MAX_KEYS:
-            self.endpoints.access_keys.setdefault(key.public_key, key)
+        if not add_key(self.endpoints.access_keys, key):
+            raise ValueError(KEY_LIMIT_MESSAGE)
 
     async def _retry_read(
         self, params: Mapping[str, Any], read: Callable[[Connection, Mapping[str, Any]], Awaitable[T]]

@@ -8,6 +8,7 @@ from typing import Literal, Self
 
 import msgspec
 
+from .access import add_key
 from .client import Client, find_open_endpoints
 from .connection import Connection
 from .encoding import decode_hex
@@ -86,6 +87,12 @@ class Draft:
             raise ValueError(f"fee is {self.body.fee}, expected at most {max_fee}")
         if self._file.chain_id != client.genesis.chain_id:
             raise ValueError(f"chain_id is {self._file.chain_id}, expected {client.genesis.chain_id}")
+
+        # A private node shows a wallet's keys to the token of any key.
+        if isinstance(key, SigningKey):
+            add_key(client.endpoints.access_keys, key)
+        elif not client.endpoints.access_keys:
+            client.add_access_key(SigningKey.generate())
 
         async def check_keys(connection: Connection) -> None:
             for signer in (self.body.wallet, *self.body.cosigners):

@@ -6,6 +6,7 @@ not read must not block the others, so it leaves its socket when its buffer is f
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Mapping
@@ -80,6 +81,8 @@ class Channel:
         self._shared = shared
         self._number = next(shared.numbers)
         self._buffered_bytes = 0
+        # The number of keys that the socket had presented before the subscription.
+        self._key_count = 0
         shared.channels[self._number] = self
 
     def deliver_message(self, message: Message) -> None:
@@ -101,15 +104,24 @@ class Channel:
             await self._shared.socket.send_request(self._number, method, params)
             return (await self._receive_message(timeout) or Message()).decode_result(result_type)
 
-        response = await self._shared.socket.authenticator.call_method(
+        response, self._key_count = await self._shared.socket.authenticator.call_counted_method(
             exchange_messages, "subscribe", {"subscription": self._number, **params}, Response[None]
         )
         return response.context
 
     async def receive_notification(self, timeout: float) -> Notification | None:
-        """Returns `None` after the last notification that the buffer had room for, or a token's expiry."""
-        message = await self._receive_message(timeout)
-        return decode_json(message.params, Notification) if message else None
+        """Returns `None` if the subscription must resume from its cursor.
+
+        That follows a full buffer, a token's expiry, and a key for which the node may have hidden something.
+        """
+        has_later_keys = functools.partial(self._shared.socket.authenticator.has_later_keys, self._key_count)
+        try:
+            message = await self._receive_message(timeout)
+        except RpcError as error:
+            if error.name == "forbidden" and has_later_keys():
+                return None
+            raise
+        return decode_json(message.params, Notification) if message and not has_later_keys() else None
 
     async def _receive_message(self, timeout: float) -> Message | None:
         try:

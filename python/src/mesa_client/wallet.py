@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from typing import Self
 
+from .access import KEY_LIMIT_MESSAGE, add_key
 from .client import Client, ReadOptions
 from .drafts import Draft
 from .earlier_transactions import resolve_earlier_transactions
@@ -100,11 +101,12 @@ class Wallet:
         """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
-        if isinstance(key, SigningKey):
-            client.add_access_key(key)
+        is_key_omitted = isinstance(key, SigningKey) and not add_key(client.endpoints.access_keys, key)
         info = (await client.get_wallet(key.wallet, commitment="confirmed")).value
         if key.public_key not in (info.key, info.trade_key):
             raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
+        if is_key_omitted and any(account.is_hidden for account in info.accounts):
+            raise ValueError(KEY_LIMIT_MESSAGE)
         return cls(client, key, info)
 
     def _copy_for_sequence(self, is_trade: bool, info: WalletInfo) -> Self:
@@ -144,7 +146,7 @@ class Wallet:
             raise ValueError("key.wallet is None, expected a wallet id")
         self._keys[signer.wallet] = signer
         if isinstance(signer, SigningKey):
-            self.client.add_access_key(signer)
+            add_key(self.client.endpoints.access_keys, signer)
         return signer.wallet
 
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:

@@ -177,10 +177,10 @@ impl NetworkArguments {
     }
 
     async fn connect_with_options(&self, options: ClientOptions) -> anyhow::Result<Client> {
-        match Client::connect(&self.rpc, options).await.inspect(|client| {
+        match Client::connect(&self.rpc, options).await.and_then(|client| {
             client.set_old_archives(&self.old_archive);
             // On a private node, even the catalog and a wallet's account ids need the token of some key.
-            client.add_access_key(&mesa_crypto::SigningKey::generate(), None);
+            client.add_access_key(&mesa_crypto::SigningKey::generate(), None).map(|()| client)
         }) {
             Err(error @ ClientError::Transport { .. }) => {
                 let hint = if self.rpc == [DEFAULT_RPC_ADDRESS] {

@@ -143,7 +143,9 @@ fn validators_confirm_a_payouts_search_and_the_held_amount() {
     });
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&addresses, ClientOptions::default()).await.unwrap();
-        client.add_access_key(&shell.cluster.get_directory().read_wallet("alice").unwrap().key, None);
+        client
+            .add_access_key(&shell.cluster.get_directory().read_wallet("alice").unwrap().key, None)
+            .unwrap();
         let read_held = async |address| {
             let node = client.connect_node(address, std::time::Duration::from_secs(3)).await.unwrap();
             node.get_verified_balance(AccountId(3), ReadOptions::FINALIZED)
@@ -154,4 +156,32 @@ fn validators_confirm_a_payouts_search_and_the_held_amount() {
         let error = read_held(addresses[0]).await.unwrap_err().to_string();
         assert!(error.contains("disagree on the balance"), "{error}");
     });
+}
+
+#[test]
+fn recipient_captures_and_voids_holds_with_only_its_own_key() {
+    let shell = start_private_network(1);
+    for _ in 0..3 {
+        shell.run_text("hold place --key alice --to bob --amount 5 --expires-in 1h --reference order");
+    }
+    let ids = shell.run_json("hold list bob");
+    for (index, action) in ["capture", "capture --amount 2 --keep-remainder", "void"].iter().enumerate() {
+        shell.run_text(&format!("hold {action} --key bob --from 1 --id {}", ids[index]["id"]));
+    }
+    assert_eq!(shell.run_json("hold list bob")[0]["amount"], "3.00");
+    assert_eq!(shell.run_text("statement bob --asset USD").matches(",capture_hold,1,order,").count(), 2);
+}
+
+#[test]
+fn payee_reads_a_batch_with_a_failed_payment_as_partial() {
+    let shell = start_private_network(1);
+    shell.assert_failure(
+        "transfer-batch --key alice --payment bob,1,INV-1 --payment carol,2,INV-2 --payment bob,9000000,INV-3",
+        "index 2 with insufficient_funds; the first payment has index 0); every other one is paid",
+    );
+    for (payee, reference) in [("bob", "INV-1"), ("carol", "INV-2")] {
+        let text = shell.run_text(&format!("transaction --reference {reference} --access-key {payee}"));
+        assert!(text.contains("partial"), "{text}");
+        assert_eq!(text.contains("payment 2 failed: insufficient_funds"), payee == "bob", "{text}");
+    }
 }

@@ -141,7 +141,7 @@ impl SharedSocket {
         if let Ok(routes) = &mut *self.routes.lock() {
             routes.insert(number, Route { messages: sender, buffered_bytes: buffered_bytes.clone() });
         }
-        Some(Channel { socket: self.clone(), number, messages, buffered_bytes, _permit })
+        Some(Channel { socket: self.clone(), number, messages, buffered_bytes, key_count: 0, _permit })
     }
 }
 
@@ -151,6 +151,8 @@ pub(super) struct Channel {
     number: u64,
     messages: mpsc::UnboundedReceiver<Utf8Bytes>,
     buffered_bytes: Arc<AtomicUsize>,
+    /// The number of keys that the socket had presented before the last request.
+    key_count: usize,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -187,7 +189,10 @@ impl Channel {
         &mut self,
         method: &M,
     ) -> Result<mesa_api::Response<M::Output>, ClientError> {
-        decode_response(&self.socket.clone().authenticator.send_request(self, M::NAME, method).await?)
+        let (text, key_count) =
+            self.socket.clone().authenticator.send_counted_request(self, M::NAME, method).await?;
+        self.key_count = key_count;
+        decode_response(&text)
     }
 
     /// Sends `request` under this channel's number, and returns the validator's latest block.
@@ -195,9 +200,13 @@ impl Channel {
         Ok(self.call_method(&Subscribe { subscription: self.number, ..request }).await?.context)
     }
 
-    /// Returns `None` after the last notification that the buffer had room for, or when a token expires. It is safe to cancel.
+    /// Returns `None` after the last notification that the buffer had room for, when a token expires, or when the
+    /// client has a key for which the node may have hidden something. It is safe to cancel.
     pub async fn read_notification(&mut self) -> Result<Option<Notification>, ClientError> {
         let Some(text) = self.read_text().await? else { return Ok(None) };
+        if self.socket.authenticator.has_later_keys(self.key_count) {
+            return Ok(None);
+        }
         match serde_json::from_str(&text)? {
             ServerMessage::Subscription(notification) => Ok(Some(*notification)),
             ServerMessage::Termination(termination)

@@ -44,9 +44,7 @@ impl Wallet {
         key: Option<Arc<dyn Signer>>,
     ) -> Result<(), ClientError> {
         let info = self.client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
-        key.as_deref()
-            .and_then(Signer::get_local_key)
-            .inspect(|key| self.client.add_access_key(key, Some(wallet)));
+        key.as_deref().inspect(|key| _ = self.client.add_signer_key(*key, wallet));
         self.sponsor = Some((Cosigner { wallet, key }, find_fee_account(&info)?));
         Ok(())
     }
@@ -70,9 +68,7 @@ impl Wallet {
                 "the cosigner count is {count}, expected at most {limit}"
             )));
         }
-        key.as_deref()
-            .and_then(Signer::get_local_key)
-            .inspect(|key| self.client.add_access_key(key, Some(wallet)));
+        key.as_deref().inspect(|key| _ = self.client.add_signer_key(*key, wallet));
         self.cosigners.push(Cosigner { wallet, key });
         Ok(())
     }

@@ -6,13 +6,15 @@ use mesa_api::methods::*;
 use mesa_api::{BlockSummary, Topic, TransactionStatus, Update};
 use mesa_types::{Hash, WalletId};
 
-use super::Audience;
 use super::viewer::{Viewer, require_access};
+use super::{Audience, build_forbidden_error};
 use crate::backend::{Backend, RpcResult};
 use crate::client::ClientConnection;
 
 /// What a client that is no participant gets from a method.
 pub(crate) trait AccessRule: Method {
+    const AUDIENCE: Audience;
+
     /// Runs before any work, so that neither an error nor the time taken depends on hidden data.
     fn check_request(&self, _: &Viewer<'_>) -> RpcResult<()> {
         Ok(())
@@ -20,13 +22,17 @@ pub(crate) trait AccessRule: Method {
 
     /// Runs after the answer is compared with the auditor's.
     fn restrict_output(_: &mut Self::Output, _: &Viewer<'_>) -> RpcResult<()> {
-        Ok(())
+        match Self::AUDIENCE {
+            // The validator set has changed while the read waited.
+            Audience::Participants => Err(build_forbidden_error(Self::NAME, "a participant")),
+            Audience::Anyone | Audience::TokenHolders => Ok(()),
+        }
     }
 }
 
 macro_rules! define_rules {
     ($($audience:ident: $($method:ident $({ $(request: $check:expr;)? $(output: $restrict:expr;)? })?),+;)*) => {
-        $($(impl AccessRule for $method {$(
+        $($(impl AccessRule for $method {const AUDIENCE: Audience = Audience::$audience; $(
             $(fn check_request(&self, viewer: &Viewer<'_>) -> RpcResult<()> {
                 let check: fn(&Viewer<'_>, &Self) -> RpcResult<()> = $check;
                 check(viewer, self)
@@ -149,7 +155,11 @@ fn hide_result_hashes(block: &mut BlockSummary) {
 /// Fails unless `client` may now follow `topic`.
 pub(crate) fn check_topic(backend: &Backend, client: &ClientConnection, topic: &Topic) -> RpcResult<()> {
     let is_public = matches!(topic, Topic::Slots | Topic::Book { .. });
-    client.check_audience("the topic", if is_public { Audience::Anyone } else { Audience::TokenHolders })?;
+    backend.check_audience(
+        client,
+        "the topic",
+        if is_public { Audience::Anyone } else { Audience::TokenHolders },
+    )?;
     backend.apply_rule(client, |viewer| match topic {
         Topic::Slots | Topic::Book { .. } | Topic::Blocks | Topic::Trades { .. } => Ok(()),
         Topic::Accounts { accounts } => {
@@ -169,7 +179,7 @@ pub(crate) fn restrict_update(
 ) -> RpcResult<()> {
     match topic {
         // Each record is checked instead, so that the work follows the changes and not the number of accounts.
-        Topic::Accounts { .. } => client.check_audience("the topic", Audience::TokenHolders)?,
+        Topic::Accounts { .. } => backend.check_audience(client, "the topic", Audience::TokenHolders)?,
         topic => check_topic(backend, client, topic)?,
     }
     if *update == Update::Slot {

@@ -55,6 +55,20 @@ impl<'a> Viewer<'a> {
         require_access(self.can_see_account(id), format_args!("account {id}"), OWNERS)
     }
 
+    /// Fails unless the client may see the payer or the recipient of the hold that `ending` has closed.
+    pub(crate) fn check_hold_ending(
+        &self,
+        payer: AccountId,
+        id: u64,
+        ending: &TransactionRecord,
+    ) -> RpcResult<()> {
+        let is_recipient = ending.receipt.events.iter().any(|event| {
+            matches!(*event, EventInfo::HoldClosed { from, to, hold_id, .. }
+                if (from, hold_id) == (payer, id) && self.can_see_account(to))
+        });
+        if is_recipient { Ok(()) } else { self.check_account(payer) }
+    }
+
     pub(super) fn restrict_account(&self, account: &mut AccountInfo) {
         if !self.can_see_wallet(account.wallet) {
             let AccountInfo { id, wallet, asset, is_frozen, .. } = *account;
@@ -122,7 +136,16 @@ impl<'a> Viewer<'a> {
         let mut groups = body.instruction.split_events(&record.receipt.events);
         let (mut events, mut references) =
             (groups.next().map_or(Vec::new(), |fee| fee.events.to_vec()), Vec::new());
-        for group in groups.filter(|group| group.events.iter().any(|event| self.is_own_event(event))) {
+        let payments = body.instruction.get_payments();
+        for group in groups {
+            if let [failure @ EventInfo::PaymentFailed { index, .. }] = *group.events {
+                // Clients recognize such a record by its first event, which must be a hidden fee or debit.
+                let is_shown = !events.is_empty() && self.can_see_account(payments[usize::from(index)].to);
+                events.extend(is_shown.then_some(failure));
+            }
+            if !group.events.iter().any(|event| self.is_own_event(event)) {
+                continue;
+            }
             events.extend(group.events);
             let reference = String::from_utf8_lossy(group.reference).into_owned();
             let credits = group.events.iter().filter(|event| matches!(event, EventInfo::Credit(_)));

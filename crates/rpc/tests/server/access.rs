@@ -14,17 +14,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::chain::{INITIAL_BALANCE, TestChain, derive_key};
 use crate::support::*;
 
-const OWNER: u32 = 1;
+pub const OWNER: u32 = 1;
 const UNRELATED_WALLET: u32 = 2;
 /// The payee of [`build_transfer`], and the owner's counterparty in the market.
-const PAYEE: u32 = 3;
+pub const PAYEE: u32 = 3;
 const GUARDIAN: u32 = 4;
 /// It has no wallet.
 const PARTICIPANT: u32 = 99;
 const AMOUNT: u64 = 7_654_321;
 const ORDER_ID: u64 = 918_273_645;
 
-fn build_private_config() -> RpcConfig {
+pub fn build_private_config() -> RpcConfig {
     RpcConfig {
         access: Access::Private,
         participant_keys: vec![derive_key(PARTICIPANT).get_public_key()],
@@ -32,7 +32,7 @@ fn build_private_config() -> RpcConfig {
     }
 }
 
-async fn start_fixture(config: RpcConfig) -> Fixture {
+pub async fn start_fixture(config: RpcConfig) -> Fixture {
     let fixture = Fixture::start_on(TestChain::new("test", 5), config).await;
     fixture.chain.controls.lock().rules_version = Some(4);
     fixture
@@ -42,17 +42,17 @@ fn build_challenge(fixture: &Fixture) -> Challenge {
     Challenge { chain_id: fixture.chain.chain_id, expiry_time: read_token_clock() + 3600 }
 }
 
-fn sign_token(fixture: &Fixture, wallet: u32) -> String {
+pub fn sign_token(fixture: &Fixture, wallet: u32) -> String {
     let challenge = build_challenge(fixture);
     sign_challenge(challenge, challenge.chain_id, &derive_key(wallet), Some(WalletId(wallet))).unwrap()
 }
 
-async fn call_method(socket: &mut Socket, method: &str, params: Value) -> Value {
+pub async fn call_method(socket: &mut Socket, method: &str, params: Value) -> Value {
     socket.send(encode_call(method, params).into()).await.unwrap();
     receive_json(socket).await
 }
 
-async fn open_socket_as(fixture: &Fixture, wallet: Option<u32>) -> Socket {
+pub async fn open_socket_as(fixture: &Fixture, wallet: Option<u32>) -> Socket {
     let (mut socket, tokens) =
         (open_socket(fixture).await, Vec::from_iter(wallet.map(|wallet| sign_token(fixture, wallet))));
     assert_eq!(
@@ -62,7 +62,7 @@ async fn open_socket_as(fixture: &Fixture, wallet: Option<u32>) -> Socket {
     socket
 }
 
-fn get_error_name(response: &Value) -> &str {
+pub fn get_error_name(response: &Value) -> &str {
     response["error"]["data"]["name"].as_str().unwrap_or_default()
 }
 
@@ -274,7 +274,7 @@ async fn block_receipt_keeps_only_the_events_of_its_reader() {
     };
     fixture.chain.confirm_block(&[OWNER, UNRELATED_WALLET].map(place_hold));
     fixture.confirm_empty_blocks(20);
-    for (wallet, expected) in [(OWNER, 1), (PAYEE, 2), (GUARDIAN, 0)] {
+    for (wallet, expected) in [(OWNER, 1), (PAYEE, 2), (GUARDIAN, 0), (UNRELATED_WALLET, 0)] {
         let mut socket = open_socket_as(&fixture, Some(wallet)).await;
         let response = call_method(&mut socket, "getHold", json!({"from": 3, "holdId": 0})).await;
         assert_eq!(
@@ -304,7 +304,7 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, batch)]);
     fixture.confirm_empty_blocks(5);
     let client = fixture.connect_client().await;
-    client.add_access_key(&derive_key(UNRELATED_WALLET), None);
+    client.add_access_key(&derive_key(UNRELATED_WALLET), None).unwrap();
     let find_records = async |reference: &str| {
         client
             .call(&FindTransactions { reference: reference.into(), cursor: None, limit: None })
@@ -319,7 +319,7 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     assert!(!json!(record).to_string().contains(&AMOUNT.to_string()), "{record:?}");
     let method = GetTransaction { id: record.receipt.id };
     assert_eq!(client.call(&method).await.unwrap().value.unwrap().reference, "tip");
-    client.add_access_key(&derive_key(PAYEE), None);
+    client.add_access_key(&derive_key(PAYEE), None).unwrap();
     assert_eq!(client.call(&method).await.unwrap().value.unwrap().reference, "");
     assert_eq!(find_records("tip").await.len(), 1);
 }
@@ -398,8 +398,10 @@ async fn proxied_request_needs_its_own_token_by_default() {
         (build_headers(&sign_token(&fixture, UNRELATED_WALLET)), "forbidden"),
         (build_headers("text"), "HTTP/1.1 401"),
     ] {
-        let request =
-            format!("POST / HTTP/1.1\r\nHost: node\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
+        let request = format!(
+            "POST / HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
         stream.write_all(request.as_bytes()).await.unwrap();
         let mut response = Vec::new();
         while !response.ends_with(b"}}}") {
@@ -505,7 +507,29 @@ async fn client_signs_no_token_for_another_chain() {
     )
     .await
     .unwrap();
-    client.add_access_key(&derive_key(OWNER), Some(WalletId(OWNER)));
+    client.add_access_key(&derive_key(OWNER), Some(WalletId(OWNER))).unwrap();
     let error = client.call(&GetBalance { account: AccountId(2 * OWNER) }).await.unwrap_err();
     assert!(error.to_string().contains("the challenge's aud is 0101"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookup_with_a_wrong_key_does_not_name_the_sender() {
+    let fixture = start_fixture(build_private_config()).await;
+    let transfer = fixture.sign_transfer(OWNER, 0, 5);
+    let key = mesa_api::TransactionKey {
+        wallet: WalletId(PAYEE),
+        expiry_slot: Slot(1),
+        ..fixture.compute_key(&transfer)
+    };
+    fixture.chain.confirm_block(&[transfer]);
+    fixture.confirm_empty_blocks(5);
+    let mut socket = open_socket_as(&fixture, Some(UNRELATED_WALLET)).await;
+    for (method, params) in [
+        ("lookUpTransaction", json!({"key": key})),
+        ("getTransactionStatuses", json!({"transactions": [key]})),
+    ] {
+        let response = call_method(&mut socket, method, params).await;
+        assert_eq!(get_error_name(&response), "invalid_params", "{response}");
+        assert!(!response.to_string().contains(&format!("wallet {OWNER}")), "{response}");
+    }
 }

@@ -150,7 +150,7 @@ async fn unread_responses_do_not_refuse_other_clients() {
     for _ in 0..8 {
         let mut socket = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
         let request =
-            format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+            format!("POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}", body.len());
         socket.write_all(request.as_bytes()).await.unwrap();
         socket.peek(&mut [0]).await.ok();
         sockets.push(socket);
@@ -263,7 +263,7 @@ async fn only_large_messages_leave_the_runtime() {
         assert!(socket.next().await.unwrap().unwrap().into_data() == expected, "case {index}");
         let (mut http, mut response) =
             (tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap(), Vec::new());
-        let headers = format!("Host: test\r\nConnection: close\r\nContent-Length: {}", request.len());
+        let headers = format!("Host: localhost\r\nConnection: close\r\nContent-Length: {}", request.len());
         http.write_all(format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{request}").as_bytes()).await.unwrap();
         http.read_to_end(&mut response).await.unwrap();
         assert!(response.ends_with(&expected), "case {index}");

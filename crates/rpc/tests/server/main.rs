@@ -18,3 +18,4 @@ mod submissions;
 mod subscriptions;
 mod successors;
 mod support;
+mod tokens;

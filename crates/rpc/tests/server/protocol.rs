@@ -16,7 +16,7 @@ use crate::support::*;
 async fn post_with_length(fixture: &Fixture, body: &str, length: usize) -> (u16, Value) {
     let mut socket = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
     let request = format!(
-        "POST / HTTP/1.1\r\nHost: test\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+        "POST / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
     );
     socket.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();

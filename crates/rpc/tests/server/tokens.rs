@@ -1,0 +1,217 @@
+//! The rights of a connection while its tokens expire, its client gets keys and the validator set changes.
+
+use std::time::Duration;
+
+use futures_util::SinkExt;
+use mesa_api::methods::{GetBalance, GetWallet};
+use mesa_api::{Challenge, Commitment, ReadOptions, TokenClaims, Topic, Update, read_token_clock};
+use mesa_client::{Client, ClientError, ClientOptions, Wallet};
+use mesa_crypto::{SigningKey, ValidatorKeys};
+use mesa_rpc::RpcConfig;
+use mesa_types::governance::ChangeApproval;
+use mesa_types::*;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::access::*;
+use crate::chain::{INITIAL_BALANCE, TestChain, derive_key};
+use crate::support::*;
+
+fn sign_expiring_token(fixture: &Fixture, key: &SigningKey, expiry_time: u64) -> String {
+    let challenge = Challenge { chain_id: fixture.chain.chain_id, expiry_time };
+    TokenClaims { key: key.get_public_key(), wallet: None, challenge }.sign_token(&key.get_seed())
+}
+
+async fn connect_trusting_client(address: &str) -> Client {
+    Client::connect(&[address], ClientOptions { trusts_node: true, ..build_options() }).await.unwrap()
+}
+
+async fn read_wallet_balance(client: &Client, wallet: u32) -> u64 {
+    let method = GetWallet { wallet: WalletId(wallet) };
+    client.read(&method, ReadOptions::CONFIRMED).await.unwrap().value.accounts[0].balance
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_key_refuses_calls_until_its_own_token_is_renewed() {
+    let fixture = start_fixture(build_private_config()).await;
+    let (mut socket, expiry_time) = (open_socket(&fixture).await, read_token_clock() + 5);
+    let tokens = json!({"tokens": [sign_expiring_token(&fixture, &derive_key(OWNER), expiry_time)]});
+    assert_eq!(get_error_name(&call_method(&mut socket, "authenticate", tokens).await), "");
+    wait_until(|| read_token_clock() >= expiry_time).await;
+    for (wallet, expected) in [(PAYEE, "unauthorized"), (OWNER, "")] {
+        call_method(&mut socket, "authenticate", json!({"tokens": [sign_token(&fixture, wallet)]})).await;
+        let response = call_method(&mut socket, "getWallet", json!({"wallet": OWNER})).await;
+        assert_eq!(get_error_name(&response), expected, "{response}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_is_added_after_the_expiry_hides_no_earlier_wallet() {
+    let fixture = start_fixture(RpcConfig { token_lifetime_seconds: 4, ..build_private_config() }).await;
+    let client = connect_trusting_client(&fixture.server.address).await;
+    for wallet in [OWNER, PAYEE] {
+        tokio::time::sleep(Duration::from_secs(if wallet == OWNER { 0 } else { 4 })).await;
+        client.add_access_key(&derive_key(wallet), None).unwrap();
+        assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_key_is_presented_after_a_cancelled_authentication() {
+    let fixture = start_fixture(build_private_config()).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, url) =
+        (listener.local_addr().unwrap().to_string(), format!("ws://{}", fixture.server.address));
+    let (sender, mut withheld_responses) = tokio::sync::mpsc::unbounded_channel();
+    // Withholds the response to the first `authenticate` of each socket.
+    let relay_calls = async |stream, url: String, sender: tokio::sync::mpsc::UnboundedSender<()>| {
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        let (mut upstream, mut sender) =
+            (tokio_tungstenite::connect_async(url).await.unwrap().0, Some(sender));
+        while let Some(Ok(request)) = futures_util::StreamExt::next(&mut socket).await
+            && request.is_text()
+        {
+            let is_authentication = request.to_text().unwrap().contains("authenticate");
+            upstream.send(request).await.unwrap();
+            let response = receive_json(&mut upstream).await.to_string();
+            match sender.take_if(|_| is_authentication) {
+                Some(sender) => _ = sender.send(()),
+                None => _ = socket.send(response.into()).await,
+            }
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(relay_calls(stream, url.clone(), sender.clone()));
+        }
+    });
+    let client = connect_trusting_client(&address).await;
+    client.add_access_key(&derive_key(OWNER), None).unwrap();
+    tokio::select! {
+        _ = read_wallet_balance(&client, OWNER) => panic!("the read ended without a response to authenticate"),
+        _ = withheld_responses.recv() => {}
+    }
+    client.add_access_key(&derive_key(PAYEE), None).unwrap();
+    assert_eq!(read_wallet_balance(&client, PAYEE).await, INITIAL_BALANCE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_beyond_the_key_limit_opens_only_if_it_is_visible() {
+    for (config, is_visible) in [(build_config(), true), (build_private_config(), false)] {
+        let fixture = start_fixture(config).await;
+        let client = connect_trusting_client(&fixture.server.address).await;
+        (1000..3048).for_each(|index| client.add_access_key(&derive_key(index), None).unwrap());
+        assert!(matches!(client.add_access_key(&derive_key(PAYEE), None), Err(ClientError::InvalidInput(_))));
+        let error = Wallet::open(client, WalletId(OWNER), derive_key(OWNER)).await.err();
+        assert_eq!(
+            error.map(|error| error.to_string().contains("2048 access keys")),
+            (!is_visible).then_some(true)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_uses_a_key_that_is_added_later() {
+    let fixture = start_fixture(build_private_config()).await;
+    let client = connect_trusting_client(&fixture.server.address).await;
+    client.add_access_key(&derive_key(2), None).unwrap();
+    let topic = Topic::Trades { market: MarketId(0) };
+    let mut subscription = client.subscribe(topic, Commitment::Confirmed, None).await.unwrap();
+    client.add_access_key(&derive_key(OWNER), None).unwrap();
+    fixture.chain.confirm_block(&[
+        fixture.sign_instruction(OWNER, 0, build_order(1, Side::Sell, 10, 5)),
+        fixture.sign_instruction(PAYEE, 0, build_order(1, Side::Buy, 10, 2)),
+    ]);
+    let update = subscription.receive_notification().await.unwrap().update;
+    assert!(
+        matches!(&update, Update::Trades { trades } if trades[0].maker_wallet == WalletId(OWNER)),
+        "{update:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_continues_with_the_new_key_of_a_rotation() {
+    let fixture = start_fixture(build_private_config()).await;
+    let (client, new_key) = (connect_trusting_client(&fixture.server.address).await, derive_key(77));
+    client.add_access_key(&derive_key(OWNER), None).unwrap();
+    let account = AccountId(2 * OWNER);
+    let topic = Topic::Accounts { accounts: vec![account] };
+    let mut subscription = client.subscribe(topic, Commitment::Confirmed, None).await.unwrap();
+    client.add_access_key(&new_key, None).unwrap();
+    let rotation = Instruction::RotateKey { key: new_key.get_public_key() };
+    fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, rotation)]);
+    let update = subscription.receive_notification().await.unwrap().update;
+    assert!(
+        matches!(&update, Update::Transactions { transactions } if transactions[0].receipt.code == Code::Applied)
+    );
+    client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_validator_loses_its_rights_on_an_open_connection() {
+    let chain = TestChain::with_stakes("test", 5, 0, |_| {}, Default::default(), &[10, 1]);
+    let genesis_json = serde_json::to_vec(&chain.genesis).unwrap();
+    chain.auditor.lock().set_genesis(&mesa_auditor::GenesisValidators::parse_json(&genesis_json).unwrap());
+    let fixture = Fixture::start_on(chain, build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(4);
+    fixture.confirm_empty_blocks(5);
+    let [approver, removed] = [1, 2].map(|seed| ValidatorKeys::from_seed([seed; 32]));
+    let token = sign_expiring_token(&fixture, removed.get_signing_key(), read_token_clock() + 3600);
+    let mut socket = open_socket(&fixture).await;
+    call_method(&mut socket, "authenticate", json!({"tokens": [token]})).await;
+    let mut assert_error_names = async |expected| {
+        for (method, params) in
+            [("getBalance", json!({"account": 3})), ("getRawBlocks", json!({"firstHeight": 1}))]
+        {
+            assert_eq!(get_error_name(&call_method(&mut socket, method, params).await), expected);
+        }
+    };
+    assert_error_names("").await;
+
+    // This read is admitted before the removal, and answered after it.
+    let mut waiting_socket = open_socket(&fixture).await;
+    call_method(&mut waiting_socket, "authenticate", json!({"tokens": [token]})).await;
+    let params = json!({"firstHeight": 1, "commitment": "confirmed", "minContextSlot": 15});
+    waiting_socket.send(encode_call("getRawBlocks", params).into()).await.unwrap();
+    call_method(&mut waiting_socket, "getAssets", json!({"commitment": "confirmed"})).await;
+
+    let change = ValidatorChange {
+        number: 1,
+        proposal_slot: Slot(10),
+        delay_windows: 1000,
+        min_fee: 1,
+        removed: ShortList::try_from_iter([ValidatorId(1)]).unwrap(),
+        members: ShortList::default(),
+    };
+    let digest = change.compute_digest(&fixture.chain.chain_id);
+    let signature = approver.get_signing_key().sign_digest(SigningDomain::Change, &digest);
+    let approval =
+        Instruction::ApproveChange(ChangeApproval { change, validator: ValidatorId(0), signature }.into());
+    let approval = fixture.sign_envelope(Envelope { fee: 100, ..build_envelope(OWNER, 0) }, approval);
+    fixture.chain.confirm_block(std::slice::from_ref(&approval));
+    let params = json!({"id": fixture.compute_key(&approval).id, "commitment": "confirmed"});
+    let response =
+        call_method(&mut open_socket_as(&fixture, Some(OWNER)).await, "getTransaction", params).await;
+    assert_eq!(response["result"]["value"]["receipt"]["events"][1]["type"], "set_scheduled", "{response}");
+    assert_error_names("forbidden").await;
+    assert_eq!(get_error_name(&receive_json(&mut waiting_socket).await), "forbidden");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_loopback_host_needs_no_token_by_default() {
+    let fixture = start_fixture(build_config()).await;
+    let body = encode_call("getBalance", json!({"account": 3}));
+    for (hosts, expected) in [
+        (&["LocalHost", "localhost:1", "127.0.0.2:8900", "[::1]:8900"], r#""balance""#),
+        (&["rebound.test", "localhost.test:1", "192.0.2.1:8900", "127.0.0.1.test"], "unauthorized"),
+    ] {
+        for host in hosts {
+            let mut stream = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
+            let headers = format!("Host: {host}\r\nConnection: close\r\nContent-Length: {}", body.len());
+            stream.write_all(format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            let mut response = String::new();
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(response.contains(expected), "Host is {host}, and the response is {response:?}");
+        }
+    }
+}
