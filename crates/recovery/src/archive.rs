@@ -13,6 +13,7 @@ use mesa_storage::{
 };
 
 use crate::chain::RecoveredChain;
+use crate::evidence::write_evidence;
 use crate::index::Index;
 use crate::replay::Replayer;
 use crate::scan::SnapshotFile;
@@ -43,6 +44,7 @@ pub(crate) fn write_archive(
         }
     }
     mesa_storage::write_set_proofs(settings.data_directory, &proofs)?;
+    write_evidence(settings.data_directory, &chain.evidence)?;
 
     let base = chain.snapshots.last().expect("the replay had a snapshot");
     let (mut log, _) = open_log(&directory, 0, mesa_gateway::Role::Archive)?;

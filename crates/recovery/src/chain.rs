@@ -13,14 +13,17 @@ use anyhow::{Context, Result, bail, ensure};
 use mesa_consensus::EvidenceVerifier;
 use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
+use mesa_types::predecessor::Predecessor;
 use mesa_types::{BlockId, Genesis, ScheduledSet, Slot};
 
+use crate::evidence::Evidence;
 use crate::index::{Index, has_entries};
 use crate::losses::Comparison;
 use crate::replay::Replayer;
 use crate::scan::{SnapshotFile, Source, scan_source};
 use crate::sets::Sets;
 use crate::tip::{Tip, TipSelector};
+use crate::unconfirmed::{Position, describe_transactions, excludes_conflict, find_last_confirmed_block};
 
 /// How far this machine's clock may be behind those of the validators.
 const MAX_CLOCK_LAG_MS: u64 = 10_000;
@@ -37,6 +40,8 @@ pub(crate) struct ChainRequest<'a> {
     pub tip_id: Option<BlockId>,
     pub kept_id: Option<BlockId>,
     pub approved_rules_version: Option<u8>,
+    /// Whether the chain ends at its last confirmed block if it would have [`RecoveredChain::disputed_transactions`].
+    pub drops_unconfirmed_blocks: bool,
     pub report_progress: &'a dyn Fn(&str),
 }
 
@@ -55,9 +60,36 @@ pub(crate) struct RecoveredChain {
     pub losses: Vec<String>,
     /// The height of the tip that the sources would give without `tip_id`, if the chain lacks transactions of it.
     pub omitted_height: Option<u64>,
+    /// The slot of the highest block that is certified, or is the ancestor of a confirmed block.
+    pub certified_slot: Slot,
+    /// Describes the transactions of the last blocks, if those may conflict with a confirmed block that no source has.
+    pub disputed_transactions: Vec<String>,
+    /// The number of wallets without those that such transactions opened.
+    pub inherited_wallet_count: u32,
+    /// The number of wallets after the last block that the first source has confirmed, or 0 if that was not replayed.
+    pub min_wallet_count: u32,
+    /// The statements that justify the unconfirmed blocks.
+    pub evidence: Vec<Evidence>,
+}
+
+/// A selected and linked chain.
+struct Selection {
+    tip: Tip,
+    /// The snapshots on the chain, ascending.
+    snapshots: Vec<SnapshotFile>,
+    losses: Vec<String>,
+    confirmed: Position,
+    certified_slot: Slot,
+    disputed_transactions: Vec<String>,
 }
 
 impl RecoveredChain {
+    /// Whether the chain may lack a confirmed block of the attempt that continued `superseded`. A certified block extends
+    /// every confirmed block of a lower slot.
+    pub fn omits_blocks_of(&self, index: &Index, superseded: &Predecessor) -> Result<bool> {
+        Ok(superseded.slot > self.certified_slot && !index.is_on_chain(superseded.block_id)?)
+    }
+
     /// Fails if there are losses, unless `accepted_height` is the tip's.
     pub fn check_losses(&self, accepted_height: Option<u64>, remedy: &str) -> Result<()> {
         let SnapshotHeader { height, slot, .. } = self.state.header;
@@ -102,11 +134,11 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
     let mut scheduled_sets = BTreeMap::new();
     loop {
         // With skipped blocks, the tip is the same only if its replay and its leaders need none of them.
-        let needs_no_skipped_block = |(tip, snapshots, _): &(Tip, Vec<SnapshotFile>, _)| {
+        let needs_no_skipped_block = |Selection { tip, snapshots, .. }: &Selection| {
             tip.unchecked_block.is_none()
                 && snapshots.last().is_some_and(|base| base.header.height >= search.min_height)
         };
-        let (Tip { block_id: tip_id, .. }, mut snapshots, losses) = match search.link_chain() {
+        let selection = match search.select_chain(&sets) {
             result if search.min_height > 0 && !result.as_ref().is_ok_and(needs_no_skipped_block) => {
                 search.min_height = 0;
                 search.scan_sources(&sets)?;
@@ -114,7 +146,9 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             }
             result => result?,
         };
-        let tip = index.headers.get(tip_id)?;
+        let Selection { tip, mut snapshots, losses, confirmed, certified_slot, disputed_transactions } =
+            selection;
+        let (tip_id, tip) = (tip.block_id, index.headers.get(tip.block_id)?);
         let (tip_height, tip_slot) = tip.map_or((0, Slot::GENESIS), |tip| (tip.height, tip.slot));
         let base = snapshots.pop().with_context(|| format!("no usable snapshot precedes block {tip_id}"))?;
         (request.report_progress)(&format!("replaying from height {} to {tip_height}", base.header.height));
@@ -152,6 +186,13 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
         sets.sets.truncate(set_number + 1);
         sets.proofs.truncate(set_number);
         snapshots.push(base);
+        let count_wallets =
+            |height| replay.wallet_counts.range(..=height).next_back().map_or(0, |(_, count)| *count);
+        let inherited_height = if disputed_transactions.is_empty() { tip_height } else { confirmed.height };
+        let mut evidence = Vec::new();
+        for source in &search.sources {
+            evidence.extend(source.evidence.list_statements(index, confirmed.slot, tip_slot)?);
+        }
         return Ok(RecoveredChain {
             state: replay.state,
             rules_version: tip.map_or(genesis.get_initial_rules_version(), |tip| tip.rules_version),
@@ -161,6 +202,11 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             snapshots,
             losses,
             omitted_height: search.find_omitted_height()?,
+            certified_slot,
+            disputed_transactions,
+            inherited_wallet_count: count_wallets(inherited_height),
+            min_wallet_count: search.find_first_confirmed_height()?.map_or(0, count_wallets),
+            evidence,
         });
     }
 }
@@ -278,6 +324,17 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
+    /// Returns the height of the first source's highest confirmed block, if that is on the chain.
+    fn find_first_confirmed_height(&self) -> Result<Option<u64>> {
+        let index = self.replayer.index;
+        match self.sources.first().and_then(|source| source.confirmed) {
+            Some((_, block_id)) if index.is_on_chain(block_id)? => {
+                Ok(index.headers.get(block_id)?.map(|header| header.height))
+            }
+            _ => Ok(None),
+        }
+    }
+
     fn select_highest_tip(&self, snapshots: &[SnapshotFile]) -> Result<Tip> {
         let selector = TipSelector {
             index: self.replayer.index,
@@ -292,10 +349,33 @@ impl<'a> Search<'a> {
         selector.select_tip()
     }
 
-    /// Selects the tip and links its chain. Returns it, the snapshots on that chain, and the losses.
-    fn link_chain(&self) -> Result<(Tip, Vec<SnapshotFile>, Vec<String>)> {
+    /// Selects the tip and links its chain.
+    fn select_chain(&self, sets: &Sets) -> Result<Selection> {
         let (index, candidates) = (self.replayer.index, self.list_snapshots()?);
-        let tip = self.select_tip(&candidates)?;
+        let mut selection = self.link_chain(self.select_tip(&candidates)?, candidates)?;
+        let Selection { confirmed, certified_slot, .. } = selection;
+        let signing_sets = &sets.sets[self.verifier.get_set(confirmed.slot).number as usize..];
+        if self.request.tip_id.is_some()
+            || excludes_conflict(&self.sources, &self.verifier, signing_sets, certified_slot)
+        {
+            return Ok(selection);
+        }
+        let transactions = describe_transactions(index, confirmed.height)?;
+        if self.request.drops_unconfirmed_blocks && !transactions.is_empty() {
+            // The losses stay those of the longer chain: the operator has given up only its last blocks.
+            let tip = Tip {
+                unchecked_block: selection.tip.unchecked_block,
+                ..Tip::from_certified_block(confirmed.block_id)
+            };
+            let shorter = self.link_chain(tip, selection.snapshots)?;
+            selection = Selection { losses: selection.losses, ..shorter };
+        }
+        Ok(Selection { disputed_transactions: transactions, ..selection })
+    }
+
+    /// Links the chain of `tip`, and compares the sources with it.
+    fn link_chain(&self, tip: Tip, candidates: Vec<SnapshotFile>) -> Result<Selection> {
+        let index = self.replayer.index;
         index.chain.clear()?;
         let lowest = index.link_chain(tip.block_id)?.filter(|lowest| lowest.height > 1);
         let first_slot = lowest.map_or(Slot(0), |lowest| lowest.slot);
@@ -323,8 +403,17 @@ impl<'a> Search<'a> {
                 forks.collect::<Result<Vec<_>>>()?.join("\n  ")
             );
         }
-        if self.request.tip_id.is_none() {
-            losses.extend(comparison.list_doubts(self.replayer.genesis, tip.first_uncertified_slot)?);
+        losses.extend(comparison.list_incomplete_sources());
+        // Step 3 finds the transactions of known blocks in `find_omitted_height`.
+        losses.extend(comparison.list_lost_acks(tip.first_uncertified_slot, self.request.tip_id.is_some())?);
+        // Only earlier releases could abandon confirmed blocks without a new chain id.
+        if self.request.tip_id.is_none()
+            && self.replayer.genesis.version == 1
+            && !self.sources.iter().any(|source| source.is_validator)
+        {
+            losses.push(
+                "no validator's log shows that `mesa recover apply` has not abandoned these blocks".into(),
+            );
         }
         losses.extend(self.failures.values().cloned());
         losses.extend(
@@ -343,6 +432,8 @@ impl<'a> Search<'a> {
         for snapshot in candidates {
             snapshots.extend(index.is_on_chain(snapshot.header.block_id)?.then_some(snapshot));
         }
-        Ok((tip, snapshots, losses))
+        let confirmed = find_last_confirmed_block(index)?;
+        let certified_slot = comparison.find_last_certified_slot()?.max(confirmed.slot);
+        Ok(Selection { tip, snapshots, losses, confirmed, certified_slot, disputed_transactions: Vec::new() })
     }
 }

@@ -8,7 +8,7 @@ use mesa_consensus::Ack;
 use mesa_consensus::window::get_next_slot;
 use mesa_types::{BlockId, Genesis, Slot};
 
-use crate::index::Index;
+use crate::index::{Index, has_entries};
 use crate::scan::Source;
 use crate::tip::descends_from;
 
@@ -93,28 +93,37 @@ impl Comparison<'_> {
         ))
     }
 
-    /// Describes why the sources together may lack even the evidence of the latest blocks. The chain's blocks from
-    /// `first_uncertified_slot` on do not prove that no other block of their slots is confirmed.
-    pub fn list_doubts(
-        &self,
-        genesis: &Genesis,
-        first_uncertified_slot: Option<Slot>,
-    ) -> Result<Vec<String>> {
+    /// Describes each source that may have had later blocks than it shows, unless a complete source continues it.
+    pub fn list_incomplete_sources(&self) -> Vec<String> {
+        let complete_sources = self.sources.iter().filter(|source| source.incompleteness.is_none());
+        // Step 3 has only the chain to compare with, so a block above it answers nothing.
+        let complete_slot =
+            complete_sources.map(|source| source.get_last_slot().min(*self.slots.end())).max();
         let describe_source = |source: &Source| {
-            Some(format!(
-                "{} may lack the latest blocks: {}",
-                source.path.display(),
-                source.incompleteness.as_ref()?
-            ))
+            let reason = source.incompleteness.as_ref()?;
+            let slot = source.get_last_slot();
+            let expected_slot = if source.is_truncated { get_next_slot(slot) } else { slot };
+            (complete_slot < Some(expected_slot))
+                .then(|| format!("{} may lack the latest blocks: {reason}", source.path.display()))
         };
-        // One complete source suffices.
-        let mut losses =
-            self.sources.iter().map(describe_source).collect::<Option<Vec<_>>>().unwrap_or_default();
-        let min_slot = first_uncertified_slot.unwrap_or(get_next_slot(*self.slots.end()));
+        self.sources.iter().filter_map(describe_source).collect()
+    }
+
+    /// Describes each last ACK for a block that the chain lacks. The chain's blocks from `first_uncertified_slot` on do
+    /// not prove that no other block of their slots is confirmed. `skips_empty_blocks` omits the ACKs for empty blocks.
+    pub fn list_lost_acks(
+        &self,
+        first_uncertified_slot: Option<Slot>,
+        skips_empty_blocks: bool,
+    ) -> Result<Vec<String>> {
+        let (mut losses, min_slot) =
+            (Vec::new(), first_uncertified_slot.unwrap_or(get_next_slot(*self.slots.end())));
         for Source { path, last_ack, .. } in self.sources {
             if let Some(Ack { slot, block_id }) = *last_ack
                 && slot >= min_slot
                 && !self.index.is_on_chain(block_id)?
+                && !(skips_empty_blocks
+                    && self.index.headers.get(block_id)?.is_some_and(|header| !has_entries(&header)))
             {
                 losses.push(format!(
                     "{} shows that slot {slot} was acked, and it may be confirmed",
@@ -122,16 +131,11 @@ impl Comparison<'_> {
                 ));
             }
         }
-        // Only earlier releases could abandon confirmed blocks without a new chain id.
-        if genesis.version == 1 && !self.sources.iter().any(|source| source.is_validator) {
-            losses.push(
-                "no validator's log shows that `mesa recover apply` has not abandoned these blocks".into(),
-            );
-        }
         Ok(losses)
     }
 
-    fn find_last_certified_slot(&self) -> Result<Slot> {
+    /// Returns the slot of the chain's highest certified block.
+    pub fn find_last_certified_slot(&self) -> Result<Slot> {
         for entry in self.index.certificates.iter_blocks_from(*self.slots.end()) {
             let (slot, block_id, _) = entry?;
             if self.index.is_on_chain(block_id)? {

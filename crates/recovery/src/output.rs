@@ -10,22 +10,23 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use mesa_node::{NodeSettings, read_genesis};
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
 use mesa_types::state::StateTables;
 use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
 use mesa_validator::Tuning;
-use mesa_validator::retirement::STATEMENT_DIRECTORY;
+use mesa_validator::retirement::{STATEMENT_DIRECTORY, compute_statement_stake};
 use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::archive::write_archive;
-use crate::chain::{ChainRequest, lock_source, recover_chain};
+use crate::chain::{ChainRequest, RecoveredChain, lock_source, recover_chain};
 use crate::index::Index;
 use crate::replay::Replayer;
 use crate::successor::{GenesisInputs, Membership, Successor, build_successor, take_tables};
+use crate::unconfirmed::UnconfirmedBlocks;
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const SNAPSHOT_FILE: &str = "genesis.snapshot";
@@ -52,6 +53,8 @@ pub struct RecoveryOptions {
     pub membership: Membership,
     pub superseded_genesis_files: Vec<PathBuf>,
     pub accepted_height: Option<u64>,
+    pub discarded_height: Option<u64>,
+    pub unconfirmed_blocks: Option<UnconfirmedBlocks>,
     pub kept_block_id: Option<BlockId>,
     pub approved_rules_version: Option<u8>,
     pub skips_history: bool,
@@ -65,13 +68,15 @@ pub struct RecoveryReport {
     pub chain_id: ChainId,
     /// The chain and the block that it continues.
     pub predecessor: Predecessor,
+    /// For each of the predecessor's `retirement_quorums`, the stake that must sign statements.
+    pub statement_stakes: Vec<u64>,
     /// For each validator of the successor, its id on the predecessor.
     pub previous_validator_ids: Vec<ValidatorId>,
     /// The number of a scheduled validator set that the successor does not use.
     pub cancelled_set_number: Option<u32>,
     /// The heights whose effects are in the state, but whose blocks are not in the predecessor's archive.
     pub missing_heights: Vec<RangeInclusive<u64>>,
-    /// What `--accept-height` has given up.
+    /// What `--accept-height`, `--discard-height` and `--unconfirmed-blocks` have accepted.
     pub losses: Vec<String>,
 }
 
@@ -96,7 +101,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         [SNAPSHOT_FILE, PEERS_FILE].map(|name| options.genesis_file.with_file_name(name));
     let previous_peers = read_peers(&peers_file, &previous)
         .with_context(|| format!("cannot read {}", peers_file.display()))?;
-    let superseded = list_superseded_chains(&options.superseded_genesis_files, previous.compute_chain_id())?;
+    let attempts = read_attempts(&options.superseded_genesis_files, previous.compute_chain_id())?;
     let _locks = options.source_paths.iter().map(|path| lock_source(path)).collect::<Result<Vec<_>>>()?;
     let output_path = std::path::absolute(output_directory)?;
     let output_parent = output_path.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
@@ -123,6 +128,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         tip_id: None,
         kept_id: options.kept_block_id,
         approved_rules_version: options.approved_rules_version,
+        drops_unconfirmed_blocks: options.unconfirmed_blocks == Some(UnconfirmedBlocks::Drop),
         report_progress,
     };
     let settings = NodeSettings {
@@ -149,15 +155,24 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         );
         chain.losses.push("no source has a usable block".into());
     }
+    // The first decision can change the height that the others name.
+    let mut decisions = check_disputed_transactions(&chain, options.unconfirmed_blocks)?;
+    decisions.extend(check_superseded_blocks(&chain, index, &attempts, options.discarded_height)?);
     chain.check_losses(options.accepted_height, "add a source with the missing blocks")?;
+    chain.losses.extend(decisions);
     let name = options.name.as_deref().unwrap_or(&previous.name);
     let mut tables = take_tables(&mut chain);
     let successor = build_successor(
         &previous,
         &chain,
         &mut tables,
-        GenesisInputs { name, membership: &options.membership, superseded },
+        GenesisInputs {
+            name,
+            membership: &options.membership,
+            superseded: list_superseded_chains(&attempts),
+        },
     )?;
+    successor.check_majorities()?;
     let mut report = write_genesis(&staging_directory, successor, tables, &previous_peers)?;
     report_progress("writing the predecessor's archive");
     report.missing_heights = write_archive(&replayer, &mut chain, &settings, !options.skips_history)?;
@@ -177,27 +192,88 @@ fn read_peers(path: &Path, genesis: &Genesis) -> Result<Vec<String>> {
     Ok(peers)
 }
 
-/// Lists the chains of `genesis_files` and those that they supersede, by id. Each must be a successor of `chain_id`.
-fn list_superseded_chains(
-    genesis_files: &[PathBuf],
-    chain_id: ChainId,
-) -> Result<Vec<(ChainId, Vec<StakedKey>)>> {
-    let mut chains = BTreeMap::new();
-    for path in genesis_files {
+/// Fails if `chain` has disputed transactions and there is no `decision`. Otherwise describes what happens to each.
+fn check_disputed_transactions(
+    chain: &RecoveredChain,
+    decision: Option<UnconfirmedBlocks>,
+) -> Result<Vec<String>> {
+    let transactions = &chain.disputed_transactions;
+    let outcome = match decision {
+        None if !transactions.is_empty() => bail!(
+            "no confirmation covers the last blocks, and the complete logs of validators have too little stake to exclude \
+             that other blocks were confirmed instead:\n  {}\nadd the sources of validators with over 1/3 of the stake; \
+             otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, or `--unconfirmed-blocks \
+             drop` if one was reported as cancelled or expired",
+            transactions.join("\n  ")
+        ),
+        Some(UnconfirmedBlocks::Drop) => "dropped, although it may be confirmed",
+        _ => "kept, although a lost block may have cancelled it",
+    };
+    Ok(transactions.iter().map(|transaction| format!("{transaction} is {outcome}")).collect())
+}
+
+/// The genesis of `--supersede`, and its `predecessor`.
+type Attempt = (Genesis, Predecessor);
+
+/// Reads `genesis_files`. Each must be of a successor of `chain_id`.
+fn read_attempts(genesis_files: &[PathBuf], chain_id: ChainId) -> Result<Vec<Attempt>> {
+    let read_attempt = |path: &PathBuf| {
         let genesis = read_genesis(path)?;
+        let predecessor = (genesis
+            .predecessor
+            .clone()
+            .filter(|predecessor| predecessor.chain_id == chain_id))
+        .with_context(|| format!("--supersede {} is not a successor of chain {chain_id}", path.display()))?;
+        Ok((genesis, predecessor))
+    };
+    genesis_files.iter().map(read_attempt).collect()
+}
+
+/// Fails if `chain` lacks blocks that one of `attempts` has kept, unless `discarded_height` names the highest. Describes
+/// that loss.
+fn check_superseded_blocks(
+    chain: &RecoveredChain,
+    index: &Index,
+    attempts: &[Attempt],
+    discarded_height: Option<u64>,
+) -> Result<Option<String>> {
+    let mut highest = None;
+    for (genesis, predecessor) in attempts {
+        if chain.omits_blocks_of(index, predecessor)? {
+            highest = highest.max(Some((predecessor.height, genesis.compute_chain_id())));
+        }
+    }
+    let Some((height, chain_id)) = highest else { return Ok(None) };
+    let loss = describe_superseded_blocks(chain_id, height);
+    ensure!(
+        discarded_height == Some(height),
+        "{loss}; add its {PREDECESSOR_DIRECTORY}/{DATA_DIRECTORY} or its sources as sources, or revert them with \
+         --discard-height {height}"
+    );
+    Ok(Some(loss))
+}
+
+/// Describes that a successor lacks the predecessor's block at `height`, from which the attempt `chain_id` starts.
+pub(crate) fn describe_superseded_blocks(chain_id: ChainId, height: u64) -> String {
+    format!(
+        "the superseded chain {chain_id} has kept blocks up to height {height} that the successor lacks, whose payments \
+         may be confirmed"
+    )
+}
+
+/// Lists the chains of `attempts` and those that they supersede, by id.
+fn list_superseded_chains(attempts: &[Attempt]) -> Vec<(ChainId, Vec<StakedKey>)> {
+    let mut chains = BTreeMap::new();
+    for (genesis, predecessor) in attempts {
         chains.insert(
             genesis.compute_chain_id(),
-            StakedKey::list_members(&ValidatorSet::from_genesis(&genesis)),
+            StakedKey::list_members(&ValidatorSet::from_genesis(genesis)),
         );
-        let predecessor = (genesis.predecessor.filter(|predecessor| predecessor.chain_id == chain_id))
-            .with_context(|| {
-                format!("--supersede {} is not a successor of chain {chain_id}", path.display())
-            })?;
         let earlier_attempts =
-            predecessor.retirement_quorums.into_iter().filter(|quorum| quorum.chain_id != chain_id);
-        chains.extend(earlier_attempts.map(|quorum| (quorum.chain_id, quorum.members)));
+            predecessor.retirement_quorums.iter().filter(|quorum| quorum.chain_id != predecessor.chain_id);
+        chains.extend(earlier_attempts.map(|quorum| (quorum.chain_id, quorum.members.clone())));
     }
-    Ok(chains.into_iter().collect())
+    chains.into_iter().collect()
 }
 
 fn write_genesis(
@@ -206,7 +282,7 @@ fn write_genesis(
     tables: StateTables,
     previous_peers: &[String],
 ) -> Result<RecoveryReport> {
-    let Successor { genesis, members, cancelled_set_number } = successor;
+    let Successor { genesis, members, cancelled_set_number, .. } = successor;
     let peers = Vec::from_iter(members.iter().map(|(id, member)| match member.address.is_empty() {
         true => previous_peers.get(id.to_index()).cloned().unwrap_or_default(),
         false => String::from_utf8_lossy(&member.address).into(),
@@ -220,8 +296,10 @@ fn write_genesis(
         mesa_files::replace_file(&directory.join(name), (text + "\n").as_bytes())?;
     }
     mesa_files::create_directory(&directory.join(STATEMENT_DIRECTORY))?;
+    let quorums = genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums);
     Ok(RecoveryReport {
         chain_id: genesis.compute_chain_id(),
+        statement_stakes: quorums.map(|quorum| compute_statement_stake(&genesis, quorum)).collect(),
         predecessor: genesis.predecessor.expect("a successor has a predecessor"),
         previous_validator_ids: members.iter().map(|(id, _)| *id).collect(),
         cancelled_set_number,

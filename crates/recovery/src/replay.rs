@@ -1,6 +1,6 @@
 //! Runs blocks of the linked chain through both executors, and adds their results to the index.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -32,6 +32,8 @@ pub(crate) struct Replay {
     pub sets: Vec<ValidatorSet>,
     /// The latter, each with the height of its block.
     pub scheduled_sets: Vec<(u64, Arc<ScheduledSet>)>,
+    /// The number of wallets, by the height from which it applies.
+    pub wallet_counts: BTreeMap<u64, u32>,
     /// The block that ended the replay, and why.
     pub failure: Option<(BlockId, String)>,
 }
@@ -58,8 +60,14 @@ impl Replayer<'_> {
             Ok(started) => started,
         };
         let set = state.tables.governance.as_ref().map(|governance| governance.set.clone());
-        let mut replay =
-            Replay { state, sets: Vec::from_iter(set), scheduled_sets: Vec::new(), failure: None };
+        let wallet_counts = BTreeMap::from([(base.header.height, state.tables.wallets.len() as u32)]);
+        let mut replay = Replay {
+            state,
+            sets: Vec::from_iter(set),
+            scheduled_sets: Vec::new(),
+            wallet_counts,
+            failure: None,
+        };
         let (index, mut running) = (self.index, VecDeque::new());
         let mut next_height = base.header.height + 1;
         loop {
@@ -98,7 +106,11 @@ impl Replayer<'_> {
             if keeps_receipts {
                 index.add_receipts(result, Content::Inline(executed.receipts.as_bytes().to_vec()))?;
             }
+            let wallet_count = replay.state.tables.wallets.len();
             replay.state.tables.apply_delta(&executed.delta);
+            if replay.state.tables.wallets.len() != wallet_count {
+                replay.wallet_counts.insert(header.height, replay.state.tables.wallets.len() as u32);
+            }
             replay.state.header = SnapshotHeader::new(index.chain_id, header.slot, header.height, result);
             if let Some(scheduled) = &executed.delta.scheduled_set {
                 replay.sets.push(scheduled.set.clone());

@@ -16,7 +16,7 @@ use crate::chain::{ChainRequest, RecoveredChain, recover_chain};
 use crate::index::Index;
 use crate::output::{
     ARCHIVE_CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, PEERS_FILE, PREDECESSOR_DIRECTORY, SNAPSHOT_FILE,
-    create_work_directory,
+    create_work_directory, describe_superseded_blocks,
 };
 use crate::replay::Replayer;
 use crate::scan::scan_source;
@@ -181,6 +181,7 @@ fn verify_successor(
         tip_id: Some(predecessor.block_id),
         kept_id: None,
         approved_rules_version: Some(u8::MAX),
+        drops_unconfirmed_blocks: false,
         report_progress,
     };
     let index = &Index::create(create_work_directory(&archive_directory)?, predecessor.chain_id)?;
@@ -191,17 +192,31 @@ fn verify_successor(
         Some(_) => "recover from the chain of --config instead of superseding it",
         None => "write another successor with this validator's data directory as a source",
     };
+    let mut omissions = Vec::from_iter(superseded_height.or(chain.omitted_height).map(|height| {
+        let path = config.data_directory.display();
+        let loss = format!("{path} holds blocks up to height {height} that the successor lacks, whose payments may be confirmed");
+        (height, loss, remedy)
+    }));
+    // The configuration of an attempt does not name the predecessor's disk, but the key has compared the attempt with it.
+    if let Some(superseded) = own_genesis.predecessor.as_ref().filter(|_| *own_genesis != previous)
+        && chain.omits_blocks_of(index, superseded)?
+    {
+        let loss = describe_superseded_blocks(own_genesis.compute_chain_id(), superseded.height);
+        omissions.push((
+            superseded.height,
+            loss,
+            "write another successor with the sources of the superseded one",
+        ));
+    }
     // `--accept-height` is equal for all operators, so it cannot show that this one knows what only its disk holds.
-    if let Some(height) = superseded_height.or(chain.omitted_height) {
-        let loss = format!(
-            "{} holds blocks up to height {height} that the successor lacks, whose payments may be confirmed",
-            config.data_directory.display()
-        );
+    if let Some(&(height, _, remedy)) = omissions.first() {
+        let losses = Vec::from_iter(omissions.into_iter().map(|(_, loss, _)| loss));
         ensure!(
             options.discarded_height == Some(height),
-            "{loss}; {remedy}, or revert them with --discard-height {height}"
+            "{}; {remedy}, or revert them with --discard-height {height}",
+            losses.join("; ")
         );
-        chain.losses.push(loss);
+        chain.losses.extend(losses);
     } else {
         chain.check_losses(options.accepted_height, remedy)?;
     }
@@ -226,12 +241,18 @@ fn check_genesis(
         Vec::from_iter(predecessor.destroyed_keys.iter().filter_map(|key| latest.find_validator(key)));
     ensure!(
         declared.iter().all(|id| destroyed.contains(id)),
-        "the successor counts destroyed keys as retired; if you know that no copy of them exists, pass --destroyed {}",
+        "the successor declares keys destroyed; if you know that no copy of them exists, and that they have signed for no \
+         successor that it does not supersede, pass --destroyed {}",
         Vec::from_iter(declared.iter().map(ValidatorId::to_string)).join(",")
     );
     let is_superseded = |quorum: &&RetirementQuorum| quorum.chain_id != predecessor.chain_id;
     let superseded = predecessor.retirement_quorums.iter().filter(is_superseded);
     let superseded = Vec::from_iter(superseded.map(|quorum| (quorum.chain_id, quorum.members.clone())));
+    // The sources of step 2 decide whether the wallets that unconfirmed blocks opened keep their addresses.
+    let wallet_count = predecessor.inherited_wallets.last().map_or(0, |wallets| wallets.wallet_count);
+    chain.inherited_wallet_count = wallet_count.max(chain.min_wallet_count).min(chain.inherited_wallet_count);
+    let has_majority =
+        |quorum: &RetirementQuorum| quorum.required_stake > StakedKey::sum_stakes(&quorum.members) / 2;
     let mut tables = take_tables(chain);
     for (set, uses_scheduled_set) in list_signing_sets(chain).iter().zip([false, true]) {
         let is_dropped = |(_, member): &(u16, &Member)| {
@@ -249,13 +270,11 @@ fn check_genesis(
         let keys = Vec::from_iter(StakedKey::list_members(set).iter().map(|member| member.key));
         for (expected, actual) in quorums.zip(&predecessor.retirement_quorums) {
             // The genesis does not show which validators outside `set` were dropped.
-            if expected.members.iter().any(|member| !keys.contains(&member.key))
-                && actual.required_stake > StakedKey::sum_stakes(&expected.members) / 2
-            {
+            if expected.members.iter().any(|member| !keys.contains(&member.key)) {
                 expected.required_stake = actual.required_stake;
             }
         }
-        if expected == *successor {
+        if expected == *successor && predecessor.retirement_quorums.iter().all(has_majority) {
             return Ok(());
         }
     }

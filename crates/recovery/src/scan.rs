@@ -4,14 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use mesa_consensus::window::get_last_slot;
 use mesa_consensus::{
     Ack, BlockCertificate, EvidenceVerifier, HaltReason, Proofs, Proposal, SafetyState, TimeoutCertificate,
 };
 use mesa_storage::SnapshotHeader;
 use mesa_storage::salvage::{Content, SalvagedItem, salvage_blocks, salvage_snapshots};
-use mesa_types::{Block, BlockHeader, BlockId, Confirmation, Slot};
+use mesa_types::{Block, BlockHeader, BlockId, Confirmation, Slot, ValidatorId};
 
 use crate::damaged_records::{DamagedProposal, find_proposals};
+use crate::evidence::{Evidence, RecentEvidence, read_evidence};
 use crate::index::{Index, has_entries};
 
 /// The files with which an archive records a conflict, and their meanings. Only earlier releases write the second.
@@ -40,13 +42,26 @@ pub(crate) struct Source {
     pub certified: Option<(Slot, BlockId)>,
     /// Its validator's last ACK.
     pub last_ack: Option<Ack>,
+    /// The slot of the highest block in a valid record of its log.
+    pub last_logged_slot: Option<Slot>,
     /// The height of its highest block that is not empty.
     pub last_payload_height: Option<u64>,
     /// Why its node believed that the validators follow another chain.
     pub conflict: Option<String>,
     /// Why its log may lack the latest blocks that its node had.
     pub incompleteness: Option<String>,
+    /// Whether it is known to have had later records than the readable ones.
+    pub is_truncated: bool,
     pub is_validator: bool,
+    pub owner: Option<ValidatorId>,
+    pub evidence: RecentEvidence,
+}
+
+impl Source {
+    /// Returns the slot of the highest block that it holds or claims.
+    pub fn get_last_slot(&self) -> Slot {
+        self.last_logged_slot.max(self.certified.map(|(slot, _)| slot)).unwrap_or(Slot::GENESIS)
+    }
 }
 
 struct Scanner<'a> {
@@ -83,7 +98,25 @@ impl Scanner<'_> {
         if let Some((_, reason)) = CONFLICT_FILES.iter().find(|(name, _)| path.join(name).exists()) {
             self.source.conflict = Some(reason.to_string());
         }
+        // The statements come from other sources, so they are no claims of this one.
+        let claims = (self.source.confirmed, self.source.certified);
+        read_evidence(path).into_iter().try_for_each(|evidence| self.add_evidence(evidence))?;
+        (self.source.confirmed, self.source.certified) = claims;
         Ok(())
+    }
+
+    fn add_evidence(&mut self, evidence: Evidence) -> Result<()> {
+        match evidence {
+            Evidence::Certificate(certificate) => self.add_certificate(&certificate, false),
+            Evidence::Timeouts(proof) => self.add_timeout_certificate(&proof),
+            Evidence::Signature { block_id, leader, signature } => {
+                let header = self.index.headers.get(block_id)?;
+                let Some(block) = header.map_or(Ok(None), |header| self.index.read_block(&header))? else {
+                    return Ok(());
+                };
+                self.add_signature(&Proposal { block, leader, signature, proofs: Default::default() })
+            }
+        }
     }
 
     fn add_item(&mut self, item: SalvagedItem<'_>) -> Result<()> {
@@ -93,6 +126,11 @@ impl Scanner<'_> {
                 ensure!(actual == index.chain_id, "it belongs to chain {actual}, expected {}", index.chain_id)
             }
             SalvagedItem::Proposal { bytes, end } => self.add_proposal_bytes(bytes, end)?,
+            SalvagedItem::Owner(validator) => self.source.owner = Some(validator),
+            SalvagedItem::TruncatedLog => {
+                self.source.incompleteness = Some("its last synced records are unreadable".into());
+                self.source.is_truncated = true;
+            }
             SalvagedItem::IncompleteLog(reason) => self.source.incompleteness = Some(reason),
             SalvagedItem::SafetyState(bytes) => {
                 self.source.incompleteness = None;
@@ -145,6 +183,8 @@ impl Scanner<'_> {
             self.add_proofs(&proposal.proofs)?;
             proposal.block
         } else if let Ok(confirmed) = mesa_gateway::block_log::decode_block(chain_id, &bytes, None) {
+            // The record of its confirmation may be damaged. A sealed archive also ends with unconfirmed blocks.
+            self.record_claim(confirmed.block.get_header().slot, confirmed.block.get_id(), false);
             self.index.add_result(&confirmed.result)?;
             confirmed.block
         } else {
@@ -157,6 +197,7 @@ impl Scanner<'_> {
             }
             None => Content::Inline(payload.to_vec()),
         };
+        self.source.last_logged_slot = self.source.last_logged_slot.max(Some(block.get_header().slot));
         self.add_header(block.get_header())?;
         self.index.add_payload(block.get_header(), content)
     }
@@ -175,12 +216,16 @@ impl Scanner<'_> {
         }
     }
 
-    fn add_signature(&self, proposal: &Proposal) -> Result<()> {
+    fn add_signature(&mut self, proposal: &Proposal) -> Result<()> {
         let key = (proposal.block.get_header().slot, proposal.block.get_id());
         let mut signers = self.index.signers.get(key)?.unwrap_or_default();
         if !signers.contains(&proposal.leader) && self.verifier.verify_proposal(proposal) {
             signers.push(proposal.leader);
             self.index.signers.insert(key, &signers)?;
+            let &Proposal { leader, signature, .. } = proposal;
+            self.source
+                .evidence
+                .add_statement(key.0, Evidence::Signature { block_id: key.1, leader, signature });
         }
         Ok(())
     }
@@ -214,6 +259,9 @@ impl Scanner<'_> {
         if known_slot.is_none_or(|known_slot| high_slot < known_slot) && self.verifier.verify_timeouts(proof)
         {
             self.index.switch_slots.insert(proof.window, &high_slot)?;
+            self.source
+                .evidence
+                .add_statement(get_last_slot(proof.window), Evidence::Timeouts(proof.clone()));
         }
         self.add_certificate(&proof.certificate, false)
     }
@@ -242,6 +290,8 @@ impl Scanner<'_> {
                     vote.root_id,
                     &index.finalizers.get(vote.root_id)?.map_or(key, |known| known.min(key)),
                 )?;
+            } else {
+                self.source.evidence.add_statement(slot, Evidence::Certificate(certificate.clone()));
             }
         }
         if is_valid || has_verified {

@@ -7,6 +7,8 @@ use mesa_types::predecessor::{InheritedWallets, Predecessor, RetirementQuorum, S
 use mesa_types::state::StateTables;
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId, ValidatorSet};
 
+use mesa_validator::retirement::list_undestroyed_members;
+
 use crate::chain::RecoveredChain;
 
 /// The operators' decisions about the validators. An id is one of the predecessor's latest set, started or not.
@@ -14,7 +16,7 @@ use crate::chain::RecoveredChain;
 pub struct Membership {
     /// The validators that are unreachable, and may return.
     pub dropped: Vec<ValidatorId>,
-    /// The validators of whose keys no copy exists. They are dropped too, and count as retired.
+    /// The validators of whose keys no copy exists. They are dropped too, and their stake is not counted.
     pub destroyed: Vec<ValidatorId>,
     /// Whether the successor starts with a set that the predecessor had only scheduled.
     pub uses_scheduled_set: bool,
@@ -34,6 +36,30 @@ pub(crate) struct Successor {
     pub members: Vec<(ValidatorId, Member)>,
     /// The number of a scheduled set that the successor does not use.
     pub cancelled_set_number: Option<u32>,
+    /// The keys of `--drop`.
+    dropped_keys: Vec<PublicKey>,
+}
+
+impl Successor {
+    /// Fails unless over half of the undestroyed stake of each retired set is kept, or all of the set is destroyed.
+    pub fn check_majorities(&self) -> Result<()> {
+        for quorum in self.genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums)
+        {
+            let members = list_undestroyed_members(&self.genesis, quorum);
+            let total_stake = StakedKey::sum_stakes(members.iter().copied());
+            let kept_stake = StakedKey::sum_stakes(
+                members.into_iter().filter(|member| !self.dropped_keys.contains(&member.key)),
+            );
+            ensure!(
+                kept_stake > total_stake / 2 || total_stake == 0,
+                "--drop leaves {kept_stake} of the {total_stake} stake of a validator set of chain {} that is not destroyed, \
+                 expected over half, because the dropped validators could start another successor; reach more of them, or \
+                 name those of whose keys no copy exists with --destroyed",
+                quorum.chain_id
+            );
+        }
+        Ok(())
+    }
 }
 
 /// Returns the tip's set, and the scheduled one if there is one. Either may be signing blocks that no source has.
@@ -68,9 +94,8 @@ pub(crate) fn build_successor(
     dropped_keys.retain(|key| !destroyed_keys.contains(key));
     let retired_sets =
         sets.iter().map(|set| (chain_id, StakedKey::list_members(set))).chain(inputs.superseded);
-    let retirement_quorums = retired_sets
-        .map(|(chain_id, members)| build_quorum(chain_id, members, &dropped_keys))
-        .collect::<Result<_>>()?;
+    let retirement_quorums =
+        retired_sets.map(|(chain_id, members)| build_quorum(chain_id, members, &dropped_keys)).collect();
 
     let set = if membership.uses_scheduled_set { latest } else { current };
     let is_kept = |member: &Member| {
@@ -86,7 +111,7 @@ pub(crate) fn build_successor(
     }
     let mut inherited_wallets = previous.list_inherited_wallets();
     inherited_wallets
-        .push(InheritedWallets { chain_prefix: chain_id.into(), wallet_count: tables.wallets.len() as u32 });
+        .push(InheritedWallets { chain_prefix: chain_id.into(), wallet_count: chain.inherited_wallet_count });
     let genesis = Genesis {
         version: GENESIS_VERSION,
         name: inputs.name.to_owned(),
@@ -111,6 +136,7 @@ pub(crate) fn build_successor(
         genesis,
         members,
         cancelled_set_number: (set.number < latest.number).then_some(latest.number),
+        dropped_keys,
     })
 }
 
@@ -126,26 +152,17 @@ fn find_keys(set: &ValidatorSet, ids: &[ValidatorId]) -> Result<Vec<PublicKey>> 
     std::collections::BTreeSet::from_iter(ids).into_iter().map(find_key).collect()
 }
 
-/// Requires a quorum of `members`, or all that are not dropped if those are fewer. `docs/recovery.md` has the proof.
-fn build_quorum(
-    chain_id: ChainId,
-    members: Vec<StakedKey>,
-    dropped_keys: &[PublicKey],
-) -> Result<RetirementQuorum> {
+/// Requires a quorum of `members`, or all that are not dropped if those are fewer. That includes destroyed keys, so
+/// `compute_statement_stake` derives the stake that must sign.
+fn build_quorum(chain_id: ChainId, members: Vec<StakedKey>, dropped_keys: &[PublicKey]) -> RetirementQuorum {
     let total_stake = StakedKey::sum_stakes(&members);
     let kept_stake =
         StakedKey::sum_stakes(members.iter().filter(|member| !dropped_keys.contains(&member.key)));
-    ensure!(
-        kept_stake > total_stake / 2,
-        "--drop leaves {kept_stake} of the {total_stake} stake of a validator set of chain {chain_id}, expected over half, \
-         because the dropped validators could start another successor; reach more of them, or name those of whose keys no \
-         copy exists with --destroyed"
-    );
-    Ok(RetirementQuorum {
+    RetirementQuorum {
         chain_id,
         required_stake: kept_stake.min(total_stake.saturating_mul(2) / 3 + 1),
         members,
-    })
+    }
 }
 
 /// Moves the deadlines from a chain that ended at `last_slot` to a new chain, with the same number of slots remaining.
@@ -165,9 +182,97 @@ fn rebase_slots(tables: &mut StateTables, last_slot: Slot) {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use mesa_types::state::{Hold, MarketTables, Seat};
+    use mesa_types::{SignatureScheme, ValidatorInfo};
+    use mesa_validator::retirement::compute_statement_stake;
 
     use super::*;
+
+    /// Builds a successor that retires `members`. It starts with the kept ones if `uses_set`, and otherwise with none.
+    fn build_test_successor(
+        members: &[StakedKey],
+        dropped_keys: Vec<PublicKey>,
+        destroyed_keys: Vec<PublicKey>,
+        uses_set: bool,
+    ) -> Successor {
+        let is_validator = |member: &&StakedKey| {
+            uses_set && !dropped_keys.contains(&member.key) && !destroyed_keys.contains(&member.key)
+        };
+        let build_validator = |&StakedKey { stake, key }| ValidatorInfo { stake, key, bls: None };
+        let genesis = Genesis {
+            version: GENESIS_VERSION,
+            name: String::new(),
+            state_hash: Default::default(),
+            scheme: SignatureScheme::Ed25519,
+            slot_duration_ms: 10,
+            window_timeout_ms: 200,
+            epoch_length_windows: 128,
+            max_block_bytes: 1 << 20,
+            validators: members.iter().filter(is_validator).map(build_validator).collect(),
+            rules_version: Some(5),
+            predecessor: Some(Predecessor {
+                chain_id: ChainId::default(),
+                height: 0,
+                slot: Slot::GENESIS,
+                block_id: Default::default(),
+                result_hash: Default::default(),
+                block_time_ms: 0,
+                inherited_wallets: Vec::new(),
+                retirement_quorums: vec![build_quorum(ChainId::default(), members.to_vec(), &dropped_keys)],
+                destroyed_keys,
+            }),
+        };
+        Successor { genesis, members: Vec::new(), cancelled_set_number: None, dropped_keys }
+    }
+
+    /// Each set of validators is a bit mask.
+    #[test]
+    fn no_split_of_the_stake_lets_two_successors_collect_their_statements() {
+        const ALL: u8 = 0b11111;
+        let all_stakes = (0..4u64.pow(5)).map(|code| [0, 2, 4, 6, 8].map(|shift| 1 + (code >> shift) % 4));
+        for stakes in all_stakes.filter(|stakes| stakes.is_sorted()) {
+            let members = Vec::from_iter(
+                (0..).zip(stakes).map(|(index, stake)| StakedKey { stake, key: PublicKey([index; 32]) }),
+            );
+            let select_members =
+                |mask: u8| members.iter().filter(move |member| mask >> member.key.0[0] & 1 == 1);
+            let sum_stakes = |mask| StakedKey::sum_stakes(select_members(mask));
+            let list_keys = |mask| Vec::from_iter(select_members(mask).map(|member| member.key));
+            // This includes the successors that step 2 refuses, because release 5375cf57 has written some of them.
+            let mut thresholds = BTreeSet::new();
+            for (dropped, destroyed) in
+                (0..=ALL).flat_map(|dropped| (0..ALL).map(move |destroyed| (dropped, destroyed)))
+            {
+                for uses_set in [false, true].into_iter().filter(|_| dropped & destroyed == 0) {
+                    let successor =
+                        build_test_successor(&members, list_keys(dropped), list_keys(destroyed), uses_set);
+                    let quorum = &successor.genesis.predecessor.as_ref().unwrap().retirement_quorums[0];
+                    let stake = compute_statement_stake(&successor.genesis, quorum);
+                    let (kept_stake, undestroyed_stake) =
+                        (sum_stakes(!dropped & !destroyed), sum_stakes(!destroyed));
+                    assert_eq!(successor.check_majorities().is_ok(), kept_stake >= stake);
+                    assert_eq!(kept_stake >= stake, kept_stake > sum_stakes(dropped));
+                    assert!(!uses_set || stake >= kept_stake.min(2 * undestroyed_stake / 3 + 1));
+                    assert!(
+                        3 * (stake + sum_stakes(destroyed)) >= sum_stakes(ALL),
+                        "the predecessor keeps a quorum"
+                    );
+                    thresholds.insert((destroyed, stake));
+                }
+            }
+            for (left, right) in
+                thresholds.iter().flat_map(|left| thresholds.iter().map(move |right| (left, right)))
+            {
+                let alive = !left.0 & !right.0;
+                let starts_both = |signers: u8| {
+                    sum_stakes(alive & signers) >= left.1 && sum_stakes(alive & !signers) >= right.1
+                };
+                assert!(!(0..=ALL).any(starts_both), "stakes {stakes:?}: {left:?} and {right:?} both start");
+            }
+        }
+    }
 
     #[test]
     fn deadlines_keep_their_remaining_slots() {

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use mesa_types::{BlockHeader, BlockResult, ChainId, Confirmation};
+use mesa_types::{BlockHeader, BlockResult, ChainId, Confirmation, ValidatorId};
 
 use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata, NamedFile};
@@ -44,6 +44,10 @@ pub enum SalvagedItem<'a> {
     Proposal { bytes: Bytes, end: Option<(&'a Path, u64)> },
     /// A logged signer state, or an archive's marker. Later ones follow earlier ones.
     SafetyState(Bytes),
+    /// The validator that owns the log.
+    Owner(ValidatorId),
+    /// The log ends before its watermark, so it has lost its latest records.
+    TruncatedLog,
     /// Why the log may lack its latest records. A later `SafetyState` ends that.
     IncompleteLog(String),
     /// A confirmation in the log or the history.

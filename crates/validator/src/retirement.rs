@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::{SignatureCheck, SigningKey, verify_signature};
-use mesa_types::predecessor::StakedKey;
+use mesa_types::predecessor::{RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Hash, PublicKey, Signature, SigningDomain, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ struct RecordFields {
     successors: BTreeMap<ChainId, ChainId>,
     /// Maps each adopted successor to the hash of its validators, which a superseding one must state correctly.
     member_hashes: BTreeMap<ChainId, Hash>,
-    /// The last successor for which a data directory was initialized.
+    /// The last successor for which a data directory was initialized, or the key has signed.
     initialized_chain_id: Option<ChainId>,
 }
 
@@ -56,7 +56,7 @@ impl RetirementRecord {
         Ok(Self { fields: read_file(&path)?.unwrap_or(empty), path, _locked_key_file: None })
     }
 
-    /// Returns the last successor for which a data directory was initialized.
+    /// Returns the last successor for which a data directory was initialized, or the key has signed.
     pub fn get_initialized_chain_id(&self) -> Option<ChainId> {
         self.fields.initialized_chain_id
     }
@@ -163,7 +163,11 @@ impl RetirementRecord {
         );
         check_statements(&config.genesis_file, genesis)?;
         initialize()?;
-        record.store_fields(RecordFields { initialized_chain_id: Some(chain_id), ..record.fields.clone() })
+        record.record_initialization(chain_id)
+    }
+
+    fn record_initialization(&mut self, chain_id: ChainId) -> Result<()> {
+        self.store_fields(RecordFields { initialized_chain_id: Some(chain_id), ..self.fields.clone() })
     }
 
     fn store_fields(&mut self, fields: RecordFields) -> Result<()> {
@@ -200,6 +204,30 @@ pub fn write_statement(genesis_file: &Path, chain_id: ChainId, key: &SigningKey)
     Ok(path)
 }
 
+/// Lists the members of `quorum` that `genesis` does not declare destroyed. Only their statements count.
+pub fn list_undestroyed_members<'a>(genesis: &Genesis, quorum: &'a RetirementQuorum) -> Vec<&'a StakedKey> {
+    let destroyed_keys =
+        genesis.predecessor.as_ref().map_or(&[][..], |predecessor| &predecessor.destroyed_keys);
+    quorum.members.iter().filter(|member| !destroyed_keys.contains(&member.key)).collect()
+}
+
+/// Returns the stake of `quorum` that must sign statements: over 2/3 of the undestroyed stake, or all that is kept if
+/// that is less, and always over half. `docs/recovery.md` has the proof.
+///
+/// `required_stake` does not suffice: it includes the destroyed stake, which would count for every successor.
+pub fn compute_statement_stake(genesis: &Genesis, quorum: &RetirementQuorum) -> u64 {
+    let members = list_undestroyed_members(genesis, quorum);
+    let undestroyed_stake = StakedKey::sum_stakes(members.iter().copied());
+    let destroyed_stake = StakedKey::sum_stakes(&quorum.members) - undestroyed_stake;
+    let is_validator =
+        |member: &&StakedKey| genesis.validators.iter().any(|validator| validator.key == member.key);
+    // The second term is a lower bound for the kept members of a set that the successor does not start with.
+    let kept_stake = StakedKey::sum_stakes(members.into_iter().filter(is_validator))
+        .max(quorum.required_stake.saturating_sub(destroyed_stake));
+    let stake = kept_stake.min(undestroyed_stake.saturating_mul(2) / 3 + 1).max(undestroyed_stake / 2 + 1);
+    stake.min(undestroyed_stake)
+}
+
 /// Fails unless the statements beside `genesis_file` have the stake that `genesis` requires.
 pub fn check_statements(genesis_file: &Path, genesis: &Genesis) -> Result<()> {
     let (Some(predecessor), chain_id) = (&genesis.predecessor, genesis.compute_chain_id()) else {
@@ -208,20 +236,19 @@ pub fn check_statements(genesis_file: &Path, genesis: &Genesis) -> Result<()> {
     // One operator's invalid file must not block the others.
     let has_retired = |member: &&StakedKey| {
         let statement = read_file::<Statement>(&get_statement_path(genesis_file, &member.key)).ok().flatten();
-        predecessor.destroyed_keys.contains(&member.key)
-            || statement.is_some_and(|Statement { signature, .. }| {
-                let (public_key, domain) = (member.key, SigningDomain::Retirement);
-                verify_signature(&SignatureCheck { public_key, signature, domain, digest: chain_id.0 })
-            })
+        statement.is_some_and(|Statement { signature, .. }| {
+            let (public_key, domain) = (member.key, SigningDomain::Retirement);
+            verify_signature(&SignatureCheck { public_key, signature, domain, digest: chain_id.0 })
+        })
     };
     for quorum in &predecessor.retirement_quorums {
-        let (retired, missing): (Vec<_>, Vec<&StakedKey>) = quorum.members.iter().partition(has_retired);
-        let stake = StakedKey::sum_stakes(retired);
+        let (retired, missing): (Vec<_>, Vec<&StakedKey>) =
+            list_undestroyed_members(genesis, quorum).into_iter().partition(has_retired);
+        let (stake, expected) = (StakedKey::sum_stakes(retired), compute_statement_stake(genesis, quorum));
         ensure!(
-            stake >= quorum.required_stake,
-            "stake {stake} has retired chain {}, expected at least {}; {} has no valid statement of these keys: {}",
+            stake >= expected,
+            "stake {stake} has retired chain {}, expected at least {expected}; {} has no valid statement of these keys: {}",
             quorum.chain_id,
-            quorum.required_stake,
             genesis_file.with_file_name(STATEMENT_DIRECTORY).display(),
             Vec::from_iter(missing.iter().map(|member| member.key.to_string())).join(", ")
         );

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use mesa_recovery::{Membership, RecoveryOptions, RecoveryReport, RetirementOptions, RetirementReport};
+use mesa_recovery::{
+    Membership, RecoveryOptions, RecoveryReport, RetirementOptions, RetirementReport, UnconfirmedBlocks,
+};
 use mesa_types::predecessor::StakedKey;
 use mesa_types::{BlockId, PublicKey, ValidatorId};
 use mesa_validator::{Config, clear_halt};
@@ -31,7 +33,8 @@ enum Step {
         /// Reverts the payments that this validator holds and the successor lacks. Pass the height that the refusal names.
         #[arg(long, value_name = "HEIGHT")]
         discard_height: Option<u64>,
-        /// Confirms the successor's claim that no copy of these validators' keys exists.
+        /// Confirms the successor's claim that no copy of these validators' keys exists, and that they have signed for
+        /// no successor that it does not supersede.
         #[arg(long, value_name = "ID", value_delimiter = ',')]
         destroyed: Vec<ValidatorId>,
         /// The public keys of the surviving gateways, archives and auditors. The default is the configuration's
@@ -66,10 +69,11 @@ struct SuccessorArguments {
     /// The successor's name. The default is the predecessor's.
     #[arg(long)]
     name: Option<String>,
-    /// Omits these unreachable validators. Over half of the stake must remain.
+    /// Omits these unreachable validators. Over half of the stake that is not destroyed must remain.
     #[arg(long = "drop", value_name = "ID", value_delimiter = ',')]
     dropped: Vec<ValidatorId>,
-    /// Omits these validators, and counts them as retired. If a copy of one's key exists, two chains can finalize.
+    /// Omits these validators, and does not count their stake. If a copy of one's key exists, or it has signed for a
+    /// successor that this one does not supersede, two chains can finalize.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     destroyed: Vec<ValidatorId>,
     /// Starts with the validator set that the predecessor had scheduled, instead of cancelling it.
@@ -81,6 +85,12 @@ struct SuccessorArguments {
     /// Gives up the blocks of which the sources have only evidence. Pass the height that the refusal names.
     #[arg(long, value_name = "HEIGHT")]
     accept_height: Option<u64>,
+    /// Reverts the payments that a superseded attempt has kept and the sources lack. Pass the height that the refusal names.
+    #[arg(long, value_name = "HEIGHT")]
+    discard_height: Option<u64>,
+    /// Keeps or drops the last blocks if they may conflict with lost confirmed ones. The refusal lists their transactions.
+    #[arg(long, value_name = "keep|drop")]
+    unconfirmed_blocks: Option<UnconfirmedBlocks>,
     /// Selects one of several conflicting forks. Pass an id that the refusal names.
     #[arg(long, value_name = "ID")]
     keep_block: Option<BlockId>,
@@ -121,6 +131,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 },
                 superseded_genesis_files: arguments.superseded_genesis_files,
                 accepted_height: arguments.accept_height,
+                discarded_height: arguments.discard_height,
+                unconfirmed_blocks: arguments.unconfirmed_blocks,
                 kept_block_id: arguments.keep_block,
                 approved_rules_version: arguments.rules_version,
                 skips_history: arguments.skip_history,
@@ -175,13 +187,17 @@ fn describe_successor(report: &RecoveryReport) -> String {
             heights.end()
         )
     }));
-    lines.extend(predecessor.retirement_quorums.iter().map(|quorum| {
-        let total_stake = StakedKey::sum_stakes(&quorum.members);
-        format!(
-            "stake {} of {total_stake} must retire chain {} with `mesa recover retire`",
-            quorum.required_stake, quorum.chain_id
-        )
-    }));
+    lines.extend(predecessor.retirement_quorums.iter().zip(&report.statement_stakes).map(
+        |(quorum, stake)| {
+            let members =
+                quorum.members.iter().filter(|member| !predecessor.destroyed_keys.contains(&member.key));
+            let total_stake = StakedKey::sum_stakes(members);
+            format!(
+                "stake {stake} of {total_stake} must retire chain {} with `mesa recover retire`",
+                quorum.chain_id
+            )
+        },
+    ));
     lines.join("\n")
 }
 

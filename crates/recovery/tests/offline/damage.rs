@@ -150,7 +150,8 @@ fn a_history_without_a_log_contributes_the_blocks_that_a_confirmation_covers() {
     let chain = network.extend_chain(&[], 43);
     let (source, lagging) = (network.create_path(), network.write_source(&chain[..6]));
     drop(network.write_history(&source, &chain[..40]));
-    network.assert_recovers(&[&source, &lagging], &chain[..40]);
+    let report = network.assert_loses(&[&source, &lagging], &chain[..40], "may lack the latest blocks");
+    assert_eq!(report.missing_heights, []);
     network.assert_loses(&[&source], &chain[..40], "may lack the latest blocks");
     drop(network.write_history(&source, &chain));
     network.assert_loses(&[&source, &lagging], &chain[..40], "shows that slot 46 was certified");
@@ -160,12 +161,7 @@ fn a_history_without_a_log_contributes_the_blocks_that_a_confirmation_covers() {
 fn a_truncated_log_is_used_only_explicitly() {
     let network = Network::new(4);
     let chain = network.extend_chain(&[], 20);
-    let source = network.write_source(&chain[..10]);
-    let path = find_file(&source, ".segment");
-    drop(network.open_store(&source));
-    let length = std::fs::metadata(&path).unwrap().len();
-    network.append_to_log(&source, &chain[10..]);
-    edit_file(&path, |bytes| bytes.truncate(length as usize));
+    let source = network.write_truncated_source(&chain, 10);
     network.assert_loses(&[&source], &chain[..10], "last synced records are unreadable");
 }
 

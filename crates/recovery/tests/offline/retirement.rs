@@ -10,7 +10,7 @@ use mesa_types::predecessor::RetirementQuorum;
 use mesa_types::{Genesis, Hash, PublicKey, ValidatorId};
 use mesa_validator::{Config, initialize_data_directory};
 
-use crate::support::*;
+use crate::support::{build_retirement_options as build_options, *};
 
 /// Five validators whose disks are lost, and a source.
 struct Disaster {
@@ -48,10 +48,6 @@ impl Disaster {
     fn retire_validator(&self, index: usize, successor: &Path) -> anyhow::Result<RetirementReport> {
         retire_predecessor(&self.load_config(index), &build_options(successor), &|_| ())
     }
-}
-
-fn build_options(successor: &Path) -> RetirementOptions {
-    RetirementOptions { successor_directory: successor.to_owned(), ..RetirementOptions::default() }
 }
 
 fn load_successor_config(successor: &Path, id: usize) -> Config {
@@ -184,6 +180,60 @@ fn destroyed_keys_count_as_retired_only_if_each_operator_confirms_them() {
 }
 
 #[test]
+fn a_destroyed_key_counts_for_neither_of_two_partitions() {
+    let (disaster, destroyed) = (Disaster::new(), list_ids(&[4]));
+    let write_successor = |dropped| {
+        disaster.write_successor(dropped, |options| options.membership.destroyed = destroyed.clone())
+    };
+    assert_refused(write_successor(&[2, 3]), "leaves 2000 of the 4000 stake");
+    let successor = write_successor(&[3]).unwrap();
+    let options = RetirementOptions { destroyed: destroyed.clone(), ..build_options(&successor) };
+    // Even a statement of the declared key does not count.
+    for index in [0, 1, 4] {
+        retire_predecessor(&disaster.load_config(index), &options, &|_| ()).unwrap();
+    }
+    assert_refused(initialize_validator(&successor, 0), "stake 2000 has retired");
+    retire_predecessor(&disaster.load_config(2), &options, &|_| ()).unwrap();
+    initialize_validator(&successor, 0).unwrap();
+}
+
+#[test]
+fn a_superseding_attempt_reverts_the_blocks_of_an_earlier_one_only_explicitly() {
+    let disaster @ Disaster { network, chain, .. } = &Disaster::new();
+    let longer_chain = network.append_block(&network.extend_chain(chain, 5), true, |_| ());
+    let longer_source = network.write_source(&longer_chain);
+    let first =
+        disaster.write_successor(&[3, 4], |options| options.source_paths.push(longer_source)).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    initialize_validator(&first, 0).unwrap();
+    let config = load_successor_config(&first, 0);
+    let supersede = |source: Option<PathBuf>, discarded_height| {
+        disaster.write_successor(&[3, 4], |options| {
+            options.superseded_genesis_files.push(config.genesis_file.clone());
+            options.source_paths.extend(source);
+            options.discarded_height = discarded_height;
+        })
+    };
+    for discarded_height in [None, Some(10)] {
+        assert_refused(supersede(None, discarded_height), "--discard-height 16");
+    }
+    let shorter = supersede(None, Some(16)).unwrap();
+    let options = RetirementOptions { accepted_height: Some(10), ..build_options(&shorter) };
+    assert_refused(retire_predecessor(&config, &options, &|_| ()), "--discard-height 16");
+    let options = RetirementOptions { discarded_height: Some(16), ..options };
+    let other_config = load_successor_config(&first, 1);
+    assert_eq!(retire_predecessor(&other_config, &options, &|_| ()).unwrap().losses.len(), 1);
+
+    // The first attempt's archive replaces its sources, and a certificate overrules its uncertified block.
+    let confirmed_fork = network.write_source(&network.extend_chain(&longer_chain[..15], 1));
+    supersede(Some(confirmed_fork), None).unwrap();
+    let complete = supersede(Some(first.join("predecessor/data")), None).unwrap();
+    let genesis = NetworkDirectory::new(&complete).read_genesis().unwrap();
+    assert_eq!(genesis.predecessor.unwrap().block_id, longer_chain[15].get_id());
+    assert_eq!(retire_predecessor(&config, &build_options(&complete), &|_| ()).unwrap().losses.len(), 0);
+}
+
+#[test]
 fn a_validator_retires_only_explicitly_for_a_successor_that_lacks_its_blocks() {
     let disaster @ Disaster { network, chain, .. } = &Disaster::new();
     let successor = disaster.write_successor(&[], |_| ()).unwrap();
@@ -205,7 +255,9 @@ fn a_validator_retires_only_explicitly_for_a_successor_that_lacks_its_blocks() {
 
 #[test]
 fn nobody_retires_for_an_altered_genesis() {
-    let edits: [fn(&mut Genesis); 6] = [
+    let edits: [fn(&mut Genesis); 8] = [
+        |genesis| genesis.predecessor.as_mut().unwrap().inherited_wallets[0].wallet_count += 1,
+        |genesis| genesis.predecessor.as_mut().unwrap().inherited_wallets[0].wallet_count -= 1,
         |genesis| genesis.predecessor.as_mut().unwrap().block_time_ms *= 2,
         |genesis| genesis.state_hash = Hash::ZERO,
         |genesis| genesis.validators[0].stake += 1,

@@ -12,13 +12,17 @@ use mesa_consensus::{
 };
 use mesa_crypto::{Committee, KeyFile, ValidatorKeys};
 use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
-use mesa_recovery::{RecoveryOptions, RecoveryReport, write_successor};
+use mesa_recovery::{
+    RecoveryOptions, RecoveryReport, RetirementOptions, RetirementReport, UnconfirmedBlocks,
+    retire_predecessor, write_successor,
+};
 use mesa_storage::*;
 use mesa_testnet::{NetworkDirectory, TestNetwork};
 use mesa_types::{
     Block, BlockHeader, BlockId, ChainId, Confirmation, ExecutedBlock, Genesis, GenesisValidators, Hash,
     PayloadBuilder, QuorumSignature, SigningDomain, Slot, ValidatorId, Vote,
 };
+use mesa_validator::Config;
 use tempfile::TempDir;
 
 /// A confirmation finalizes the block that is this far below its own.
@@ -134,6 +138,18 @@ impl Network {
         has_payload: bool,
         edit_header: impl FnOnce(&mut BlockHeader),
     ) -> Vec<TestBlock> {
+        let build_entry = |_| Hash::digest(&[&self.take_number().to_le_bytes()]).0.to_vec();
+        let entries = Vec::from_iter((0..3).filter(|_| has_payload).map(build_entry));
+        self.append_entries(chain, &entries, edit_header)
+    }
+
+    /// Like [`Self::append_block`], with `entries` as the payload.
+    pub fn append_entries(
+        &self,
+        chain: &[TestBlock],
+        entries: &[Vec<u8>],
+        edit_header: impl FnOnce(&mut BlockHeader),
+    ) -> Vec<TestBlock> {
         let parent_id = chain.last().map_or(BlockId(self.chain_id.0), TestBlock::get_id);
         let slot = Slot(chain.last().map_or(Slot::GENESIS, |parent| parent.get_header().slot).0 + 1);
         let mut header = BlockHeader {
@@ -149,9 +165,7 @@ impl Network {
         };
         edit_header(&mut header);
         let mut payload = PayloadBuilder::default();
-        for _ in (0..3).filter(|_| has_payload) {
-            payload.push(&Hash::digest(&[&self.take_number().to_le_bytes()]).0);
-        }
+        entries.iter().for_each(|entry| payload.push(entry));
         let block = Block::from_payload(&self.chain_id, header, payload.finish()).unwrap();
         self.guard.execute_block(block.clone()).unwrap();
         let GuardEvent::Executed(executed) = self.events.recv().unwrap() else {
@@ -244,6 +258,33 @@ impl Network {
         path
     }
 
+    /// Records that the data directory at `path` belongs to validator `id`, and returns `path`.
+    pub fn bind_owner(&self, path: PathBuf, id: u16) -> PathBuf {
+        self.open_directory(&path).bind_owner(DirectoryOwner::Validator(ValidatorId(id))).unwrap();
+        path
+    }
+
+    /// Creates a data directory whose log had `blocks`, and has lost all but the first `readable_count`.
+    pub fn write_truncated_source(&self, blocks: &[TestBlock], readable_count: usize) -> PathBuf {
+        let source = self.write_source(&blocks[..readable_count]);
+        let path = find_file(&source, ".segment");
+        drop(self.open_store(&source));
+        let length = std::fs::metadata(&path).unwrap().len();
+        self.append_to_log(&source, &blocks[readable_count..]);
+        edit_file(&path, |bytes| bytes.truncate(length as usize));
+        source
+    }
+
+    /// Runs step 3 on the disk at `path`, with a key that has retired nothing.
+    pub fn retire_disk(&self, path: &Path, options: &RetirementOptions) -> anyhow::Result<RetirementReport> {
+        let config = Config::load(&self.directory.get_config_path(0)).unwrap();
+        let record_path = config.key_file.with_added_extension("retirements");
+        let report =
+            retire_predecessor(&Config { data_directory: path.to_owned(), ..config }, options, &|_| ())?;
+        std::fs::remove_file(record_path).unwrap();
+        Ok(report)
+    }
+
     /// Logs one batch per block.
     pub fn append_to_log(&self, path: &Path, blocks: &[TestBlock]) -> BlockLog {
         let (mut log, _) = BlockLog::open(&self.open_directory(path), 0).unwrap();
@@ -314,16 +355,18 @@ impl Network {
         directory.publish_snapshot(&path.join("snapshot"), sidecar).unwrap().path
     }
 
+    /// Keeps the unconfirmed blocks, because a source has no stake without [`Self::bind_owner`].
     pub fn build_options(&self, sources: &[&PathBuf]) -> RecoveryOptions {
         RecoveryOptions {
             genesis_file: self.directory.get_genesis_path(),
             source_paths: sources.iter().copied().cloned().collect(),
             output_directory: self.create_path(),
+            unconfirmed_blocks: Some(UnconfirmedBlocks::Keep),
             ..RecoveryOptions::default()
         }
     }
 
-    /// Checks that `sources` need no option, and give a successor of `chain` with a complete archive.
+    /// Checks that `sources` need no further option, and give a successor of `chain` with a complete archive.
     #[track_caller]
     pub fn assert_recovers(&self, sources: &[&PathBuf], chain: &[TestBlock]) {
         assert_eq!(assert_tip(&self.build_options(sources), chain).missing_heights, []);
@@ -340,6 +383,10 @@ impl Network {
         );
         assert_tip(&RecoveryOptions { accepted_height: Some(height), ..options }, chain)
     }
+}
+
+pub fn build_retirement_options(successor: &Path) -> RetirementOptions {
+    RetirementOptions { successor_directory: successor.to_owned(), ..RetirementOptions::default() }
 }
 
 /// Also checks that no source changes, and that a refusal writes nothing.

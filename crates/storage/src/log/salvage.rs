@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use mesa_types::ChainId;
+use mesa_types::{ChainId, ValidatorId};
 
 use super::compacted::CompactedSegment;
 use super::format::{
@@ -14,7 +14,7 @@ use super::packing::unpack_records;
 use super::{LogRecord, StoredSafetyState, WATERMARK_FILE};
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
-use crate::files::Metadata;
+use crate::files::{Metadata, list_names};
 use crate::salvage::{SalvagedItem, Visitor, skip_damage};
 
 /// Bounds the bytes that are checksummed for a frame that is not a proposal's.
@@ -43,7 +43,12 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
         };
     }
     if skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))? > Some(end) {
-        visit(SalvagedItem::IncompleteLog("its last synced records are unreadable".into()))?;
+        visit(SalvagedItem::TruncatedLog)?;
+    }
+    for name in skip_damage(list_names(log_path))?.unwrap_or_default() {
+        if let Some(id) = name.strip_prefix("owner-validator-").and_then(|id| id.parse().ok()) {
+            visit(SalvagedItem::Owner(ValidatorId(id)))?;
+        }
     }
     Ok(())
 }

@@ -106,7 +106,10 @@ fn a_scheduled_set_is_cancelled_or_used_although_no_proof_of_it_survives() {
     network.cluster.wait_until_status(1, |status| status.finalized_slot.0 > set.start_slot.0 + 150).unwrap();
     network.confirm_payments(1);
     network.cluster.kill_all().unwrap();
-    assert_eq!(write_without_proofs(&network, 1, "started", ""), (vec![1, 2, 3, 4], None, 1));
+    assert_eq!(
+        write_without_proofs(&network, 1, "started", "--unconfirmed-blocks keep"),
+        (vec![1, 2, 3, 4], None, 1)
+    );
     assert_archive_has_payments(&network, "started");
     let mut successor = network.start_successor("started");
     successor.confirm_payments(3);

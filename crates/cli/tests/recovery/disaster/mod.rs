@@ -127,7 +127,9 @@ fn a_successor_keeps_every_payment_after_half_of_the_disks_are_lost() {
     [2, 3].into_iter().for_each(|index| network.cluster.wipe_validator(index).unwrap());
 
     // The operator of the omitted disk notices.
-    network.write_successor("partial", &network.format_sources([0])).unwrap();
+    network
+        .write_successor("partial", &format!("--unconfirmed-blocks keep {}", network.format_sources([0])))
+        .unwrap();
     assert_refused(network.retire_validator(1, "partial"), "--discard-height");
 
     let report = network.write_successor("next", &network.format_sources(0..4)).unwrap();
@@ -166,7 +168,7 @@ fn a_running_validator_retires_nothing_through_another_configuration() {
     let height = network.write_successor("first", &sources).unwrap().predecessor.height;
     (0..3).for_each(|index| drop(network.retire_validator(index, "first").unwrap()));
     let directory = network.initialize_successor("first").cluster.get_directory().clone();
-    // Validator 3 joins on an empty directory, so its record does not show that it runs this chain.
+    // Validator 3 joins on an empty directory.
     network.retire_validator(3, "first").unwrap();
     let mut first =
         PaymentCluster::resume(mesa_testnet::LocalCluster::open(PROGRAM, directory).unwrap(), Vec::new());
