@@ -5,8 +5,12 @@ import json
 import os
 import subprocess
 import sys
+import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pkcs11
 import pytest
@@ -23,14 +27,14 @@ ED25519_OID = bytes.fromhex("06032b6570")
 
 
 class SlowSigner:
-    def __init__(self, key: SigningKey) -> None:
+    def __init__(self, key: SigningKey, seconds_per_message: float = 0.02) -> None:
         self.key, self.wallet, self.public_key = key, key.wallet, key.public_key
-        self.call_count = 0
+        self.call_count, self.seconds_per_message = 0, seconds_per_message
         self.alter_signatures: Callable[[list[bytes]], list[bytes]] = list
 
     async def sign_messages(self, messages: Sequence[bytes]) -> list[bytes]:
         self.call_count += 1
-        await asyncio.sleep(0.02 * len(messages))
+        await asyncio.sleep(self.seconds_per_message * len(messages))
         return self.alter_signatures(await self.key.sign_messages(messages))
 
 
@@ -73,9 +77,19 @@ async def test_caller_that_is_cancelled_in_a_shared_batch_takes_no_nonce(
         await asyncio.sleep(0)
     assert calls.pop(4).cancel() and calls.pop(2).cancel()
     transactions = [(await call)[0] for call in calls] + await wallet.sign_instructions([PAYMENT])
-    assert [transaction.nonce for transaction in transactions] == [0, 1, 3, 4]
+    assert [transaction.nonce for transaction in transactions] == [0, 1, 2, 3]
     assert all(map(is_applied, await wallet.submit_transactions(transactions)))
     assert await read_paid_total(client) == 4 * 5
+
+
+async def test_cancelled_request_of_a_signer_is_its_error(cluster: Cluster, client: Client) -> None:
+    def cancel_request(_: list[bytes]) -> list[bytes]:
+        raise asyncio.CancelledError
+
+    wallet = await Wallet.open(client, signer := SlowSigner(cluster.read_key("alice")))
+    signer.alter_signatures = cancel_request
+    with pytest.raises(SignerError, match="CancelledError"):
+        await wallet.sign_instructions([PAYMENT])
 
 
 @pytest.fixture
@@ -94,6 +108,24 @@ def session(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[pkcs11.
             pkcs11.KeyType.EC_EDWARDS, label="treasury", store=True, public_template=template
         )
         yield session
+
+
+async def test_two_signers_never_call_the_module_at_once() -> None:
+    call_lock = threading.Lock()
+
+    def sign_exclusively(message: bytes, **_: object) -> bytes:
+        assert call_lock.acquire(blocking=False)
+        time.sleep(0.01)
+        call_lock.release()
+        return message
+
+    session: Any = SimpleNamespace(
+        get_objects=lambda _: [{pkcs11.Attribute.EC_POINT: bytes(32), pkcs11.Attribute.LABEL: "treasury"}],
+        get_key=lambda *_: SimpleNamespace(sign=sign_exclusively),
+    )
+    signers = [Pkcs11Signer(session, "treasury") for _ in range(2)]
+    messages = [b"message"] * 20
+    assert await asyncio.gather(*(signer.sign_messages(messages) for signer in signers)) == [messages] * 2
 
 
 async def test_programs_and_commands_sign_in_an_hsm(

@@ -15,15 +15,18 @@ from pkcs11 import Attribute, KeyType, Mechanism, ObjectClass
 
 _PUBLIC_KEY_BYTES = 32
 _VARIABLES = ("MESA_PKCS11_MODULE", "MESA_PKCS11_TOKEN", "MESA_PKCS11_PIN")
+_MODULE_LOCK = threading.Lock()
+"""python-pkcs11 tells each module that no two threads call it at once, and then releases the GIL."""
 
 
 def list_keys(session: pkcs11.Session) -> dict[str, str]:
     """Returns the label of each Ed25519 public key of the token, by the key in hexadecimal."""
-    keys = session.get_objects(
-        {Attribute.CLASS: ObjectClass.PUBLIC_KEY, Attribute.KEY_TYPE: KeyType.EC_EDWARDS}
-    )
+    template = {Attribute.CLASS: ObjectClass.PUBLIC_KEY, Attribute.KEY_TYPE: KeyType.EC_EDWARDS}
+    with _MODULE_LOCK:
+        points = [
+            (key[Attribute.EC_POINT], key[Attribute.LABEL]) for key in list(session.get_objects(template))
+        ]
     # Some tokens wrap the point in a DER octet string, which adds two bytes. An Ed448 point is longer.
-    points = [(key[Attribute.EC_POINT], key[Attribute.LABEL]) for key in list(keys)]
     return {
         point[-_PUBLIC_KEY_BYTES:].hex(): label
         for point, label in points
@@ -41,13 +44,12 @@ class Pkcs11Signer:
                 f"the token has {len(public_keys)} Ed25519 keys with label {label!r}, expected 1"
             )
         self.public_key, self.wallet = public_keys[0], wallet
-        self._key = cast(
-            pkcs11.SignMixin, session.get_key(ObjectClass.PRIVATE_KEY, KeyType.EC_EDWARDS, label)
-        )
-        self._lock = threading.Lock()
+        with _MODULE_LOCK:
+            key = session.get_key(ObjectClass.PRIVATE_KEY, KeyType.EC_EDWARDS, label)
+        self._key = cast(pkcs11.SignMixin, key)
 
     def _sign_blocking(self, messages: Sequence[bytes]) -> list[bytes]:
-        with self._lock:
+        with _MODULE_LOCK:
             return [self._key.sign(message, mechanism=Mechanism.EDDSA) for message in messages]
 
     async def sign_messages(self, messages: Sequence[bytes]) -> list[bytes]:

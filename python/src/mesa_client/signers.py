@@ -1,5 +1,6 @@
 """Keys that sign asynchronously and in batches, such as those of an HSM or a key service."""
 
+import asyncio
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -31,7 +32,14 @@ async def authorize_transactions(signer: Signer, transaction_ids: Sequence[str])
     messages = [build_signed_message(TRANSACTION_DOMAIN, bytes.fromhex(item)) for item in transaction_ids]
     try:
         signatures = await signer.sign_messages(messages)
-    except Exception as error:
+    except (Exception, asyncio.CancelledError) as error:
+        # A `CancelledError` is the signer's own unless this task is being cancelled.
+        if (
+            isinstance(error, asyncio.CancelledError)
+            and (task := asyncio.current_task())
+            and task.cancelling()
+        ):
+            raise
         raise SignerError(f"the signer failed: {error!r}") from error
     if len(signatures) != len(messages):
         raise SignerError(f"the signer returned {len(signatures)} signatures, expected {len(messages)}")

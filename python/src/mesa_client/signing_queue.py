@@ -59,10 +59,11 @@ class SigningQueue:
                             break
                     try:
                         transactions = iter(await sign_batch(combined))
+                        # Those after a cancelled request are signed again, so its nonces leave no gap.
+                        batch = list(itertools.takewhile(self._requests.__contains__, batch))
                         for item in batch:
                             item.result = list(itertools.islice(transactions, len(item.instructions)))
-                            if item in self._requests:
-                                assign_nonces(item.result)
+                            assign_nonces(item.result)
                     except (MesaError, ValueError) as error:
                         # One caller's invalid instruction must not fail the others.
                         if isinstance(error, ValueError) and len(batch) > 1:

@@ -85,6 +85,10 @@ impl Wallet {
             let batch = queue.list_next_batch();
             let mut result = self.sign_requests(&batch, start_time).await.map(Vec::into_iter);
             for request in batch {
+                // Those after a cancelled request are signed again, so its nonces leave no gap.
+                if result.as_ref().is_ok_and(|transactions| transactions.len() < request.instructions.len()) {
+                    break;
+                }
                 *request.result.lock() = Some(match &mut result {
                     Ok(transactions) => Ok(transactions.take(request.instructions.len()).collect()),
                     Err(error) => Err(error.clone()),
@@ -104,6 +108,7 @@ impl Wallet {
         Ok(transactions)
     }
 
+    /// Returns the transactions of the requests that precede the first cancelled one.
     async fn sign_requests(
         &self,
         requests: &[Arc<Request>],
@@ -131,14 +136,13 @@ impl Wallet {
             }
             bodies
         };
-        let transactions = self.sign_before_expiry(count, lifetime, build_bodies).await?;
+        let mut transactions = self.sign_before_expiry(count, lifetime, build_bodies).await?;
         let storage_deadline = compute_deadline(MAX_STORAGE_TIMEOUT.min(lifetime / 3));
         let retention_deadline = compute_deadline(lifetime.saturating_sub(GAP_REPAIR_TIME));
         // A cancelled caller has dropped its reference, and will never submit. Dropping `nonces` frees its nonces.
-        let has_caller = (requests.iter()).flat_map(|request| {
-            std::iter::repeat_n(Arc::strong_count(request) > 1, request.instructions.len())
-        });
-        for (transaction, _) in transactions.iter().zip(has_caller).filter(|(_, has_caller)| *has_caller) {
+        let awaited = requests.iter().take_while(|request| Arc::strong_count(request) > 1);
+        transactions.truncate(awaited.map(|request| request.instructions.len()).sum());
+        for transaction in &transactions {
             self.nonces.lock().record_signed(transaction, storage_deadline, retention_deadline);
         }
         Ok(transactions)

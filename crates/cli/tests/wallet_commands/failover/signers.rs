@@ -92,19 +92,20 @@ fn caller_that_is_cancelled_in_a_shared_batch_frees_its_nonce() {
     run_test(async {
         let (wallet, signer) = open_slow_wallet(&shell).await;
         let sign_payment = || wallet.sign_instructions([build_transfer()]);
-        // The second call signs for the third, and `join!` polls this directly after it.
-        let shared_batch = std::future::poll_fn(|_| match signer.batch_sizes.lock().unwrap().last() {
-            Some(2) => Poll::Ready(()),
-            _ => Poll::Pending,
-        });
-        let cancelled = async {
+        // The second call signs for the later ones, and `join!` polls these directly after it.
+        let cancel_call = async || {
+            let shared_batch = std::future::poll_fn(|_| match signer.batch_sizes.lock().unwrap().last() {
+                Some(4) => Poll::Ready(()),
+                _ => Poll::Pending,
+            });
             tokio::select! {
-                result = sign_payment() => panic!("the third call returned {result:?}, expected a shared batch"),
+                result = sign_payment() => panic!("a later call returned {result:?}, expected a shared batch"),
                 () = shared_batch => {}
             }
         };
-        let (first, second, ()) = tokio::join!(biased; sign_payment(), sign_payment(), cancelled);
-        let nonces = [first, second, sign_payment().await].map(|result| result.unwrap()[0].envelope.nonce);
-        assert_eq!(nonces, [0, 1, 2]);
+        let (first, second, (), fourth, ()) = tokio::join!(biased; sign_payment(), sign_payment(), cancel_call(), sign_payment(), cancel_call());
+        let nonces =
+            [first, second, fourth, sign_payment().await].map(|result| result.unwrap()[0].envelope.nonce);
+        assert_eq!(nonces, [0, 1, 2, 3]);
     });
 }
