@@ -13,8 +13,11 @@ until grep -qs 'is ready' "$directory/log"; do
 done
 addresses=$(awk '$1 == "rpc" { print $2 }' "$directory/log" | paste -sd,)
 
+load_count=0
 for load in "${@:4}"; do
-    for path in "direct 0 none" "PostgreSQL 8 $MESA_TEST_POSTGRES_URL/postgres" "SQLite 8 $directory/queue.db"; do
+    database=queue_$((++load_count))
+    psql "$MESA_TEST_POSTGRES_URL/postgres" -qc "CREATE DATABASE $database"
+    for path in "direct 0 none" "PostgreSQL 8 $MESA_TEST_POSTGRES_URL/$database" "SQLite 8 $directory/$database.db"; do
         read -r name worker_count store <<<"$path"
         [[ $name != direct || ${load%:*} -le 5000 ]] || continue
         echo -n "$name, ${load%:*}/s offered: "

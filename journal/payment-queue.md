@@ -16,10 +16,10 @@ The argument uses no clock and no lease. A worker that resumes after any pause c
 
 The lease exists for throughput: one worker signs, so that the workers do not compete for nonces. Each write of the dispatcher also checks the lease in the same commit.
 That matters for correctness once. After a disaster recovery, the commit that moves the store to the successor clears the lease, and a worker of the ended chain cannot take it again, so it cannot record an outcome from a lost block.
-The same commit marks the outcomes above the predecessor's last height as lost.
+The same commit replaces the outcomes above the predecessor's last confirmed block with [those of the kept blocks](bugs/queue-outcomes-of-a-kept-fork.md).
 Each payment also stores the chain of the worker that submitted it. A dispatcher that finds an unbound payment of another chain binds it to a final row without a transaction, and its callers get `PaymentAbandoned`.
 
-The assumptions are that the store keeps its commits, and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement.
+The assumptions are that the store [keeps its commits](bugs/restored-queue-store.md), and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement. In every other case, the queue reports what the kept blocks did.
 
 ## Options
 

@@ -1,17 +1,22 @@
 """The payment queue. Its store is SQLite, unless `.ci/with-postgres` has started a server."""
 
 import asyncio
+import contextlib
 import os
 import re
 import secrets
+import shutil
 import subprocess
 import sys
 from collections.abc import Sequence
+from dataclasses import replace
 from importlib import resources
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from conftest import REPOSITORY, Cluster, reserve_ports
+from test_signers import SlowSigner
 from test_successors import run_node, write_successor
 
 from mesa_client import Client, ClientOptions, Wallet, instructions
@@ -24,12 +29,19 @@ PAYMENT = instructions.transfer(ALICE_EUR, BOB_EUR, 1)
 
 
 @pytest.fixture
-def store(tmp_path: Path) -> str:
+def location(tmp_path: Path) -> str:
+    """A file name or an empty database."""
     if not (server := os.environ.get("MESA_TEST_POSTGRES_URL")):
-        return str(tmp_path / "queue.db")
+        return str(tmp_path / "queue 100%.db")
     name = f"queue_{secrets.token_hex(8)}"
     subprocess.run(["psql", f"{server}/postgres", "-qc", f"CREATE DATABASE {name}"], check=True)
     return f"{server}/{name}"
+
+
+@pytest.fixture
+async def store(alice: Wallet, location: str) -> str:
+    await PaymentQueue.create_store(alice, location)
+    return location
 
 
 async def read_paid_amount(client: Client) -> int:
@@ -42,11 +54,14 @@ def test_statements_equal_those_of_the_rust_crate() -> None:
 
 
 def test_example_of_the_manual_pays_once(cluster: Cluster) -> None:
-    [script] = re.findall(
-        r"```python\n(.*?)```", (REPOSITORY / "docs/payment-queue.md").read_text(), re.DOTALL
+    manual = (
+        (REPOSITORY / "docs/payment-queue.md").read_text().replace("127.0.0.1:8900", cluster.addresses[0])
     )
-    command = [sys.executable, "-c", script.replace("127.0.0.1:8900", cluster.addresses[0])]
-    first, second = (subprocess.check_output(command, cwd=cluster.directory.parent) for _ in range(2))
+    creation, payment = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    _, first, second = (
+        subprocess.check_output([sys.executable, "-c", script], cwd=cluster.directory.parent)
+        for script in (creation, payment, payment)
+    )
     assert first == second and first.startswith(b"applied")
 
 
@@ -103,6 +118,99 @@ async def test_worker_paused_beyond_its_lease_does_not_pay_again(
         # It follows whatever the resumed worker sends.
         await paused.submit_payment("later", PAYMENT)
     assert await read_paid_amount(alice.client) == 2
+
+
+async def test_malformed_instruction_is_refused(alice: Wallet, store: str) -> None:
+    quote, key = instructions.Quote(1, "sell", 2, 3), "11" * 32
+    parts = [PAYMENT, instructions.deposit(0, 1, 2), instructions.withdraw(0, 1, 2)]
+    parts += [
+        instructions.place_order(0, quote, "fok", "cancel_taking", funding) for funding in (None, (1, 2))
+    ]
+    parts += [instructions.cancel_order(0, 1), instructions.replace_quotes(0, [quote] * 32)]
+    parts += [instructions.schedule_cancel(0, 1), instructions.reduce_order(0, 1, 2)]
+    valid = [
+        instructions.transfer(1, 2, 3, "x" * 64),
+        instructions.settle([instructions.Leg(1, 2, 3)] * 64, "x"),
+        instructions.mint(1, 2, 3),
+        instructions.burn(1, 2, 3),
+        instructions.open_wallet(key),
+        instructions.open_account(1, 2),
+        instructions.place_hold(1, 2, 3, 4, "x"),
+        instructions.capture_hold(1, 2, 3, 4),
+        instructions.void_hold(1, 2, 3),
+        instructions.capture_hold_with_reference(1, 2, 3, 4, "x"),
+        instructions.extend_hold(1, 2, 3, 4, 5),
+        instructions.capture_hold_part(1, 2, 3, 4, "x"),
+        instructions.atomic_batch([*parts, instructions.place_expiring_order(0, quote, 1, "post_only")]),
+    ]
+    async with await PaymentQueue.open(alice, store) as queue:
+        for instruction in valid:
+            assert not encode_payment("valid", instruction).is_malformed()
+            for encoding in instruction.encoding[:-1], instruction.encoding + b"\0":
+                with pytest.raises(ValueError, match="malformed"):
+                    await queue.submit_payment("invalid", replace(instruction, encoding=encoding))
+        with pytest.raises(ValueError, match="malformed"):
+            await queue.submit_payment(
+                "invalid", replace(PAYMENT, encoding=PAYMENT.encoding[:-1] + b"A" * 66)
+            )
+
+
+async def test_cancelled_call_withdraws_no_payment(alice: Wallet, store: str) -> None:
+    async with await PaymentQueue.open(alice, store) as queue:
+        call = asyncio.create_task(queue.submit_payment("cancelled", PAYMENT))
+        await asyncio.sleep(0)
+        assert call.cancel() and queue._intake._requests
+        await queue.submit_payment("later", PAYMENT)
+    assert await read_paid_amount(alice.client) == 2
+
+
+async def test_slow_signers_do_not_exchange_the_lease_forever(
+    cluster: Cluster, client: Client, store: str
+) -> None:
+    # Each call of a signer takes 3 s, which is longer than the initial timeout for progress.
+    wallets = [await Wallet.open(client, SlowSigner(cluster.read_key("alice"), 3)) for _ in range(2)]
+    async with (
+        await PaymentQueue.open(wallets[0], store, lease_timeout=0.3) as first,
+        await PaymentQueue.open(wallets[1], store, lease_timeout=0.3),
+    ):
+        assert (await first.submit_payment("slow", PAYMENT)).is_applied
+    assert await read_paid_amount(client) == 1
+
+
+@pytest.mark.skipif("MESA_TEST_POSTGRES_URL" not in os.environ, reason="it runs under .ci/with-postgres")
+async def test_no_statement_is_prepared_inside_a_transaction(alice: Wallet, store: str) -> None:
+    """PostgreSQL would not end the transaction of a worker that is paused there."""
+    url, requests = urlsplit(store), bytearray()
+
+    async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, copy: bytearray) -> None:
+        with contextlib.closing(writer):
+            while chunk := await reader.read(1 << 16):
+                copy += chunk
+                writer.write(chunk)
+
+    async def relay_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        server_reader, server_writer = await asyncio.open_connection(url.hostname, url.port)
+        await asyncio.gather(
+            copy_bytes(reader, server_writer, requests), copy_bytes(server_reader, writer, bytearray())
+        )
+
+    async with await asyncio.start_server(relay_bytes, "127.0.0.1", 0) as server:
+        relayed = url._replace(netloc=f"mesa@127.0.0.1:{server.sockets[0].getsockname()[1]}").geturl()
+        async with await PaymentQueue.open(alice, relayed, lease_timeout=3600) as queue:
+            await queue.submit_payment("first", PAYMENT)
+    transactions = re.findall(rb"BEGIN\0(.*?)COMMIT\0", bytes(requests), re.DOTALL)
+    assert transactions and b"mesa_transactions" in requests and b"mesa_" not in b"".join(transactions)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/restored-queue-store.md")
+async def test_known_issue_restored_store_pays_again(alice: Wallet, tmp_path: Path) -> None:
+    original, backup = tmp_path / "queue.db", tmp_path / "backup.db"
+    await PaymentQueue.create_store(alice, original)
+    shutil.copy(original, backup)
+    for path in original, backup:
+        async with await PaymentQueue.open(alice, path) as queue:
+            await queue.submit_payment("INV-1", PAYMENT)
+    assert await read_paid_amount(alice.client) == 1
 
 
 async def test_payments_apply_once_beside_a_busy_payer(alice: Wallet, store: str) -> None:

@@ -55,12 +55,20 @@ async def run_node(command: str, config_path: Path, address: str) -> AsyncIterat
         await process.wait()
 
 
-def write_successor(cluster: Cluster, archive_port: int) -> None:
-    """Ends the chain of the one validator, and initializes its successor in `next`."""
+def stop_validator(cluster: Cluster) -> None:
     process_file = os.pidfd_open(cluster.process_ids[0])
     cluster.kill_validator(0)
     select.select([process_file], [], [], TEST_TIMEOUT_SECONDS)
     os.close(process_file)
+
+
+def write_successor(cluster: Cluster, archive_port: int) -> None:
+    """Ends the chain of the one validator, and initializes its successor in `next`."""
+    stop_validator(cluster)
+    recover_chain(cluster, archive_port)
+
+
+def recover_chain(cluster: Cluster, archive_port: int) -> None:
     for arguments in [
         "recover successor --genesis genesis.json --output-dir next validator-0/data",
         "recover retire --config validator-0/config.toml next",

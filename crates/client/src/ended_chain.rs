@@ -13,7 +13,10 @@ use mesa_types::predecessor::PredecessorTip;
 use crate::proof::require_condition;
 use crate::result_proof::verify_result;
 use crate::validator_sets::KnownSets;
-use crate::{ClientError, Connection, ProofRoot};
+use crate::{Client, ClientError, Connection, ProofRoot};
+
+/// An archive searches this many blocks for the last confirmation.
+const MAX_UNCONFIRMED_BLOCKS: u64 = 4_096;
 
 pub(crate) struct EndedChain {
     tip: PredecessorTip,
@@ -24,6 +27,22 @@ pub(crate) struct EndedChain {
 impl EndedChain {
     pub(crate) fn new(tip: PredecessorTip) -> Self {
         Self { tip, confirmed_height: 0.into() }
+    }
+}
+
+impl Client {
+    /// Returns the proven height up to which this ended chain has the blocks that were confirmed. A block above it may
+    /// conflict with one that was finalized and lost.
+    pub async fn prove_last_confirmed_height(&self) -> Result<u64, ClientError> {
+        let tip = self.get_chain_tip().ok_or_else(|| {
+            ClientError::InvalidInput(format!("chain {} has not ended", self.get_genesis().chain_id))
+        })?;
+        self.retry_call(|connection| async move {
+            let height = self.get_known_sets().prove_confirmed_height(&connection, &tip).await?;
+            let is_recent = tip.height <= height + MAX_UNCONFIRMED_BLOCKS;
+            require_condition(is_recent, "the archive shows no recent confirmation").map(|()| height)
+        })
+        .await
     }
 }
 

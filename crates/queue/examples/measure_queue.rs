@@ -2,7 +2,7 @@
 //!
 //! Usage: `measure_queue DATA_DIRECTORY RPC_ADDRESSES STORE WORKER_COUNT RATE SECONDS`
 //!
-//! Each worker has its own connections. With a `WORKER_COUNT` of 0, one wallet sends plain transfers without a queue.
+//! It creates `STORE`. Each worker has its own connections. With a `WORKER_COUNT` of 0, one wallet sends plain transfers without a queue.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -32,6 +32,9 @@ async fn main() -> anyhow::Result<()> {
         anyhow::Ok(Wallet::open(client, alice.wallet.context("the key has no wallet")?, alice.key).await?)
     };
     let (wallet, mut queues) = (Arc::new(open_wallet().await?), Vec::new());
+    if worker_count > 0 {
+        PaymentQueue::create_store(&wallet, store).await?;
+    }
     for _ in 0..worker_count {
         queues
             .push(Arc::new(PaymentQueue::open(open_wallet().await?, store, QueueOptions::default()).await?));

@@ -1,20 +1,31 @@
 //! Runs the statements of `queue.sql` on SQLite or PostgreSQL.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use mesa_types::{ChainId, WalletId};
 use sqlx::any::{AnyArguments, AnyRow};
 use sqlx::{AnyConnection, Arguments, AssertSqlSafe, Connection, FromRow};
 use tokio::sync::Mutex;
 
 use crate::QueueError;
+use crate::location::{Location, check_single_location};
+use crate::terms::check_input;
+use crate::warnings::commit_durably;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The primary result code of a statement that found SQLite's lock taken.
 const SQLITE_BUSY: u32 = 5;
+/// The class of PostgreSQL's errors for a value that it refuses, such as a character that its encoding lacks.
+const DATA_EXCEPTION_CLASS: &str = "22";
+const LIST_POSTGRES_STORES: &str = "
+    SELECT quote_ident(nspname), pg_table_is_visible(pg_class.oid),
+        has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(pg_class.oid, 'SELECT'),
+        (SELECT source = 'client' FROM pg_settings WHERE name = 'search_path')
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE relname = 'mesa_queue' AND relkind = 'r'";
 
 pub(crate) enum Parameter {
     Text(String),
@@ -53,8 +64,10 @@ fn build_arguments(parameters: &[Parameter]) -> sqlx::Result<AnyArguments> {
 
 /// One connection, which is opened again after any failure.
 pub(crate) struct Database {
-    url: String,
-    is_sqlite: bool,
+    location: Location,
+    creates_file: bool,
+    /// Selects the PostgreSQL schema in which the store was found.
+    schema_setting: OnceLock<Arc<str>>,
     session_settings: Vec<Arc<str>>,
     statements: HashMap<&'static str, Arc<str>>,
     connection: Mutex<Option<AnyConnection>>,
@@ -62,15 +75,16 @@ pub(crate) struct Database {
 
 impl Database {
     /// PostgreSQL ends a transaction whose client is idle for `lock_timeout`, which frees a paused worker's locks.
-    pub(crate) fn new(location: &str, lock_timeout: Duration) -> Result<Self, QueueError> {
+    pub(crate) fn new(
+        location: &str,
+        creates_file: bool,
+        lock_timeout: Duration,
+    ) -> Result<Self, QueueError> {
         sqlx::any::install_default_drivers();
-        let scheme = location.split_once("://").map(|(scheme, _)| scheme);
-        let (url, settings, [serial, rows, in_list, begin, lock_schema]) = match scheme {
-            None => {
-                let path = std::path::absolute(location).map_err(QueueError::from_store)?;
-                let path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let location = Location::parse(location)?;
+        let (settings, [serial, rows, in_list, begin, lock_schema]) = match location {
+            Location::Sqlite(_) => {
                 (
-                    format!("sqlite:{path}?mode=rwc"),
                     // SQLite's own retry delay grows to 100 ms, so `execute_sql` retries instead.
                     "PRAGMA busy_timeout = 1; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
                      PRAGMA fullfsync = ON; PRAGMA cache_size = -65536"
@@ -84,11 +98,11 @@ impl Database {
                     ],
                 )
             }
-            Some("postgres" | "postgresql") => (
-                location.to_owned(),
+            Location::Postgres(_) => (
                 // A plan that was cached while a table was small would scan it when it is large.
                 format!(
-                    "SET synchronous_commit = on; SET default_transaction_isolation = 'read committed'; \
+                    "SET synchronous_commit = on; SET client_min_messages = warning; \
+                     SET default_transaction_isolation = 'read committed'; \
                      SET plan_cache_mode = force_custom_plan; SET idle_in_transaction_session_timeout = {}",
                     lock_timeout.as_millis()
                 ),
@@ -100,11 +114,6 @@ impl Database {
                     "SELECT 1 FROM pg_advisory_xact_lock(hashtext('mesa_queue'))",
                 ],
             ),
-            Some(scheme) => {
-                return Err(QueueError::InvalidInput(format!(
-                    "store has the scheme {scheme:?}, expected a postgres:// URL or the path of an SQLite file"
-                )));
-            }
         };
         let sections = include_str!("queue.sql").split("-- name: ").skip(1);
         let statements = sections
@@ -116,17 +125,65 @@ impl Database {
                 (name, sql.replace("{in_list}", in_list).trim().into())
             });
         Ok(Self {
-            url,
-            is_sqlite: scheme.is_none(),
+            location,
+            creates_file,
+            schema_setting: OnceLock::new(),
             session_settings: settings.split("; ").map(Arc::from).collect(),
             statements: statements.collect(),
             connection: None.into(),
         })
     }
 
+    /// SQLite's last connection then moves the log into the file. After a failure, the next connection reads the log.
+    pub(crate) async fn close(&self) {
+        if let Some(connection) = self.connection.lock().await.take() {
+            tokio::time::timeout(OPERATION_TIMEOUT, connection.close()).await.ok();
+        }
+    }
+
+    fn is_sqlite(&self) -> bool {
+        matches!(self.location, Location::Sqlite(_))
+    }
+
+    /// Returns whether the store exists, and fails if workers with this location could use different ones. On PostgreSQL
+    /// it looks in `search_path`, and from then on uses only the schema in which it has found the store.
+    pub(crate) async fn locate_store(&self, wallet: WalletId, chain_id: ChainId) -> Result<bool, QueueError> {
+        if let Location::Sqlite(path) = &self.location {
+            check_single_location(path)?;
+            let query = "SELECT 1 FROM sqlite_master WHERE name = 'mesa_queue'";
+            return Ok(path.exists() && !self.fetch_sql::<(i64,)>(query.into(), &[]).await?.is_empty());
+        }
+        let stores = self.fetch_sql::<(String, bool, bool, bool)>(LIST_POSTGRES_STORES.into(), &[]).await?;
+        let owner = [Parameter::Integer(wallet.0.into()), Parameter::Text(chain_id.to_string())];
+        for (schema, is_visible, is_readable, is_path_explicit) in stores {
+            if is_visible {
+                let setting =
+                    self.schema_setting.get_or_init(|| format!("SET search_path = {schema}").into());
+                self.fetch_sql::<(i64,)>(setting.clone(), &[]).await?;
+            } else if is_readable && !is_path_explicit {
+                let query = format!("SELECT id FROM {schema}.mesa_queue WHERE wallet = $1 AND chain_id = $2");
+                check_input(self.fetch_sql::<(i64,)>(query.into(), &owner).await?.is_empty(), || {
+                    format!(
+                        "schema {schema} has a store of wallet {wallet} that search_path does not select; add \
+                         search_path=SCHEMA to the URL of every worker, with the schema of one store"
+                    )
+                })?;
+            }
+        }
+        Ok(self.schema_setting.get().is_some())
+    }
+
+    fn convert_error(&self, error: sqlx::Error) -> QueueError {
+        let code = error.as_database_error().and_then(|error| error.code());
+        if !self.is_sqlite() && code.is_some_and(|code| code.starts_with(DATA_EXCEPTION_CLASS)) {
+            return QueueError::InvalidInput(format!("the queue's store refuses a value: {error}"));
+        }
+        QueueError::from_store(error)
+    }
+
     fn is_busy(&self, error: &sqlx::Error) -> bool {
         let code = error.as_database_error().and_then(|error| error.code()?.parse::<u32>().ok());
-        self.is_sqlite && code.is_some_and(|code| code & 0xff == SQLITE_BUSY)
+        self.is_sqlite() && code.is_some_and(|code| code & 0xff == SQLITE_BUSY)
     }
 
     async fn execute_sql(
@@ -144,6 +201,17 @@ impl Database {
         }
     }
 
+    /// Like [`Self::execute_sql`] for a statement that commits.
+    async fn commit_sql(
+        &self,
+        connection: &mut AnyConnection,
+        sql: &Arc<str>,
+        parameters: &[Parameter],
+    ) -> sqlx::Result<u64> {
+        let commit = self.execute_sql(connection, sql, parameters);
+        if self.is_sqlite() { commit.await } else { commit_durably(commit).await }
+    }
+
     /// An `operation` that fails or is cancelled drops the connection, which rolls its transaction back.
     async fn run_operation<'a, T>(
         &'a self,
@@ -153,8 +221,9 @@ impl Database {
         let previous = idle_connection.take();
         let attempt = async {
             let Some(connection) = previous else {
-                let mut connection = AnyConnection::connect(&self.url).await?;
-                for setting in &self.session_settings {
+                let mut connection =
+                    AnyConnection::connect(&self.location.format_url(self.creates_file)).await?;
+                for setting in self.session_settings.iter().chain(self.schema_setting.get()) {
                     self.execute_sql(&mut connection, setting, &[]).await?;
                 }
                 return operation(connection).await;
@@ -166,7 +235,7 @@ impl Database {
             .map_err(|_| {
                 QueueError::Store(format!("it was locked or unresponsive for {OPERATION_TIMEOUT:?}"))
             })?
-            .map_err(QueueError::from_store)?;
+            .map_err(|error| self.convert_error(error))?;
         *idle_connection = Some(connection);
         Ok(value)
     }
@@ -175,11 +244,18 @@ impl Database {
         &self,
         statement: Statement,
     ) -> Result<Vec<T>, QueueError> {
+        self.fetch_sql(self.statements[statement.name].clone(), &statement.parameters).await
+    }
+
+    async fn fetch_sql<T: for<'r> FromRow<'r, AnyRow> + Send + Unpin + 'static>(
+        &self,
+        sql: Arc<str>,
+        parameters: &[Parameter],
+    ) -> Result<Vec<T>, QueueError> {
         self.run_operation(|mut connection| {
             Box::pin(async move {
                 loop {
-                    let sql = AssertSqlSafe(self.statements[statement.name].clone());
-                    let query = sqlx::query_as_with(sql, build_arguments(&statement.parameters)?);
+                    let query = sqlx::query_as_with(AssertSqlSafe(sql.clone()), build_arguments(parameters)?);
                     match query.fetch_all(&mut connection).await {
                         Err(error) if self.is_busy(&error) => {}
                         rows => return Ok((connection, rows?)),
@@ -195,7 +271,7 @@ impl Database {
         self.run_operation(|mut connection| {
             Box::pin(async move {
                 let sql = &self.statements[statement.name];
-                let row_count = self.execute_sql(&mut connection, sql, &statement.parameters).await?;
+                let row_count = self.commit_sql(&mut connection, sql, &statement.parameters).await?;
                 Ok((connection, row_count))
             })
         })
@@ -215,7 +291,7 @@ impl Database {
                         return Ok((connection, false));
                     }
                 }
-                self.execute_sql(&mut connection, &self.statements["commit"], &[]).await?;
+                self.commit_sql(&mut connection, &self.statements["commit"], &[]).await?;
                 Ok((connection, true))
             })
         })

@@ -12,8 +12,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::progress::Progress;
 use crate::round::{Resolutions, group_payments, resolve_bindings, submit_bindings};
-use crate::store::Binding;
+use crate::store::{Binding, Ending};
 use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker};
 
 /// The payments of one round are signed in one call of the signer, and bound in one commit.
@@ -30,11 +31,14 @@ const MAX_NOOP_EXPONENT: u32 = 6;
 
 /// Competes for the lease, and dispatches while it has it. It runs until the queue is dropped.
 pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
+    let progress = Mutex::new(Progress::new(worker.options.lease_timeout));
     loop {
         if let Err(error) = acquire_lease(&worker).await {
             tracing::warn!(%error, "the payment queue cannot acquire its lease");
         } else {
-            let Err(error) = tokio::try_join!(renew_lease(&worker), dispatch_payments(&worker));
+            progress.lock().start_lease();
+            let Err(error) =
+                tokio::try_join!(renew_lease(&worker, &progress), dispatch_payments(&worker, &progress));
             tracing::warn!(%error, "the payment queue's dispatcher releases its lease");
             // After a failure, the lease times out instead.
             worker.store.release_lease(&worker.lease_token, &error.to_string()).await.ok();
@@ -63,20 +67,26 @@ async fn acquire_lease(worker: &Worker) -> Result<(), QueueError> {
     }
 }
 
-async fn renew_lease(worker: &Worker) -> Result<Infallible, QueueError> {
+/// A stalled worker lets its lease time out, but continues until another one takes it.
+async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infallible, QueueError> {
     loop {
         sleep(worker.options.lease_timeout / 4).await;
-        worker.store.renew_lease(&worker.lease_token).await?;
+        let stall = progress.lock().describe_stall();
+        match stall {
+            Some(stall) => worker.store.report_error(&worker.lease_token, &stall).await?,
+            None => worker.store.renew_lease(&worker.lease_token).await?,
+        }
     }
 }
 
 /// Resolves what earlier dispatchers have left, and then dispatches until an error.
-async fn dispatch_payments(worker: &Worker) -> Result<Infallible, QueueError> {
+async fn dispatch_payments(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
     let wallet = Arc::new(worker.wallet.copy_with_chain_nonce().await?);
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
     worker.store.record_resolutions(&worker.lease_token, &resolutions).await?;
-    let dispatcher = Dispatcher { worker, wallet, contention: Mutex::default() };
+    progress.lock().finish_step();
+    let dispatcher = Dispatcher { worker, wallet, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
     Ok(tokio::try_join!(dispatcher.start_rounds(sender), dispatcher.record_rounds(receiver))?.0)
 }
@@ -100,11 +110,13 @@ impl Contention {
     }
 }
 
-type RoundResult = (Result<Resolutions, QueueError>, OwnedSemaphorePermit);
+/// It includes the time at which the round started.
+type RoundResult = (Result<Resolutions, QueueError>, Instant, OwnedSemaphorePermit);
 
 struct Dispatcher<'a> {
     worker: &'a Worker,
     wallet: Arc<Wallet>,
+    progress: &'a Mutex<Progress>,
     contention: Mutex<Contention>,
 }
 
@@ -126,6 +138,7 @@ impl Dispatcher<'_> {
                 continue;
             }
             round_time = Instant::now();
+            self.progress.lock().start_step();
             let payment_count = payments.len();
             let uses_batches = worker.read_rules_version().await? >= BATCH_RULES_VERSION;
             let mut groups = vec![(Instruction::Noop, Vec::new()); self.contention.lock().take_noop_count()];
@@ -138,7 +151,7 @@ impl Dispatcher<'_> {
             worker.store.bind_payments(&worker.lease_token, worker.get_chain_id(), &bindings).await?;
             let (wallet, sender) = (self.wallet.clone(), sender.clone());
             rounds.spawn(async move {
-                sender.send((submit_bindings(&wallet, bindings).await, permit)).await.ok()
+                sender.send((submit_bindings(&wallet, bindings).await, round_time, permit)).await.ok()
             });
             if payment_count < MAX_ROUND_PAYMENTS {
                 sleep_until(round_time + ROUND_INTERVAL).await;
@@ -162,19 +175,21 @@ impl Dispatcher<'_> {
         mut receiver: mpsc::Receiver<RoundResult>,
     ) -> Result<Infallible, QueueError> {
         loop {
-            let (mut results, mut resolutions) = (Vec::new(), Vec::new());
+            let (mut results, mut resolutions, mut start_times) = (Vec::new(), Vec::new(), Vec::new());
             receiver.recv_many(&mut results, MAX_OPEN_ROUNDS).await;
-            for (result, _) in results {
+            for (result, start_time, _) in results {
+                start_times.push(start_time);
                 resolutions.extend(result?);
             }
-            for (_, execution) in resolutions.iter().filter(|(binding, _)| !binding.payment_ids.is_empty()) {
+            for (_, ending) in resolutions.iter().filter(|(binding, _)| !binding.payment_ids.is_empty()) {
                 let mut contention = self.contention.lock();
-                match execution {
-                    Some(_) => contention.retry_count = 0,
-                    None => contention.has_unbound_payment = true,
+                match ending {
+                    Ending::Executed(_) => contention.retry_count = 0,
+                    Ending::Excluded { .. } => contention.has_unbound_payment = true,
                 }
             }
             self.worker.store.record_resolutions(&self.worker.lease_token, &resolutions).await?;
+            start_times.iter().for_each(|start_time| self.progress.lock().finish_round(start_time.elapsed()));
             self.worker.new_outcomes.notify_one();
         }
     }

@@ -1,6 +1,6 @@
 //! Stores the payments of this worker's callers in batches, and returns their outcomes from the store.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,13 +77,31 @@ impl Intake {
             self.revision = last_revision;
         }
         self.revision = state.revision;
-        if requests.is_empty() { Ok(()) } else { self.store_requests(requests).await }
+        // If the store refuses a value, ever smaller batches isolate its request.
+        let mut batch_length = requests.len();
+        while !requests.is_empty() {
+            batch_length = batch_length.min(requests.len());
+            match self.store_requests(requests, batch_length).await {
+                Err(QueueError::InvalidInput(_)) if batch_length > 1 => batch_length /= 2,
+                Err(QueueError::InvalidInput(cause)) => {
+                    let Request { payment_id, reply, .. } = requests.remove(0);
+                    let message = format!("payment_id {payment_id:?} cannot be stored: {cause}");
+                    reply.send(Err(QueueError::InvalidInput(message))).ok();
+                }
+                result => {
+                    result?;
+                    batch_length *= 2;
+                }
+            }
+        }
+        Ok(())
     }
 
-    async fn store_requests(&mut self, requests: &mut Vec<Request>) -> Result<(), QueueError> {
+    /// Stores the first `count` of `requests`, and removes them unless that fails.
+    async fn store_requests(&mut self, requests: &mut Vec<Request>, count: usize) -> Result<(), QueueError> {
         let store = &self.worker.store;
         let mut payments = BTreeMap::new();
-        for request in requests.iter() {
+        for request in &requests[..count] {
             payments.entry(request.payment_id.as_str()).or_insert(&request.terms);
         }
         let payment_ids = Vec::from_iter(payments.keys().copied());
@@ -91,14 +109,15 @@ impl Intake {
             store.insert_payments(self.worker.get_chain_id(), &Vec::from_iter(payments)).await?;
         self.worker.new_payments.notify_one();
         let (mut stored_instructions, mut results) = (HashMap::new(), Vec::new());
-        if inserted_count < requests.len() {
+        if inserted_count < count {
             let rows = store.read_payments(&payment_ids).await?;
-            let transaction_ids = BTreeSet::from_iter(rows.iter().filter_map(|row| row.2.as_deref()));
-            results = store.read_results(&Vec::from_iter(transaction_ids)).await?;
+            let transaction_ids =
+                rows.iter().filter_map(|row| Some((row.0.as_str(), row.2.as_deref()?))).collect();
+            results = store.read_results(&transaction_ids).await?;
             stored_instructions
                 .extend(rows.into_iter().map(|(payment_id, instruction, _)| (payment_id, instruction)));
         }
-        for request in requests.drain(..) {
+        for request in requests.drain(..count) {
             match stored_instructions.get(&request.payment_id) {
                 Some(stored) if *stored != request.terms.instruction => {
                     let error =

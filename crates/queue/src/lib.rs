@@ -7,17 +7,20 @@ mod database;
 mod dispatcher;
 mod error;
 mod intake;
+mod location;
+mod progress;
 mod round;
 mod store;
+mod succession;
 mod terms;
+mod warnings;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_client::api::methods::GetStatus;
-use mesa_client::{Client, ClientError, Wallet};
+use mesa_client::{ClientError, Wallet};
 use mesa_types::batch::BATCH_RULES_VERSION;
-use mesa_types::predecessor::PredecessorTip;
 use mesa_types::{ChainId, Code, Instruction, Slot, TransactionId};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -115,19 +118,6 @@ impl Worker {
     }
 }
 
-/// Returns the last block of the chain `stored`, and fails unless the chain of `client` continues it.
-async fn find_ancestor_tip(client: &Client, stored: ChainId) -> Result<PredecessorTip, QueueError> {
-    let (expected, mut client) = (client.get_genesis().chain_id, client.clone());
-    loop {
-        if let Some(tip) =
-            client.get_genesis().genesis.get_predecessor_tip().filter(|tip| tip.chain_id == stored)
-        {
-            return Ok(tip);
-        }
-        client = client.connect_predecessor().await?.ok_or(QueueError::WrongChain { stored, expected })?;
-    }
-}
-
 /// One worker of a queue. Its methods may run concurrently. Dropping it is as safe as [`Self::close`], but the other
 /// workers then wait for its lease to time out.
 pub struct PaymentQueue {
@@ -138,8 +128,15 @@ pub struct PaymentQueue {
 }
 
 impl PaymentQueue {
-    /// Opens or creates the queue of `wallet`. `store` is the path of an SQLite file, or a `postgres://` URL. A client
-    /// of a successor chain moves the store to that chain.
+    /// Creates the empty store of a new queue, and fails if it exists. Call it once, and never when a worker starts: an
+    /// empty store pays every id again.
+    pub async fn create_store(wallet: &Wallet, store: &str) -> Result<(), QueueError> {
+        let chain_id = wallet.get_client().get_genesis().chain_id;
+        Store::create(store, wallet.get_id(), chain_id, QueueOptions::default().lease_timeout).await
+    }
+
+    /// Opens the existing queue of `wallet`. `store` is the path of an SQLite file, or a `postgres://` URL. A client of a
+    /// successor chain moves the store to that chain, which needs its old archives.
     pub async fn open(wallet: Wallet, store: &str, options: QueueOptions) -> Result<Self, QueueError> {
         let (client, lease_timeout) = (wallet.get_client(), options.lease_timeout);
         check_input((100..=3_600_000).contains(&lease_timeout.as_millis()), || {
@@ -156,7 +153,7 @@ impl PaymentQueue {
             if stored == chain_id {
                 break;
             }
-            store.change_chain(find_ancestor_tip(client, stored).await?, chain_id).await?;
+            Box::pin(succession::move_store(&wallet, &store, stored)).await?;
         }
         let worker = Arc::new(Worker {
             wallet,
@@ -176,7 +173,8 @@ impl PaymentQueue {
 
     /// Executes `instruction` unless any worker has submitted `payment_id` before, and returns that id's one outcome.
     /// It fails with [`QueueError::OutcomePending`] after the client's `outcome_timeout`. Neither that nor dropping the
-    /// future withdraws the payment. Concurrent calls execute in any order.
+    /// future withdraws a stored payment, but one that this worker has not stored needs another call. Concurrent
+    /// calls execute in any order.
     pub async fn submit_payment(
         &self,
         payment_id: &str,
@@ -210,6 +208,8 @@ impl PaymentQueue {
     /// Stops this worker and releases its lease. Any other or later worker completes the stored payments.
     pub async fn close(mut self) -> Result<(), QueueError> {
         self.tasks.shutdown().await;
-        self.worker.store.release_lease(&self.worker.lease_token, "").await
+        let result = self.worker.store.release_lease(&self.worker.lease_token, "").await;
+        self.worker.store.close().await;
+        result
     }
 }

@@ -37,16 +37,17 @@ CREATE TABLE mesa_transactions (
     transaction_id TEXT PRIMARY KEY,
     chain_id TEXT NOT NULL,
     -- These four are null until the transaction has an outcome. `codes` is a JSON array with one name per payment.
+    -- One that is proven never to execute has revision 0, and a height whose block or an earlier one excludes it.
     revision BIGINT,
     slot BIGINT,
     height BIGINT,
     codes TEXT,
     -- Empty, 'lost' if a recovery lost its block, or 'abandoned' for a row with a random id and without a transaction,
-    -- which ends unexecuted payments of an earlier chain.
+    -- which ends unexecuted payments of an earlier chain. A row with height 0 and no transaction ends malformed payments.
     recovery_status TEXT NOT NULL DEFAULT '',
     -- A JSON array.
     payment_ids TEXT NOT NULL,
-    -- The hexadecimal signed transaction, until it has an outcome.
+    -- The hexadecimal signed transaction. Version 0.4.0 cleared it when it recorded the outcome.
     encoding TEXT
 )
 
@@ -83,6 +84,9 @@ UPDATE mesa_queue SET revision = revision + 1 WHERE lease_token = $1
 -- name: renew_lease_and_clear_error
 UPDATE mesa_queue SET revision = revision + 1, last_error = '' WHERE lease_token = $1
 
+-- name: report_error
+UPDATE mesa_queue SET last_error = $2 WHERE lease_token = $1
+
 -- name: release_lease
 UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = $2 WHERE lease_token = $1
 
@@ -93,30 +97,44 @@ WHERE transaction_id IS NULL ORDER BY number LIMIT $1
 -- name: read_open_transactions
 SELECT transaction_id, payment_ids, encoding FROM mesa_transactions WHERE revision IS NULL
 
--- name: insert_transaction
-INSERT INTO mesa_transactions (transaction_id, chain_id, payment_ids, encoding) VALUES ($1, $2, $3, $4)
+-- name: read_unsettled_transactions
+SELECT transaction_id, payment_ids, COALESCE(encoding, '') FROM mesa_transactions
+WHERE chain_id = $1 AND (height > $2 OR revision IS NULL) AND payment_ids <> '[]'
 
--- name: insert_abandonment
+-- name: insert_transactions
+INSERT INTO mesa_transactions (transaction_id, chain_id, payment_ids, encoding)
+SELECT value ->> 0, $2, value ->> 1, value ->> 2 FROM {rows}
+
+-- name: insert_rejection
 INSERT INTO mesa_transactions (transaction_id, chain_id, revision, slot, height, codes, recovery_status, payment_ids)
-SELECT $1, chain_id, revision, 0, 0, '[]', 'abandoned', $2 FROM mesa_queue
+SELECT $1, chain_id, revision, 0, 0, $2, $3, $4 FROM mesa_queue
 
 -- name: bind_payments
--- COALESCE keeps the planner from scanning the index of unbound payments.
-UPDATE mesa_payments SET transaction_id = $2 WHERE payment_id {in_list} AND COALESCE(transaction_id, '') = ''
+-- Here and below, COALESCE keeps the planner from scanning the index of unbound payments or of open transactions.
+UPDATE mesa_payments SET transaction_id = value ->> 1 FROM {rows}
+WHERE payment_id = value ->> 0 AND COALESCE(transaction_id, '') = ''
 
--- name: record_outcome
+-- name: record_outcomes
 UPDATE mesa_transactions
-SET revision = (SELECT revision FROM mesa_queue), slot = $2, height = $3, codes = $4, encoding = NULL
-WHERE transaction_id = $1 AND codes IS NULL
+SET revision = (SELECT revision FROM mesa_queue), slot = CAST(value ->> 1 AS BIGINT), height = CAST(value ->> 2 AS BIGINT),
+    codes = value ->> 3
+FROM {rows} WHERE transaction_id = value ->> 0 AND COALESCE(revision, -1) = -1
 
--- name: delete_transaction
-DELETE FROM mesa_transactions WHERE transaction_id = $1 AND codes IS NULL
+-- name: record_exclusions
+UPDATE mesa_transactions SET revision = 0, height = CAST(value ->> 1 AS BIGINT)
+FROM {rows} WHERE transaction_id = value ->> 0 AND COALESCE(revision, -1) = -1
 
 -- name: unbind_payments
-UPDATE mesa_payments SET transaction_id = NULL WHERE payment_id {in_list} AND transaction_id = $2
+UPDATE mesa_payments SET transaction_id = NULL FROM {rows} WHERE payment_id = value ->> 0 AND transaction_id = value ->> 1
 
 -- name: change_chain
 UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = '', chain_id = $2 WHERE chain_id = $1
 
 -- name: mark_lost_outcomes
 UPDATE mesa_transactions SET recovery_status = 'lost' WHERE chain_id = $1 AND height > $2
+
+-- name: reopen_transactions
+UPDATE mesa_transactions SET revision = NULL, recovery_status = '' WHERE transaction_id {in_list}
+
+-- name: rebind_payments
+UPDATE mesa_payments SET transaction_id = value ->> 1 FROM {rows} WHERE payment_id = value ->> 0

@@ -9,12 +9,11 @@ use mesa_types::batch::{Payment, split_payments};
 use mesa_types::{AccountId, Instruction};
 
 use crate::QueueError;
-use crate::store::{Binding, Execution};
+use crate::store::{Binding, Ending, Execution};
 
 const CONCURRENT_PROOFS: usize = 16;
 
-/// Transactions with their executions. One with `None` has not executed and never will.
-pub(crate) type Resolutions = Vec<(Binding, Option<Execution>)>;
+pub(crate) type Resolutions = Vec<(Binding, Ending)>;
 
 /// Returns the instructions that make `payments`, each with the ids of its payments.
 pub(crate) fn group_payments(
@@ -50,17 +49,22 @@ fn decode_transactions(wallet: &Wallet, bindings: &[Binding]) -> Result<Vec<Sign
         .collect()
 }
 
-fn pair_resolutions(bindings: Vec<Binding>, resolutions: Vec<Resolution>) -> Result<Resolutions, QueueError> {
+pub(crate) fn pair_resolutions(
+    bindings: Vec<Binding>,
+    resolutions: Vec<Resolution>,
+) -> Result<Resolutions, QueueError> {
     let pair_resolution = |(binding, resolution): (Binding, _)| {
-        let execution = match resolution {
+        let ending = match resolution {
             Resolution::Executed(Response { context, value: receipt }) => {
                 let codes = receipt.list_payment_codes(binding.payment_ids.len());
                 let codes = codes.map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-                Some(Execution { slot: context.slot, height: context.height, codes })
+                Ending::Executed(Execution { slot: context.slot, height: context.height, codes })
             }
-            Resolution::Superseded(_) | Resolution::Expired(_) => None,
+            Resolution::Superseded(_) | Resolution::Expired(_) => {
+                Ending::Excluded { height: resolution.get_context().height }
+            }
         };
-        Ok((binding, execution))
+        Ok((binding, ending))
     };
     bindings.into_iter().zip(resolutions).map(pair_resolution).collect()
 }

@@ -31,6 +31,15 @@ pub(crate) fn check_payment_id(payment_id: &str) -> Result<(), QueueError> {
     })
 }
 
+/// Returns `None` if no validator can decode the stored `instruction`. Version 0.4.0 for Python stored such payments.
+pub(crate) fn decode_instruction(instruction: &str) -> Result<Option<Instruction>, QueueError> {
+    let bytes = hex::decode(instruction).map_err(QueueError::from_store)?;
+    match borsh::from_slice(&bytes) {
+        Err(_) if bytes.first().is_some_and(|tag| PERMITTED_TAGS.contains(tag)) => Ok(None),
+        result => result.map(Some).map_err(QueueError::from_store),
+    }
+}
+
 pub(crate) fn encode_terms(instruction: &Instruction) -> Result<Terms, QueueError> {
     let bytes = borsh::to_vec(instruction).expect("writing to a Vec cannot fail");
     check_input(PERMITTED_TAGS.contains(&bytes[0]), || {

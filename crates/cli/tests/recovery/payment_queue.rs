@@ -53,7 +53,7 @@ struct Treasury {
 }
 
 impl Treasury {
-    /// Selects an empty store.
+    /// Creates an empty store.
     fn new(network: &PaymentCluster) -> Self {
         let directory = network.cluster.get_directory().get_path().to_owned();
         let store = match std::env::var("MESA_TEST_POSTGRES_URL") {
@@ -66,7 +66,12 @@ impl Treasury {
             Err(_) => directory.join("queue.db").to_str().unwrap().into(),
         };
         let (addresses, outcome_timeout) = (network.cluster.list_rpc_addresses(), Duration::from_secs(120));
-        Self { directory, addresses, old_archives: Vec::new(), store, outcome_timeout }
+        let treasury = Self { directory, addresses, old_archives: Vec::new(), store, outcome_timeout };
+        run_future(async {
+            PaymentQueue::create_store(&treasury.open_wallet().await, &treasury.store).await
+        })
+        .unwrap();
+        treasury
     }
 
     fn read_key(&self, name: &str) -> SigningKey {
@@ -307,10 +312,9 @@ fn a_disaster_recovery_repeats_no_payment_and_reports_the_lost_ones() {
 
     let second = first.start_successor("second");
     let mut successor = Treasury { addresses: second.cluster.list_rpc_addresses(), ..treasury.clone() };
-    let without_archive = Treasury { outcome_timeout: Duration::from_secs(1), ..successor.clone() };
-    assert!(
-        (0..60).any(|_| pay_once(&without_archive, "paused").unwrap_err().to_string().contains("an archive"))
-    );
+    let error =
+        run_future(async { successor.open_queue_with_wallet(successor.open_wallet().await).await.err() });
+    assert!(matches!(error, Some(QueueError::Client(ClientError::ArchiveRequired { .. }))), "{error:?}");
     let archive = SealedArchive::start(&successor_directory, &successor_directory, &[]).unwrap();
     successor.old_archives.push(archive.address.clone());
     for _ in 0..2 {

@@ -7,6 +7,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn open_store(directory: &tempfile::TempDir, wallet: u32) -> Result<Store, QueueError> {
     let path = directory.path().join("50% of a queue?.db");
+    if !path.exists() {
+        Store::create(path.to_str().unwrap(), WalletId(wallet), ChainId::ZERO, LOCK_TIMEOUT).await?;
+    }
     let store = Store::open(path.to_str().unwrap(), WalletId(wallet), ChainId::ZERO, LOCK_TIMEOUT).await;
     assert!(path.exists());
     store
@@ -43,7 +46,7 @@ async fn a_payment_has_one_binding_even_for_the_holder_of_the_lease() {
     assert_eq!(store.read_open_bindings().await.unwrap(), first);
     assert_eq!(store.select_payments("first", ChainId::ZERO, 9).await.unwrap().len(), 1);
 
-    let superseded = [(first[0].clone(), None)];
+    let superseded = [(first[0].clone(), Ending::Excluded { height: 1 })];
     store.record_resolutions("first", &superseded).await.unwrap();
     store.bind_payments("first", ChainId::ZERO, &second).await.unwrap();
     store.record_resolutions("first", &superseded).await.unwrap_err();
@@ -59,7 +62,10 @@ async fn a_worker_that_has_lost_the_lease_commits_nothing() {
     take_lease(&store, "second").await;
     store.renew_lease("first").await.unwrap_err();
     store.bind_payments("first", ChainId::ZERO, &[build_binding(2, &["b"])]).await.unwrap_err();
-    store.record_resolutions("first", &[(bindings[0].clone(), None)]).await.unwrap_err();
+    store
+        .record_resolutions("first", &[(bindings[0].clone(), Ending::Excluded { height: 1 })])
+        .await
+        .unwrap_err();
     store.release_lease("first", "an error").await.unwrap();
     assert_eq!(store.read_open_bindings().await.unwrap(), bindings);
     assert_eq!(store.read_state().await.unwrap().lease_token, "second");
@@ -94,7 +100,11 @@ async fn a_store_of_another_wallet_or_version_is_refused() {
     let path = later_directory.path().join("50% of a queue?.db");
     let row = [Integer(2), Integer(1), encode_text(ChainId::ZERO)];
     let statements = vec![Statement::new("create_queue", []), Statement::new("insert_queue", row)];
-    Database::new(path.to_str().unwrap(), LOCK_TIMEOUT).unwrap().commit_statements(statements).await.unwrap();
+    Database::new(path.to_str().unwrap(), true, LOCK_TIMEOUT)
+        .unwrap()
+        .commit_statements(statements)
+        .await
+        .unwrap();
     let error = open_store(&later_directory, 1).await.err().unwrap();
     assert_eq!(error.to_string(), "the queue's store has version 2, expected 1");
 }

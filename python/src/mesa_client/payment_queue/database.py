@@ -3,21 +3,31 @@
 import asyncio
 import contextlib
 import functools
-import os
+import re
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from importlib import resources
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from .errors import StoreError
+from .errors import StoreError, StoreValueError
 
 if TYPE_CHECKING:
     import asyncpg
+    from asyncpg.prepared_stmt import PreparedStatement
 
 T = TypeVar("T")
 _OPERATION_TIMEOUT_SECONDS = 30
+_LIST_POSTGRES_STORES = """
+SELECT quote_ident(nspname), pg_table_is_visible(pg_class.oid),
+    has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(pg_class.oid, 'SELECT'),
+    (SELECT source = 'client' FROM pg_settings WHERE name = 'search_path')
+FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+WHERE relname = 'mesa_queue' AND relkind = 'r'
+"""
+_PIN_SCHEMA = "SELECT set_config('search_path', $1, false)"
 
 
 class Statement(NamedTuple):
@@ -35,6 +45,23 @@ def _load_statements(serial: str, rows: str, in_list: str, lock_schema: str) -> 
     return dict(section.split("\n", 1) for section in sections) | {"lock_schema": lock_schema}
 
 
+def _check_single_location(path: Path) -> None:
+    """SQLite keeps the latest commits in a log beside the file's name, so each name would have other ones."""
+    mount_table = Path("/proc/self/mountinfo")
+    escaped = re.sub(rb"[ \t\n\\]", lambda match: b"\\%03o" % ord(match[0]), bytes(path.resolve()))
+    mounts = mount_table.read_bytes().split(b"\n") if mount_table.exists() else []
+    if any(mount.split(b" ")[4:5] == [escaped] for mount in mounts):
+        raise ValueError(
+            f"the store {path} is mounted as a single file, without its -wal file; "
+            "close every worker, and mount the directory that contains it"
+        )
+    if path.is_file() and (link_count := path.stat().st_nlink) > 1:
+        raise ValueError(
+            f"the store {path} has {link_count} hard links, expected 1; "
+            "close every worker, and remove the other links"
+        )
+
+
 class SqliteDatabase:
     """One connection on its own thread. It is opened again after any failure."""
 
@@ -45,14 +72,15 @@ class SqliteDatabase:
             "INTEGER PRIMARY KEY", "json_each($1)", "IN (SELECT value FROM json_each($1))", "SELECT 1"
         )
         self._statements = {name: sql.replace("$", "?") for name, sql in statements.items()}
-        self._path, self._executor = os.path.abspath(path), ThreadPoolExecutor(1)
+        self._path, self._executor, self._mode = Path(path).absolute(), ThreadPoolExecutor(1), "rw"
         self._connection: sqlite3.Connection | None = None
 
     def _execute_sql(self, sql: str, parameters: Sequence[str | int] = ()) -> tuple[list[Any], int]:
         """Returns the selected rows and the number of changed rows."""
         if self._connection is None:
             # SQLite's own retry delay grows to 100 ms, so this method retries instead.
-            self._connection = sqlite3.connect(self._path, timeout=0.001, isolation_level=None)
+            uri = f"{self._path.as_uri()}?mode={self._mode}"
+            self._connection = sqlite3.connect(uri, timeout=0.001, isolation_level=None, uri=True)
             for setting in (
                 "journal_mode = WAL",
                 "synchronous = FULL",
@@ -83,6 +111,21 @@ class SqliteDatabase:
                 raise StoreError(error) from error
 
         return await asyncio.wrap_future(self._executor.submit(run_on_thread))
+
+    async def locate_store(self, wallet: int, chain_id: str) -> bool:
+        """Returns whether the store exists. Raises if workers with this location could use different ones."""
+
+        def find_table() -> bool:
+            _check_single_location(self._path)
+            query = "SELECT 1 FROM sqlite_master WHERE name = 'mesa_queue'"
+            return self._path.exists() and bool(self._execute_sql(query)[0])
+
+        return await self._run_operation(find_table)
+
+    async def create_tables(self, statements: Sequence[Statement]) -> bool:
+        """Like `commit_statements`, and creates the file."""
+        self._mode = "rwc"
+        return await self.commit_statements(statements)
 
     async def fetch_rows(self, name: str, *parameters: str | int) -> list[Any]:
         return await self._run_operation(lambda: self._execute_sql(self._statements[name], parameters)[0])
@@ -121,6 +164,7 @@ class PostgresDatabase:
         # A plan that was cached while a table was small would scan it when it is large.
         settings = {
             "synchronous_commit": "on",
+            "client_min_messages": "warning",
             "default_transaction_isolation": "read committed",
             "plan_cache_mode": "force_custom_plan",
             "idle_in_transaction_session_timeout": str(round(1000 * lock_timeout)),
@@ -133,8 +177,13 @@ class PostgresDatabase:
             "= ANY (ARRAY(SELECT json_array_elements_text($1::text::json)))",
             "SELECT 1 FROM pg_advisory_xact_lock(hashtext('mesa_queue'))",
         )
+        self._value_error = asyncpg.DataError
         self._connection: asyncpg.Connection[Any] | None = None
-        self._lock = asyncio.Lock()
+        self._prepared: dict[str, PreparedStatement[Any]] = {}
+        self._lock, self._schema, self._warning = asyncio.Lock(), "", ""
+
+    def _record_warning(self, _: object, message: "asyncpg.PostgresLogMessage") -> None:
+        self._warning = str(message)
 
     @contextlib.asynccontextmanager
     async def _use_connection(self) -> AsyncIterator["asyncpg.Connection[Any]"]:
@@ -143,14 +192,50 @@ class PostgresDatabase:
             connection, self._connection = self._connection, None
             try:
                 async with asyncio.timeout(_OPERATION_TIMEOUT_SECONDS):
-                    connection = connection or await self._open_connection()
+                    if not connection:
+                        connection, self._prepared = await self._open_connection(), {}
+                        connection.add_log_listener(self._record_warning)
+                        if self._schema:
+                            await connection.execute(_PIN_SCHEMA, self._schema)
                     yield connection
                 self._connection = connection
+            except self._value_error as error:
+                raise StoreValueError(repr(error)) from error
             except self._errors as error:
                 raise StoreError(repr(error)) from error
             finally:
                 if connection and not self._connection:
                     connection.terminate()
+
+    async def _commit_durably(self, connection: "asyncpg.Connection[Any]", sql: str, *values: object) -> str:
+        """A commit whose wait for the synchronous standby is cancelled succeeds, with only a warning."""
+        self._warning = ""
+        status = await connection.execute(sql, *values)
+        if self._warning:
+            raise StoreError(f"a commit may not be durable: {self._warning}")
+        return status
+
+    async def locate_store(self, wallet: int, chain_id: str) -> bool:
+        """Looks in `search_path`, and from then on uses only the schema in which it has found the store."""
+        async with self._use_connection() as connection:
+            stores = await connection.fetch(_LIST_POSTGRES_STORES)
+            for schema, is_visible, is_readable, is_path_explicit in stores:
+                query = f"SELECT 1 FROM {schema}.mesa_queue WHERE wallet = $1 AND chain_id = $2"
+                if is_visible:
+                    self._schema = schema
+                elif is_readable and not is_path_explicit and await connection.fetch(query, wallet, chain_id):
+                    raise ValueError(
+                        f"schema {schema} has a store of wallet {wallet} that search_path does not select; "
+                        "add search_path=SCHEMA to the URL of every worker, with the schema of one store"
+                    )
+            if self._schema:
+                await connection.execute(_PIN_SCHEMA, self._schema)
+            return bool(self._schema)
+
+    async def create_tables(self, statements: Sequence[Statement]) -> bool:
+        """Like `commit_statements`, for statements that cannot be prepared before the earlier ones ran."""
+        async with self._use_connection() as connection:
+            return await self._run_transaction(connection, statements)
 
     async def fetch_rows(self, name: str, *parameters: str | int) -> list[Any]:
         async with self._use_connection() as connection:
@@ -158,18 +243,28 @@ class PostgresDatabase:
 
     async def execute_statement(self, name: str, *parameters: str | int) -> int:
         async with self._use_connection() as connection:
-            return int((await connection.execute(self._statements[name], *parameters)).split()[-1])
+            status = await self._commit_durably(connection, self._statements[name], *parameters)
+            return int(status.split()[-1])
 
     async def commit_statements(self, statements: Sequence[Statement]) -> bool:
         async with self._use_connection() as connection:
-            await connection.execute("BEGIN")
-            for name, parameters, expected in statements:
-                status = await connection.execute(self._statements[name], *parameters)
-                if expected is not None and int(status.split()[-1]) != expected:
-                    await connection.execute("ROLLBACK")
-                    return False
-            await connection.execute("COMMIT")
-            return True
+            # The server counts a session that prepares as active, and would let a paused one keep its locks.
+            for name in {statement.name for statement in statements} - self._prepared.keys():
+                self._prepared[name] = await connection.prepare(self._statements[name])
+            return await self._run_transaction(connection, statements)
+
+    async def _run_transaction(
+        self, connection: "asyncpg.Connection[Any]", statements: Sequence[Statement]
+    ) -> bool:
+        await connection.execute("BEGIN")
+        for name, parameters, expected in statements:
+            prepared = self._prepared.get(name) or await connection.prepare(self._statements[name])
+            await prepared.fetch(*parameters)
+            if expected is not None and (prepared.get_statusmsg() or "").split()[-1] != str(expected):
+                await connection.execute("ROLLBACK")
+                return False
+        await self._commit_durably(connection, "COMMIT")
+        return True
 
     async def close(self) -> None:
         if self._connection:
@@ -180,6 +275,11 @@ Database = SqliteDatabase | PostgresDatabase
 
 
 def create_database(location: str, lock_timeout: float) -> Database:
+    # The message omits `location`, which may contain a password.
+    if re.match(r"[A-Za-z_\s]+=", location):
+        raise ValueError(
+            "store starts with keyword=value, expected a postgres:// URL; write ./ before a file of that name"
+        )
     scheme, separator, _ = location.partition("://")
     if not separator:
         return SqliteDatabase(location)

@@ -9,8 +9,9 @@ from ..instructions import noop
 from ..wallet import Wallet
 from .errors import StoreError
 from .intake import Intake, wait_for_event
+from .progress import Progress
 from .round import Group, group_payments, resolve_bindings, submit_bindings
-from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, Binding, Store
+from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, Binding, Execution, Store
 
 BATCH_RULES_VERSION = 5
 _RULES_VERSION_LIFETIME_SECONDS = 10
@@ -35,7 +36,7 @@ class Dispatcher:
         self._rules_version, self._rules_deadline, self._rules_lock = 0, time.monotonic(), asyncio.Lock()
         self.is_closed = False
         """A task group discards a cancellation that coincides with an error, so closing also sets this."""
-        self._has_unbound_payment = False
+        self._progress, self._has_unbound_payment = Progress(lease_timeout), False
         self._retry_count = 0
         """The rounds that have repeated a payment since one last executed."""
 
@@ -51,6 +52,7 @@ class Dispatcher:
         while True:
             try:
                 await self._acquire_lease()
+                self._progress.start_lease()
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._renew_lease())
                     tasks.create_task(self._dispatch_payments(tasks))
@@ -79,9 +81,13 @@ class Dispatcher:
             await asyncio.sleep(_IDLE_POLL_SECONDS)
 
     async def _renew_lease(self) -> None:
+        """A stalled worker lets its lease time out, but continues until another one takes it."""
         while True:
             await asyncio.sleep(self._lease_timeout / 4)
-            await self._store.renew_lease()
+            if stall := self._progress.describe_stall():
+                await self._store.report_error(stall)
+            else:
+                await self._store.renew_lease()
 
     def _take_noop_count(self) -> int:
         """A busy payer on the wallet almost always has the next nonce pending.
@@ -99,6 +105,7 @@ class Dispatcher:
         info = (await self._wallet.client.get_wallet(self._wallet.id, commitment="confirmed")).value
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
+        self._progress.finish_step()
         cosigner_count, round_time = len(wallet._cosigners) + (wallet._sponsor is not None), time.monotonic()
         round_sizes: dict[asyncio.Task[None], int] = {}
         while True:
@@ -108,6 +115,7 @@ class Dispatcher:
                 interval = min(max((time.monotonic() - round_time) / 64, POLL_SECONDS), _IDLE_POLL_SECONDS)
                 await wait_for_event(self._intake.has_new_payments, interval)
                 continue
+            self._progress.start_step()
             round_time, uses_batches = (
                 time.monotonic(),
                 await self.read_rules_version() >= BATCH_RULES_VERSION,
@@ -120,16 +128,17 @@ class Dispatcher:
                 for transaction, (_, payment_ids) in zip(transactions, groups, strict=True)
             ]
             await store.bind_payments(bindings)
-            task = tasks.create_task(self._finish_round(wallet, bindings))
+            task = tasks.create_task(self._finish_round(wallet, bindings, round_time))
             round_sizes[task] = max(len(bindings), len(rows) * _MAX_OPEN_TRANSACTIONS // _MAX_OPEN_PAYMENTS)
             task.add_done_callback(round_sizes.pop)
             await asyncio.sleep(round_time + _ROUND_SECONDS - time.monotonic())
 
-    async def _finish_round(self, wallet: Wallet, bindings: list[Binding]) -> None:
+    async def _finish_round(self, wallet: Wallet, bindings: list[Binding], start_time: float) -> None:
         resolutions = await submit_bindings(wallet, bindings)
-        executions = [execution for binding, execution in resolutions if binding.payment_ids]
-        self._has_unbound_payment |= None in executions
+        executions = [isinstance(end, Execution) for binding, end in resolutions if binding.payment_ids]
+        self._has_unbound_payment |= not all(executions)
         if any(executions):
             self._retry_count = 0
         await self._store.record_resolutions(resolutions)
+        self._progress.finish_round(time.monotonic() - start_time)
         self._intake.has_work.set()

@@ -61,3 +61,7 @@ class StoreError(MesaError):
 
     def __init__(self, cause: object) -> None:
         super().__init__(f"the queue's store failed: {cause}")
+
+
+class StoreValueError(StoreError):
+    """The database refused a value, such as a character that its encoding lacks."""

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import itertools
 
-from .errors import StoreChainError, StoreError, TermsChangedError
+from .errors import StoreChainError, StoreError, StoreValueError, TermsChangedError
 from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, PaymentOutcome, PaymentResults, Store
 from .terms import PaymentRow
 
 _MAX_INSERT_COUNT = 2048
+_MAX_RETAINED_COUNT = 65_536
+"""Beyond this many unstored payments, a call that ends takes its own with it."""
 _MAX_REVISION_COUNT = 64
 """Bounds one read of outcomes after a long pause."""
 
@@ -29,7 +31,7 @@ def _send_reply(reply: _Reply, result: PaymentOutcome | Exception) -> None:
 
 
 class Intake:
-    """It holds one entry per call in progress."""
+    """It holds one entry per call in progress, and per ended call whose payment is not stored yet."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -51,7 +53,8 @@ class Intake:
                 raise result
             return result
         finally:
-            self._requests.pop(reply, None)
+            if len(self._requests) > _MAX_RETAINED_COUNT:
+                self._requests.pop(reply, None)
             if replies := self._waiting.get(payment.payment_id):
                 replies.discard(reply)
                 if not replies:
@@ -60,6 +63,7 @@ class Intake:
     def fail_calls(self, error: Exception) -> None:
         for reply in itertools.chain(self._requests, *self._waiting.values()):
             _send_reply(reply, error)
+        self._requests.clear()
 
     async def run_intake(self) -> None:
         while True:
@@ -87,16 +91,26 @@ class Intake:
 
     async def _store_requests(self, requests: list[tuple[_Reply, PaymentRow]]) -> None:
         payments = {payment.payment_id: payment for _, payment in reversed(requests)}
-        inserted_count = await self._store.insert_payments(payments.values())
+        try:
+            inserted_count = await self._store.insert_payments(payments.values())
+        except StoreValueError as error:
+            if middle := len(requests) // 2:
+                await self._store_requests(requests[:middle])
+                await self._store_requests(requests[middle:])
+            else:
+                [(reply, payment)] = requests
+                self._requests.pop(reply, None)
+                _send_reply(reply, ValueError(f"payment_id {payment.payment_id!r} cannot be stored: {error}"))
+            return
         self.has_new_payments.set()
         stored_instructions: dict[str, str] = {}
         results: PaymentResults = iter(())
         if inserted_count < len(requests):
             rows = await self._store.read_payments(payments)
-            results = await self._store.read_results({row[2] for row in rows if row[2]})
+            results = await self._store.read_results({row[0]: row[2] for row in rows if row[2]})
             stored_instructions = {payment_id: instruction for payment_id, instruction, _ in rows}
         for reply, (payment_id, instruction, _) in requests:
-            if self._requests.pop(reply, None) is None:
+            if self._requests.pop(reply, None) is None or reply.done():
                 continue
             if (stored := stored_instructions.get(payment_id, instruction)) == instruction:
                 self._waiting.setdefault(payment_id, set()).add(reply)

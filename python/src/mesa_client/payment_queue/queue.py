@@ -5,31 +5,21 @@ import contextlib
 import os
 from typing import Self
 
-from ..client import Client
 from ..errors import MesaError
 from ..instructions import Instruction
-from ..models import PredecessorTip
 from ..wallet import Wallet
 from .database import create_database
 from .dispatcher import BATCH_RULES_VERSION, Dispatcher
-from .errors import OutcomePendingError, StoreChainError, StoreError
+from .errors import OutcomePendingError, StoreError
 from .intake import Intake
 from .store import PaymentOutcome, Store
+from .succession import move_store
 from .terms import VERSION_5_TAGS, encode_payment
 
 _MIN_RULES_VERSION = 3
 """The first with references of 64 bytes."""
 _CLOSED_MESSAGE = "the queue is closed; repeat the call on an open one"
-
-
-async def _find_ancestor_tip(client: Client, stored: str) -> PredecessorTip:
-    """Returns the last block of the chain `stored`, and raises unless the chain of `client` continues it."""
-    successor: Client | None = client
-    while successor:
-        if (tip := successor.genesis.genesis.get_predecessor_tip()) and tip.chain_id == stored:
-            return tip
-        successor = await successor.connect_predecessor()
-    raise StoreChainError(stored, client.genesis.chain_id)
+_DEFAULT_LEASE_SECONDS = 2
 
 
 class PaymentQueue:
@@ -41,12 +31,26 @@ class PaymentQueue:
         self._outcome_timeout = wallet.client.endpoints.options.outcome_timeout
         self._tasks: list[asyncio.Task[None]] = []
 
+    @staticmethod
+    async def create_store(wallet: Wallet, store: str | os.PathLike[str]) -> None:
+        """Creates the empty store of a new queue, and raises `ValueError` if it exists.
+
+        Call it once, and never when a worker starts: an empty store pays every id again.
+        """
+        database = create_database(os.fspath(store), _DEFAULT_LEASE_SECONDS)
+        try:
+            await Store(database, wallet.client.genesis.chain_id).create_tables(wallet.id)
+        finally:
+            await database.close()
+
     @classmethod
-    async def open(cls, wallet: Wallet, store: str | os.PathLike[str], *, lease_timeout: float = 2) -> Self:
-        """Opens or creates the queue of `wallet` in an SQLite file or at a `postgres://` URL.
+    async def open(
+        cls, wallet: Wallet, store: str | os.PathLike[str], *, lease_timeout: float = _DEFAULT_LEASE_SECONDS
+    ) -> Self:
+        """Opens the existing queue of `wallet` in an SQLite file or at a `postgres://` URL.
 
         Another worker replaces the signing one once that is silent for `lease_timeout` seconds.
-        A client of a successor chain moves the store to that chain.
+        A client of a successor chain moves the store to that chain, which needs `old_archives`.
         """
         if not 0.1 <= lease_timeout <= 3600:
             raise ValueError(f"lease_timeout is {lease_timeout}, expected 0.1 to 3600")
@@ -54,9 +58,9 @@ class PaymentQueue:
         queue = cls(wallet, opened, lease_timeout)
         try:
             await queue._check_rules_version(_MIN_RULES_VERSION)
-            await opened.create_tables(wallet.id)
+            await opened.open_tables(wallet.id)
             while (stored := (await opened.read_state()).chain_id) != opened.chain_id:
-                await opened.change_chain(await _find_ancestor_tip(wallet.client, stored))
+                await move_store(wallet, opened, stored)
         except BaseException:
             await opened.database.close()
             raise
@@ -73,7 +77,8 @@ class PaymentQueue:
         """Executes `instruction` unless any worker has submitted `payment_id`, and returns that id's outcome.
 
         It raises `OutcomePendingError` after the client's `outcome_timeout`. Neither that nor a cancellation
-        withdraws the payment. Concurrent calls execute in any order.
+        withdraws the payment, but one that this worker cannot store before it closes needs another call.
+        Concurrent calls execute in any order.
         """
         payment = encode_payment(payment_id, instruction)
         if instruction.encoding[0] in VERSION_5_TAGS:

@@ -2,15 +2,16 @@
 
 import itertools
 import struct
+from typing import Unpack
 
-from ..client import Client
+from ..client import Client, ReadOptions
 from ..errors import RpcError
 from ..instructions import Instruction, Payment, count_payments, split_payments
-from ..models import Executed, Refused
+from ..models import Executed, Receipt, Refused
 from ..transactions import SignedTransaction
 from ..wallet import Wallet
 from .errors import StoreError
-from .store import Binding, Execution, Resolutions
+from .store import Binding, Exclusion, Execution, Resolutions
 from .terms import PaymentRow
 
 _TRANSFER = struct.Struct("<xIIQx")
@@ -40,30 +41,45 @@ def _decode_transaction(client: Client, binding: Binding) -> SignedTransaction:
     return SignedTransaction.decode(client.genesis.chain_id, binding.encoding)
 
 
-async def _prove_execution(client: Client, binding: Binding, min_slot: int | None = None) -> Execution:
-    """Reads the finalized receipt from the chain for which `binding` was signed."""
-    transaction_id = binding.transaction_id
-    while _decode_transaction(client, binding).id != transaction_id:
+async def _connect_signed_chain(client: Client, binding: Binding) -> Client:
+    """Returns a client of the chain for which `binding` was signed."""
+    while _decode_transaction(client, binding).id != binding.transaction_id:
         if not (predecessor := await client.connect_predecessor()):
-            raise StoreError(f"the encoding of transaction {transaction_id} has another id")
+            raise StoreError(f"the encoding of transaction {binding.transaction_id} has another id")
         client = predecessor
-    if min_slot is None:
-        proven = await client.get_verified_receipt(transaction_id)
-    else:
-        proven = await client.get_verified_receipt(transaction_id, min_context_slot=min_slot)
+    return client
+
+
+async def prove_execution(client: Client, binding: Binding, **options: Unpack[ReadOptions]) -> Execution:
+    """Reads the finalized receipt. `client` must have the chain for which `binding` was signed."""
+    proven = await client.get_verified_receipt(binding.transaction_id, **options)
     codes = proven.value.list_payment_codes(len(binding.payment_ids))
     return Execution(proven.context.slot, proven.context.height, codes)
 
 
+async def _prove_end(
+    client: Client, binding: Binding, nonce_receipt: Receipt | None
+) -> Execution | Exclusion:
+    client = await _connect_signed_chain(client, binding)
+    if nonce_receipt and nonce_receipt.id == binding.transaction_id:
+        return await prove_execution(client, binding)
+    if tip := client.verifier.committee.tip:
+        return Exclusion(tip.height)
+    if nonce_receipt:
+        return Exclusion((await client.get_verified_receipt(nonce_receipt.id)).context.height)
+    expiry_slot = _decode_transaction(client, binding).expiry_slot
+    return Exclusion((await client.get_verified_wallet_count(min_context_slot=expiry_slot)).context.height)
+
+
 async def resolve_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolutions:
     """Resolves transactions that may have been sent, also to a chain that has ended."""
-    results: Resolutions = []
     resolutions = await wallet.resolve_transactions(
         [_decode_transaction(wallet.client, item) for item in bindings]
     )
-    for binding, resolution in zip(bindings, resolutions, strict=True):
-        is_executed = resolution.receipt is not None and resolution.receipt.id == resolution.transaction_id
-        results.append((binding, await _prove_execution(wallet.client, binding) if is_executed else None))
+    results = [
+        (binding, await _prove_end(wallet.client, binding, resolution.receipt))
+        for binding, resolution in zip(bindings, resolutions, strict=True)
+    ]
     # Another payer may have consumed more nonces during the proofs.
     await wallet._refresh_nonce()
     return results
@@ -85,4 +101,7 @@ async def submit_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolution
     if len(slots) < len(bindings):
         return await resolve_bindings(wallet, bindings)
     pairs = zip(bindings, slots, strict=True)
-    return [(binding, await _prove_execution(wallet.client, binding, slot)) for binding, slot in pairs]
+    return [
+        (binding, await prove_execution(wallet.client, binding, min_context_slot=slot))
+        for binding, slot in pairs
+    ]

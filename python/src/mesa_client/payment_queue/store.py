@@ -1,12 +1,12 @@
 """The queue's durable state, as one worker sees it."""
 
 import json
+import re
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from ..models import PredecessorTip
 from .database import Database, Statement
 from .errors import OutcomeLostError, PaymentAbandonedError, StoreChainError, StoreError
 from .terms import PaymentRow
@@ -15,6 +15,7 @@ SCHEMA_VERSION = 1
 POLL_SECONDS = 0.002
 """How often a worker that expects a change reads the store."""
 RETRY_DELAY_SECONDS = 0.5
+_LOST_LEASE_MESSAGE = "another worker has taken the lease"
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,9 +59,37 @@ class Execution(NamedTuple):
     codes: list[str]
 
 
-Resolutions = list[tuple[Binding, Execution | None]]
-"""A transaction with `None` has a finalized proof that it has not executed and never will."""
+class Exclusion(NamedTuple):
+    """A finalized block at or below `height` proves that a transaction has not executed and never will."""
+
+    height: int
+
+
+Resolutions = list[tuple[Binding, Execution | Exclusion]]
 PaymentResults = Iterator[tuple[str, PaymentOutcome | OutcomeLostError | PaymentAbandonedError]]
+
+
+def _encode_json(value: object) -> str:
+    # PostgreSQL decodes no Unicode escape in a database with the encoding SQL_ASCII.
+    return json.dumps(value, ensure_ascii=False)
+
+
+def _encode_payment_pairs(bindings: Iterable[Binding]) -> str:
+    return _encode_json(
+        [(item, binding.transaction_id) for binding in bindings for item in binding.payment_ids]
+    )
+
+
+def _decode_bindings(rows: list[Any]) -> list[Binding]:
+    return [Binding(row[0], json.loads(row[1]), bytes.fromhex(row[2])) for row in rows]
+
+
+def _build_outcome_update(executions: Sequence[tuple[Binding, Execution]]) -> Statement:
+    rows = [
+        (binding.transaction_id, slot, height, _encode_json(codes))
+        for binding, (slot, height, codes) in executions
+    ]
+    return Statement("record_outcomes", [_encode_json(rows)], len(rows))
 
 
 def _iter_results(rows: list[Any]) -> PaymentResults:
@@ -78,18 +107,27 @@ def _iter_results(rows: list[Any]) -> PaymentResults:
 
 
 class Store:
-    """Each method is one read or one atomic commit."""
+    """Each commit is atomic, and its number of statements does not depend on that of the payments."""
 
     def __init__(self, database: Database, chain_id: str) -> None:
         self.database, self.chain_id, self.lease_token = database, chain_id, secrets.token_hex(16)
 
     async def create_tables(self, wallet: int) -> None:
-        """Creates the tables unless they exist, and checks their version and their wallet."""
+        """Raises if the store exists."""
         names = "create_payments", "index_payments", "create_transactions", "index_transactions"
         insertion = Statement("insert_queue", (SCHEMA_VERSION, wallet, self.chain_id), 1)
-        await self.database.commit_statements(
-            [Statement("lock_schema"), Statement("create_queue"), insertion, *map(Statement, names)]
-        )
+        statements = [Statement("lock_schema"), Statement("create_queue"), insertion, *map(Statement, names)]
+        is_present = await self.database.locate_store(wallet, self.chain_id)
+        if is_present or not await self.database.create_tables(statements):
+            raise ValueError("the queue's store exists already; call create_store once, and then only open")
+
+    async def open_tables(self, wallet: int) -> None:
+        """Finds the tables, and checks their version and their wallet."""
+        if not await self.database.locate_store(wallet, self.chain_id):
+            raise ValueError(
+                "store names no queue's store; correct its path, or its database, role and search_path, "
+                "or call create_store once if the queue is new"
+            )
         for (version,) in await self.database.fetch_rows("read_version"):
             if version != SCHEMA_VERSION:
                 raise ValueError(f"the queue's store has version {version}, expected {SCHEMA_VERSION}")
@@ -107,25 +145,55 @@ class Store:
             raise StoreChainError(state.chain_id, self.chain_id)
         return state
 
-    async def change_chain(self, tip: PredecessorTip) -> None:
-        """Moves the store from the chain that ended at `tip`, unless another worker has moved it."""
-        change = Statement("change_chain", (tip.chain_id, self.chain_id), 1)
+    async def read_unsettled_bindings(self, chain_id: str, confirmed_height: int) -> list[Binding]:
+        """Returns the transactions of `chain_id` that no block up to `confirmed_height` has ended."""
+        return _decode_bindings(
+            await self.database.fetch_rows("read_unsettled_transactions", chain_id, confirmed_height)
+        )
+
+    async def change_chain(
+        self, previous_id: str, confirmed_height: int, kept: Sequence[tuple[Binding, Execution]]
+    ) -> None:
+        """Moves the store from the chain `previous_id`, unless another worker has moved it.
+
+        Each outcome above `confirmed_height` is lost, and the executions in `kept` replace what is stored.
+        """
+        # The kept blocks can have several transactions of one payment. An applied one is listed last.
+        results = sorted(
+            (code == "applied", execution.height, payment_id, binding.transaction_id)
+            for binding, execution in kept
+            for payment_id, code in zip(binding.payment_ids, execution.codes, strict=True)
+        )
+        pairs = dict(result[2:] for result in results)
         await self.database.commit_statements(
-            [change, Statement("mark_lost_outcomes", (tip.chain_id, tip.height))]
+            [
+                Statement("change_chain", (previous_id, self.chain_id), 1),
+                Statement("mark_lost_outcomes", (previous_id, confirmed_height)),
+                Statement("reopen_transactions", [_encode_json([item.transaction_id for item, _ in kept])]),
+                _build_outcome_update(kept),
+                Statement("rebind_payments", [_encode_json([*pairs.items()])]),
+            ]
         )
 
     async def insert_payments(self, rows: Iterable[PaymentRow]) -> int:
         """Inserts those whose id is new, and returns their number. Sorting prevents a PostgreSQL deadlock."""
         return await self.database.execute_statement(
-            "insert_payments", json.dumps(sorted(rows)), self.chain_id
+            "insert_payments", _encode_json(sorted(rows)), self.chain_id
         )
 
     async def read_payments(self, payment_ids: Iterable[str]) -> list[tuple[str, str, str | None]]:
         """Returns the id, the hexadecimal instruction and the bound transaction's id of each payment."""
-        return await self.database.fetch_rows("read_payments", json.dumps([*payment_ids]))
+        return await self.database.fetch_rows("read_payments", _encode_json([*payment_ids]))
 
-    async def read_results(self, transaction_ids: Iterable[str]) -> PaymentResults:
-        return _iter_results(await self.database.fetch_rows("read_outcomes", json.dumps([*transaction_ids])))
+    async def read_results(self, transaction_ids: Mapping[str, str]) -> PaymentResults:
+        """Returns each payment's result in its bound transaction. After a recovery, others may list it."""
+        rows = await self.database.fetch_rows("read_outcomes", _encode_json([*{*transaction_ids.values()}]))
+        return (
+            result
+            for row in rows
+            for result in _iter_results([row])
+            if transaction_ids.get(result[0]) == row[0]
+        )
 
     async def read_new_results(self, previous_revision: int, last_revision: int) -> PaymentResults:
         return _iter_results(
@@ -142,54 +210,75 @@ class Store:
     async def renew_lease(self) -> None:
         await self._commit_with_lease([])
 
+    async def report_error(self, last_error: str) -> None:
+        """Does not renew the lease, and raises if another worker has taken it."""
+        if not await self.database.execute_statement("report_error", self.lease_token, last_error):
+            raise StoreError(_LOST_LEASE_MESSAGE)
+
     async def release_lease(self, last_error: str) -> None:
-        # PostgreSQL refuses a NUL, which a validator's error message could contain.
-        await self.database.execute_statement("release_lease", self.lease_token, last_error.replace("\0", ""))
+        # PostgreSQL refuses a NUL and what its encoding lacks, which a validator's message could contain.
+        await self.database.execute_statement(
+            "release_lease", self.lease_token, re.sub("[^\x01-\x7f]", "?", last_error)
+        )
 
     async def _commit_with_lease(self, statements: list[Statement], renewal: str = "renew_lease") -> None:
         if not await self.database.commit_statements(
             [Statement(renewal, [self.lease_token], 1), *statements]
         ):
-            raise StoreError("another worker has taken the lease")
+            raise StoreError(_LOST_LEASE_MESSAGE)
 
     async def select_payments(self, limit: int) -> list[PaymentRow]:
-        """Reads the `limit` oldest unbound payments, and returns those that were submitted on this chain.
+        """Reads the `limit` oldest unbound payments, and returns those that can be sent on this chain.
 
-        It abandons the others, because an id from a lost block can name another account, wallet or hold here.
+        It abandons those of an earlier chain, because an id from a lost block can name another account,
+        wallet or hold here. A malformed one fails.
         """
-        rows = await self.database.fetch_rows("read_unbound_payments", limit)
-        if abandoned_ids := [payment_id for payment_id, *_, chain_id in rows if chain_id != self.chain_id]:
-            row_id, id_list = secrets.token_hex(32), json.dumps(abandoned_ids)
-            update = Statement("bind_payments", (id_list, row_id), len(abandoned_ids))
-            await self._commit_with_lease([Statement("insert_abandonment", (row_id, id_list)), update])
-        return [PaymentRow(*columns) for *columns, chain_id in rows if chain_id == self.chain_id]
+        payments, abandoned_ids, malformed_ids = list[PaymentRow](), list[str](), list[str]()
+        for *columns, chain_id in await self.database.fetch_rows("read_unbound_payments", limit):
+            payment = PaymentRow(*columns)
+            if chain_id != self.chain_id:
+                abandoned_ids.append(payment.payment_id)
+            elif payment.is_malformed():
+                malformed_ids.append(payment.payment_id)
+            else:
+                payments.append(payment)
+        await self._reject_payments(abandoned_ids, [], "abandoned")
+        await self._reject_payments(malformed_ids, ["malformed"] * len(malformed_ids), "")
+        return payments
+
+    async def _reject_payments(self, payment_ids: list[str], codes: list[str], recovery_status: str) -> None:
+        if not payment_ids:
+            return
+        binding = Binding(secrets.token_hex(32), payment_ids, b"")
+        row = binding.transaction_id, _encode_json(codes), recovery_status, _encode_json(payment_ids)
+        update = Statement("bind_payments", [_encode_payment_pairs([binding])], len(payment_ids))
+        await self._commit_with_lease([Statement("insert_rejection", row), update])
 
     async def read_open_bindings(self) -> list[Binding]:
-        rows = await self.database.fetch_rows("read_open_transactions")
-        return [Binding(row[0], json.loads(row[1]), bytes.fromhex(row[2])) for row in rows]
+        return _decode_bindings(await self.database.fetch_rows("read_open_transactions"))
 
     async def bind_payments(self, bindings: Sequence[Binding]) -> None:
         """Stores all `bindings`, or raises. Send the transactions only after this returns."""
-        statements = []
-        for transaction_id, payment_ids, encoding in bindings:
-            id_list = json.dumps(payment_ids)
-            statements += [
-                Statement("insert_transaction", (transaction_id, self.chain_id, id_list, encoding.hex())),
-                Statement("bind_payments", (id_list, transaction_id), len(payment_ids)),
+        rows = [
+            (item.transaction_id, _encode_json(item.payment_ids), item.encoding.hex()) for item in bindings
+        ]
+        payment_count = sum(len(item.payment_ids) for item in bindings)
+        await self._commit_with_lease(
+            [
+                Statement("insert_transactions", (_encode_json(rows), self.chain_id)),
+                Statement("bind_payments", [_encode_payment_pairs(bindings)], payment_count),
             ]
-        await self._commit_with_lease(statements)
+        )
 
     async def record_resolutions(self, resolutions: Resolutions) -> None:
-        """Records each execution, and unbinds the payments of the other transactions."""
+        """Records how each transaction ended, and unbinds the payments of the excluded ones."""
         statements, renewal = [], "renew_lease"
-        for (transaction_id, payment_ids, _), execution in resolutions:
-            if execution:
-                row = transaction_id, execution.slot, execution.height, json.dumps(execution.codes)
-                statements.append(Statement("record_outcome", row, 1))
-                renewal = "renew_lease_and_clear_error"
-            else:
-                statements += [
-                    Statement("delete_transaction", [transaction_id], 1),
-                    Statement("unbind_payments", (json.dumps(payment_ids), transaction_id), len(payment_ids)),
-                ]
+        if executions := [(binding, end) for binding, end in resolutions if isinstance(end, Execution)]:
+            statements, renewal = [_build_outcome_update(executions)], "renew_lease_and_clear_error"
+        if exclusions := [(binding, end) for binding, end in resolutions if isinstance(end, Exclusion)]:
+            rows = [(binding.transaction_id, exclusion.height) for binding, exclusion in exclusions]
+            statements += [
+                Statement("record_exclusions", [_encode_json(rows)], len(rows)),
+                Statement("unbind_payments", [_encode_payment_pairs(binding for binding, _ in exclusions)]),
+            ]
         await self._commit_with_lease(statements, renewal)

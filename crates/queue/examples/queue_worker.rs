@@ -1,0 +1,63 @@
+//! A worker that pays from alice's wallet, for `python/tests/test_queue_scenarios.py`. `python/tests/queue_worker.py` is
+//! the same worker in Python, and describes the arguments, the input and the output.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use mesa_client::{Client, ClientOptions, Wallet};
+use mesa_crypto::KeyFile;
+use mesa_queue::{PaymentQueue, QueueOptions};
+use mesa_types::{AccountId, Instruction, Leg, Reference, ShortList};
+use serde_json::json;
+
+async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
+    let [action, store, key_path, address, old_archives @ ..] = arguments else {
+        anyhow::bail!("expected ACTION STORE KEY_FILE RPC_ADDRESS [OLD_ARCHIVE]");
+    };
+    let key_file = KeyFile::read(key_path.as_ref())?;
+    let timeout = Duration::from_secs(120);
+    let options = ClientOptions {
+        outcome_timeout: timeout,
+        retry_timeout: timeout,
+        transaction_lifetime: timeout,
+        trusts_node: true,
+        ..ClientOptions::default()
+    };
+    let client = Client::connect(&[address], options).await?;
+    client.set_old_archives(old_archives);
+    let wallet =
+        Wallet::open(client, key_file.wallet.context("the key has no wallet")?, key_file.key).await?;
+    if action == "create" {
+        PaymentQueue::create_store(&wallet, store).await?;
+    }
+    let options = QueueOptions { lease_timeout: Duration::from_secs(1) };
+    let queue = PaymentQueue::open(wallet, store, options).await?;
+    println!("ready");
+    for line in std::io::stdin().lines() {
+        let payments: Vec<(String, u64, bool)> = serde_json::from_str(&line?)?;
+        let calls = payments.into_iter().map(async |(payment_id, amount, is_settlement)| {
+            let (leg, reference) =
+                (Leg { from: AccountId(4), to: AccountId(7), amount }, Reference::default());
+            let instruction = match is_settlement {
+                true => Instruction::Settle {
+                    legs: ShortList::try_from_iter([leg]).expect("one leg fits"),
+                    reference,
+                },
+                false => Instruction::Transfer { leg, reference },
+            };
+            match queue.submit_payment(&payment_id, instruction).await {
+                Ok(outcome) => json!([outcome.code, outcome.transaction_id, outcome.height]),
+                Err(error) => json!([error.to_string(), "", 0]),
+            }
+        });
+        println!("{}", json!(futures_util::future::join_all(calls).await));
+    }
+    Ok(queue.close().await?)
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    if let Err(error) = Box::pin(run_worker(&Vec::from_iter(std::env::args().skip(1)))).await {
+        println!("{error}");
+    }
+}

@@ -1,0 +1,64 @@
+//! Decides whether the worker with the lease has stalled, as when its signer or its nodes do not answer.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const LEASE_TIMEOUT_MULTIPLE: u32 = 5;
+
+/// A step is a round, or the resolution of what earlier dispatchers have left. The timeout adapts to a slow signer or
+/// chain. Otherwise, slow workers would exchange the lease forever.
+pub(crate) struct Progress {
+    min_timeout: Duration,
+    timeout: Duration,
+    open_count: usize,
+    wait_start_time: Instant,
+    is_stalled: bool,
+}
+
+impl Progress {
+    pub(crate) fn new(lease_timeout: Duration) -> Self {
+        let timeout = LEASE_TIMEOUT_MULTIPLE * lease_timeout;
+        Self {
+            min_timeout: timeout,
+            timeout,
+            open_count: 0,
+            wait_start_time: Instant::now(),
+            is_stalled: false,
+        }
+    }
+
+    /// Starts the first step. The timeout doubles if the previous lease ended in a stall.
+    pub(crate) fn start_lease(&mut self) {
+        if std::mem::take(&mut self.is_stalled) {
+            self.timeout *= 2;
+        }
+        self.open_count = 0;
+        self.start_step();
+    }
+
+    pub(crate) fn start_step(&mut self) {
+        if self.open_count == 0 {
+            self.wait_start_time = Instant::now();
+        }
+        self.open_count += 1;
+    }
+
+    pub(crate) fn finish_step(&mut self) {
+        self.open_count -= 1;
+        (self.wait_start_time, self.is_stalled) = (Instant::now(), false);
+    }
+
+    pub(crate) fn finish_round(&mut self, duration: Duration) {
+        self.timeout = self.min_timeout.max(2 * duration);
+        self.finish_step();
+    }
+
+    pub(crate) fn describe_stall(&mut self) -> Option<String> {
+        self.is_stalled = self.open_count > 0 && self.wait_start_time.elapsed() > self.timeout;
+        let seconds = self.timeout.as_secs_f64();
+        self.is_stalled.then(|| {
+            format!("the signing worker has waited for its signer or its nodes for over {seconds:.1} s")
+        })
+    }
+}

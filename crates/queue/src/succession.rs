@@ -1,0 +1,60 @@
+//! Moves a store from a chain that a disaster recovery has ended.
+//!
+//! Up to the last confirmed block, that chain is the one that the workers saw. The blocks above it can conflict with
+//! finalized ones, so they can lack a recorded execution, and can execute a transaction that was excluded.
+
+use mesa_client::api::methods::{GetBlock, GetTransaction};
+use mesa_client::api::{ErrorCode, ReadOptions};
+use mesa_client::{Client, ClientError, Resolution, Wallet};
+use mesa_types::{ChainId, TransactionId};
+
+use crate::QueueError;
+use crate::round::{pair_resolutions, resolve_bindings};
+use crate::store::Store;
+
+async fn connect_ancestor(client: &Client, stored: ChainId) -> Result<Client, QueueError> {
+    let (expected, mut client) = (client.get_genesis().chain_id, client.clone());
+    while client.get_genesis().chain_id != stored {
+        client = client.connect_predecessor().await?.ok_or(QueueError::WrongChain { stored, expected })?;
+    }
+    Ok(client)
+}
+
+/// Looks up a transaction whose encoding is not stored. Without its nonce, an absence has no proof.
+async fn is_executed(
+    archive: &Client,
+    id: TransactionId,
+    confirmed_height: u64,
+) -> Result<bool, ClientError> {
+    match archive.read(&GetTransaction { id }, ReadOptions::FINALIZED).await {
+        // The archive lacks old blocks, which is irrelevant if it has the unconfirmed ones.
+        Err(error)
+            if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                && matches!(&error, ClientError::Rpc(error) if error.data.is_permanent == Some(true)) =>
+        {
+            archive.read(&GetBlock { height: Some(confirmed_height + 1) }, ReadOptions::FINALIZED).await?;
+            Ok(false)
+        }
+        response => Ok(response?.value.is_some()),
+    }
+}
+
+/// Moves `store` from the chain `stored` to that of `wallet`, which must continue it.
+pub(crate) async fn move_store(wallet: &Wallet, store: &Store, stored: ChainId) -> Result<(), QueueError> {
+    let archive = connect_ancestor(wallet.get_client(), stored).await?;
+    let confirmed_height = archive.prove_last_confirmed_height().await?;
+    let has_unconfirmed_block = archive.get_chain_tip().is_some_and(|tip| confirmed_height < tip.height);
+    let bindings = store.read_unsettled_bindings(stored, confirmed_height).await?;
+    let (cleared, encoded): (Vec<_>, _) =
+        bindings.into_iter().partition(|binding| binding.encoding.is_empty());
+    let mut resolutions = resolve_bindings(wallet, encoded).await?;
+    for binding in cleared {
+        if has_unconfirmed_block && is_executed(&archive, binding.transaction_id, confirmed_height).await? {
+            let proven = archive.get_verified_receipt(binding.transaction_id, ReadOptions::FINALIZED).await?;
+            resolutions.extend(pair_resolutions(vec![binding], vec![Resolution::Executed(proven)])?);
+        }
+    }
+    store
+        .change_chain(stored, wallet.get_client().get_genesis().chain_id, confirmed_height, &resolutions)
+        .await
+}
