@@ -12,14 +12,16 @@ from collections.abc import Sequence
 from dataclasses import replace
 from importlib import resources
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
 from conftest import REPOSITORY, Cluster, reserve_ports
+from msgspec import structs
 from test_signers import SlowSigner
 from test_successors import run_node, write_successor
 
-from mesa_client import Client, ClientOptions, Wallet, instructions
+from mesa_client import Client, ClientOptions, Wallet, instructions, models
 from mesa_client.payment_queue import PaymentAbandonedError, PaymentQueue, StoreChainError, TermsChangedError
 from mesa_client.payment_queue.store import Binding, Resolutions
 from mesa_client.payment_queue.terms import encode_payment
@@ -211,6 +213,26 @@ async def test_known_issue_restored_store_pays_again(alice: Wallet, tmp_path: Pa
         async with await PaymentQueue.open(alice, path) as queue:
             await queue.submit_payment("INV-1", PAYMENT)
     assert await read_paid_amount(alice.client) == 1
+
+
+async def test_no_outcome_comes_from_a_receipt_with_hidden_payments(
+    alice: Wallet, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_receipt = alice.client.get_verified_receipt
+
+    async def read_as_first_payee(transaction_id: str, **options: Any) -> models.Response[models.Receipt]:
+        monkeypatch.undo()
+        proven = await read_receipt(transaction_id, **options)
+        events = [structs.replace(event, is_hidden=True) for event in proven.value.events[:3]]
+        return models.Response(proven.context, structs.replace(proven.value, events=list(events)))
+
+    monkeypatch.setattr(alice.client, "get_verified_receipt", read_as_first_payee)
+    async with await PaymentQueue.open(alice, store) as queue:
+        excessive = instructions.transfer(ALICE_EUR, BOB_EUR, 2 * INITIAL_BALANCE)
+        paid, failed = await asyncio.gather(
+            queue.submit_payment("a", PAYMENT), queue.submit_payment("b", excessive)
+        )
+    assert (paid.code, failed.code, failed.payment_index) == ("applied", "insufficient_funds", 1)
 
 
 async def test_payments_apply_once_beside_a_busy_payer(alice: Wallet, store: str) -> None:

@@ -105,3 +105,23 @@ pub(crate) async fn submit_bindings(
     let resolutions = proofs.buffered(CONCURRENT_PROOFS).map_ok(Resolution::Executed).try_collect().await?;
     pair_resolutions(bindings, resolutions)
 }
+
+#[cfg(test)]
+mod tests {
+    use mesa_client::api::{BalanceEvent, Context, EventInfo, Receipt};
+    use mesa_types::{Code, Slot, TransactionId};
+
+    use super::*;
+
+    #[test]
+    fn no_outcome_comes_from_a_receipt_with_hidden_payments() {
+        let (id, payment_ids) = (TransactionId([1; 32]), vec!["shown".into(), "hidden".into()]);
+        let change = BalanceEvent { account: AccountId(1), amount: 2, balance: 0, is_hidden: true };
+        let events = vec![EventInfo::Fee(change), EventInfo::Debit(change), EventInfo::Credit(change)];
+        let value = Receipt { id, code: Code::Applied, index: Code::InsufficientFunds as u16, events };
+        let context = Context { slot: Slot(1), height: 1, commitment: Commitment::Finalized };
+        let binding = Binding { transaction_id: id, payment_ids, encoding: Vec::new() };
+        let result = pair_resolutions(vec![binding], vec![Resolution::Executed(Response { context, value })]);
+        assert!(matches!(result, Err(QueueError::Client(ClientError::InvalidResponse(_)))));
+    }
+}
