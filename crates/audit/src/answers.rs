@@ -43,7 +43,7 @@ pub async fn audit_validator(
     }
     let connection = SocketConnection::new(address);
     let mut checker = Checker::new(replay.attach_feed(), genesis_json, Box::new(connection))?;
-    if replay.has_last_result() {
+    if replay.get_last_height().is_some() {
         checker.mark_chain_ended();
     }
     // The thread stops when this function drops the flag.

@@ -154,9 +154,9 @@ impl Replay {
         self.replayed_entry_count += boundary.entry_count;
     }
 
-    /// Whether [`Self::set_last_result`] was called.
-    pub(crate) fn has_last_result(&self) -> bool {
-        self.last_result.is_some()
+    /// Returns the height of [`Self::set_last_result`].
+    pub(crate) fn get_last_height(&self) -> Option<u64> {
+        self.last_result.map(|(height, _)| height)
     }
 
     /// Verifies the confirmations from the start of the trusted `set` with it.
@@ -217,6 +217,11 @@ impl Replay {
             let checked =
                 checked.map_err(|error| Finding { height, slot: None, cause: error.to_string() })?;
             let build_finding = |cause| Finding { height, slot: Some(checked.header.slot), cause };
+            if let Some(last_height) = self.get_last_height().filter(|last_height| height > *last_height) {
+                return Err(build_finding(format!(
+                    "the successor has ended the chain at height {last_height}"
+                )));
+            }
             self.execute_block(block, &checked).map_err(build_finding)?;
             // The set in a snapshot must not verify that snapshot.
             let has_trusted_base = self.report.start_height == 0 || self.report.confirmation_count > 0;

@@ -44,6 +44,10 @@ pub enum AuditError {
         "the validator served no confirmation that verifies the state at height {0}; for an ended chain, pass --successor-genesis"
     )]
     Unconfirmed(u64),
+    #[error(
+        "the validator serves blocks up to height {height}, but the successor has ended the chain at height {last_height}; audit the archive that was written with that successor"
+    )]
+    Incomplete { height: u64, last_height: u64 },
     #[error("0 API answers were compared, expected at least 1; {0} requests were unanswered")]
     NothingCompared(u64),
     #[error("the history store's snapshot at height {0} is not the state that the served blocks yield")]
@@ -141,7 +145,8 @@ async fn fetch_pages(address: String, chain_id: String, mut height: u64, pages: 
 
 /// Replays the confirmed blocks of the validator at `address`.
 ///
-/// Without `follow` it returns once it has verified the height that the validator first reported. With `follow` it
+/// Without `follow` it returns once it has verified the height that the validator first reported, and the last one
+/// of an ended chain. With `follow` it
 /// retries failed requests and returns only an error. It blocks its thread while it replays a page, so it needs a
 /// multi-threaded runtime. `replay` stays consistent if the future is dropped.
 pub async fn audit_history(
@@ -184,8 +189,16 @@ pub async fn audit_history(
             return Ok(());
         }
         if !follow {
-            if height >= *target_height.get_or_insert(context.height) && replay.is_verified() {
+            let last_height = replay.get_last_height();
+            if height >= *target_height.get_or_insert(context.height.max(last_height.unwrap_or(0)))
+                && replay.is_verified()
+            {
                 return Ok(());
+            }
+            if let Some(last_height) =
+                last_height.filter(|last_height| blocks.is_empty() && height < *last_height)
+            {
+                return Err(AuditError::Incomplete { height, last_height });
             }
             if blocks.is_empty() {
                 return Err(AuditError::Unconfirmed(height.max(target_height.unwrap_or(0))));

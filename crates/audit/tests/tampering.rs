@@ -401,3 +401,25 @@ fn parallel_ranges_find_a_wrong_block_and_a_snapshot_that_does_not_follow_from_t
     let outcome = audit_in_ranges(history);
     assert!(matches!(outcome, Err(AuditError::WrongSnapshot(7))), "{outcome:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ended_chain_passes_only_if_it_is_served_up_to_exactly_its_last_block() {
+    for (served_height, expected) in [
+        (6, Some("serves blocks up to height 6, but the successor has ended the chain at height 7")),
+        (7, None),
+        (8, Some("the successor has ended the chain at height 7")),
+    ] {
+        let history = History::build_chain();
+        let mut replay = history.start_replay(0).unwrap();
+        replay.set_last_result(7, history.heads[7].compute_result_hash());
+        let address =
+            start_server(move |first_height| Some(history.build_page(first_height, served_height))).await;
+        let message =
+            audit_history(&mut replay, &address, false, |_| ()).await.err().map(|error| error.to_string());
+        assert_eq!(message.is_some(), expected.is_some(), "{message:?}");
+        assert!(
+            message.iter().zip(expected).all(|(message, expected)| message.contains(expected)),
+            "{message:?}"
+        );
+    }
+}

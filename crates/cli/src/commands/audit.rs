@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use mesa_audit::{
     AuditError, Finding, Progress, Replay, Report, audit_ranges, audit_validator, require_compared_answers,
 };
@@ -100,6 +100,12 @@ fn read_last_result(arguments: &Arguments) -> anyhow::Result<Option<(u64, [u8; 3
     let tip = mesa_node::read_genesis(path)?
         .get_predecessor_tip()
         .context("--successor-genesis continues no chain")?;
+    let expected = mesa_node::read_genesis(&arguments.genesis)?.compute_chain_id();
+    ensure!(
+        tip.chain_id == expected,
+        "--successor-genesis continues chain {}, expected {expected}",
+        tip.chain_id
+    );
     Ok(Some((tip.height, tip.result_hash.0)))
 }
 
