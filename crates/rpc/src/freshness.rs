@@ -235,7 +235,13 @@ impl Backend {
             // On a restored chain, these lookups report an absence as a permanent gap.
             Err(error)
                 if error.data.is_permanent == Some(true)
-                    && [GetTransaction::NAME, FindTransactions::NAME, GetFills::NAME].contains(&M::NAME) => {}
+                    && [
+                        GetTransaction::NAME,
+                        GetReceiptProof::NAME,
+                        FindTransactions::NAME,
+                        GetFills::NAME,
+                    ]
+                    .contains(&M::NAME) => {}
             _ => return result,
         }
         let (name, state) = match cause {

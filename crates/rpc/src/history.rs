@@ -12,6 +12,7 @@ use mesa_api::{
     Response, RpcError, TransactionRecord,
 };
 use mesa_storage::{PageRequest, ReceiptLocation};
+use mesa_types::TransactionId;
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
@@ -97,31 +98,40 @@ pub(crate) fn check_not_restored(backend: &Backend) -> RpcResult<()> {
 
 impl HistoryRead for GetTransaction {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<Self::Output> {
-        // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
-        let is_pending = backend.node.find_pending(&self.id).is_some();
-        let record =
-            backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
-        // Only a complete history shows an absence, whatever the lookup says.
-        if record.is_none()
-            && let Some(gap) = backend.store.list_history_gaps().first()
-        {
-            let message =
-                format!("the history lacks heights {gap:?}, which may hold transaction {}", self.id);
-            return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
+        let record = find_transaction(backend, context, self.id)?;
+        record.map(|record| Ok(backend.build_checked_record(&record)?.0)).transpose()
+    }
+}
+
+/// Returns the record of transaction `id` up to the block `context`. Fails if this node cannot know that there is none.
+pub(crate) fn find_transaction(
+    backend: &Backend,
+    context: Context,
+    id: TransactionId,
+) -> RpcResult<Option<mesa_storage::TransactionRecord>> {
+    // A transaction leaves the mempool after the store has confirmed it, so this order misses neither.
+    let is_pending = backend.node.find_pending(&id).is_some();
+    let record = backend.store.find_transaction(&id).map_err(|error| backend.convert_storage_error(error))?;
+    // Only a complete history shows an absence, whatever the lookup says.
+    if record.is_none()
+        && let Some(gap) = backend.store.list_history_gaps().first()
+    {
+        let message = format!("the history lacks heights {gap:?}, which may hold transaction {id}");
+        return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
+    }
+    let is_of_this_chain = is_pending || record.is_some();
+    match record.filter(|record| record.block.height <= context.height) {
+        Some(record) if record.get_receipt().get_id() != id => {
+            Err(backend.report_contradiction(format!("the lookup of {id} returned another transaction")))
         }
-        let is_of_this_chain = is_pending || record.is_some();
-        match record.filter(|record| record.block.height <= context.height) {
-            Some(record) if record.get_receipt().get_id() != self.id => Err(backend
-                .report_contradiction(format!("the lookup of {} returned another transaction", self.id))),
-            Some(record) => Ok(Some(backend.build_checked_record(&record)?.0)),
-            None => {
-                // An id covers the chain id, so no other chain has a transaction that this one has admitted.
-                if !is_of_this_chain {
-                    check_not_restored(backend)?;
-                }
-                backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
-                backend.reference.check_not_executed(context.height, &self.id.0).map(|()| None)
+        Some(record) => Ok(Some(record)),
+        None => {
+            // An id covers the chain id, so no other chain has a transaction that this one has admitted.
+            if !is_of_this_chain {
+                check_not_restored(backend)?;
             }
+            backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
+            backend.reference.check_not_executed(context.height, &id.0).map(|()| None)
         }
     }
 }

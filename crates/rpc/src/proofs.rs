@@ -19,7 +19,7 @@ use mesa_types::{AccountId, BlockResult, Hash, ValidatorSet};
 use crate::backend::{Backend, RpcResult, build_not_found_error, check_limit};
 use crate::client::{ClientConnection, Resource};
 use crate::ended_chain::prove_result;
-use crate::history::HistoryRead;
+use crate::history::{HistoryRead, find_transaction};
 use crate::state::StateRead;
 
 /// A list of set proofs ends with the one that exceeds this size.
@@ -86,9 +86,7 @@ impl HistoryRead for GetReceiptProof {
     fn read_chain(&self, backend: &Backend, context: Context) -> RpcResult<ReceiptProofInfo> {
         let build_error =
             || build_not_found_error(&format!("a {} receipt of transaction", context.commitment), self.id);
-        let record =
-            backend.store.find_transaction(&self.id).map_err(|error| backend.convert_storage_error(error))?;
-        let record = record.filter(|record| record.block.height <= context.height).ok_or_else(build_error)?;
+        let record = find_transaction(backend, context, self.id)?.ok_or_else(build_error)?;
         let block = backend
             .store
             .read_block(record.block.height)

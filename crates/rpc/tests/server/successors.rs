@@ -176,3 +176,22 @@ async fn page_cursor_is_valid_only_on_its_chain() {
         }
     }
 }
+
+#[tokio::test]
+async fn successor_denies_no_receipt_that_the_ended_chain_may_have() {
+    let (old, new) = start_chains().await;
+    let transaction = old.sign_transfer(1, 0, 5);
+    let params = serde_json::json!({ "id": old.compute_key(&transaction).id, "commitment": "confirmed" });
+    let fetch_error = async |fixture: &Fixture| {
+        fixture.call_json("getReceiptProof", params.clone()).await["error"]["data"].take()
+    };
+    assert_eq!(fetch_error(&old).await["name"], "not_found");
+    let error = fetch_error(&new).await;
+    assert_eq!(
+        (error["name"].as_str(), error["isPermanent"].as_bool()),
+        (Some("history_unavailable"), Some(true))
+    );
+    // A lagging node may lack the successor's own receipt, which a retry finds.
+    new.chain.controls.lock().unavailable = Some(mesa_rpc::Unavailable::CatchingUp);
+    assert_eq!(fetch_error(&new).await["name"], "catching_up");
+}
