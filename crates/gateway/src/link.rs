@@ -5,8 +5,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::{SinkExt, StreamExt};
 use mesa_node::feed::protocol::{FeedMessage, FeedRequest, decode_message, encode_message};
+use mesa_types::{ChainId, ValidatorId};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+
+use crate::endpoint::Endpoint;
 
 const REQUEST_CAPACITY: usize = 64;
 const EVENT_CAPACITY: usize = 64;
@@ -30,27 +33,45 @@ impl Link {
     }
 }
 
-/// Returns a link for each of `addresses`, and the events of all of them.
+/// The address of a node and, if its messages count as stake, the validator that it must be.
+pub(crate) type LinkTarget<'a> = (&'a str, Option<(ChainId, ValidatorId)>);
+
+/// Like [`start_verified_links`], for messages that count only with their signatures.
 pub(crate) fn start_links<'a>(
     addresses: impl Iterator<Item = &'a str>,
     idle_timeout: Duration,
     runtime: &Handle,
 ) -> (Vec<Link>, mpsc::Receiver<LinkEvent>) {
+    start_verified_links(addresses.map(|address| (address, None)), idle_timeout, runtime)
+}
+
+/// Returns a link for each of `targets`, and the events of all of them.
+pub(crate) fn start_verified_links<'a>(
+    targets: impl Iterator<Item = LinkTarget<'a>>,
+    idle_timeout: Duration,
+    runtime: &Handle,
+) -> (Vec<Link>, mpsc::Receiver<LinkEvent>) {
     let (sender, events) = mpsc::channel(EVENT_CAPACITY);
-    let start_link = |(index, address)| {
-        let ((link, mut requests), events, url) = (Link::new(), sender.clone(), build_feed_url(address));
+    let start_link = |(index, (address, validator)): (usize, LinkTarget<'_>)| {
+        let ((link, mut requests), events, address) = (Link::new(), sender.clone(), address.to_owned());
         runtime.spawn(async move {
             while let Some(request) = requests.recv().await {
-                let Err(error) =
-                    run_connection(&url, request, &mut requests, (index, &events), idle_timeout).await;
-                tracing::debug!(url, "a feed connection has ended: {error:#}");
+                let Err(error) = run_connection(
+                    (&address, validator),
+                    request,
+                    &mut requests,
+                    (index, &events),
+                    idle_timeout,
+                )
+                .await;
+                tracing::debug!(address, "a feed connection has ended: {error:#}");
                 events.send((index, None)).await.ok();
                 tokio::time::sleep(RECONNECT_DELAY).await;
             }
         });
         link
     };
-    (addresses.enumerate().map(start_link).collect(), events)
+    (targets.enumerate().map(start_link).collect(), events)
 }
 
 fn build_feed_url(address: &str) -> String {
@@ -64,13 +85,17 @@ fn build_feed_url(address: &str) -> String {
 }
 
 async fn run_connection(
-    url: &str,
+    (address, validator): LinkTarget<'_>,
     first_request: FeedRequest,
     requests: &mut mpsc::Receiver<FeedRequest>,
     (index, events): (usize, &mpsc::Sender<LinkEvent>),
     idle_timeout: Duration,
 ) -> anyhow::Result<std::convert::Infallible> {
-    let (mut writer, mut reader) = mesa_client::connect_websocket(url).await?.split();
+    let (mut writer, mut reader) = mesa_client::connect_websocket(&build_feed_url(address)).await?.split();
+    // The feed is opened first, so it ends if another node takes the address before this check.
+    if validator.is_some() {
+        Endpoint::new(address, validator).run_request(|_| async { Ok(()) }).await?;
+    }
     let write_requests = async {
         let mut request = first_request;
         loop {

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use crate::GatewayConfig;
 use crate::follower::record_conflict;
 use crate::freshness::Freshness;
-use crate::link::start_links;
+use crate::link::start_verified_links;
 use crate::sets::StoredSets;
 use crate::trusted_tip::TipFinder;
 
@@ -38,8 +38,10 @@ pub(crate) struct StateSync {
 impl StateSync {
     /// Fails with [`RestartRequired`] once a snapshot is installed.
     pub fn run_engine(self: Arc<Self>, genesis: &Genesis, runtime: &Handle) -> anyhow::Result<()> {
-        let (peers, addresses) = (self.list_peers(), self.config.iter_sources().map(|(_, address)| address));
-        let (links, mut events) = start_links(addresses, IDLE_TIMEOUT, runtime);
+        let (peers, chain_id) = (self.list_peers(), genesis.compute_chain_id());
+        // The engine counts unsigned replies with the stake of their validators.
+        let targets = self.config.iter_sources().map(|(id, address)| (address, id.map(|id| (chain_id, id))));
+        let (links, mut events) = start_verified_links(targets, IDLE_TIMEOUT, runtime);
         let (sets, lag) = (self.sets.history.copy_prefix(0), Arc::new(Notify::new()));
         sets.replace_sets(&self.sets.history);
         let mut lag_task = runtime.spawn(self.clone().report_lag(sets.clone(), lag.clone()));

@@ -47,23 +47,34 @@ pub(crate) fn read_entry(records: &mut LogReplay, chain_id: &ChainId) -> anyhow:
 }
 
 /// Writes all queued batches with one fsync, until the consensus thread ends or the disk fails.
+///
+/// A validator signs only after a signer state that is not recovering is durable. `record_signing` runs before the first.
 pub(crate) fn run_log_writer(
     mut log: BlockLog,
     batches: Receiver<LogBatch>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
+    record_signing: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let mut record_signing = Some(record_signing);
     for first in &batches {
         let start = Instant::now();
-        let (mut records, mut sequence) = (Vec::new(), None);
+        let (mut records, mut sequence, mut permits_signing) = (Vec::new(), None, false);
         for batch in std::iter::once(first).chain(batches.try_iter().take(QUEUE_CAPACITY)) {
             sequence = batch.sequence.or(sequence);
+            permits_signing |= (batch.entries.iter())
+                .any(|entry| matches!(entry, LogEntry::SafetyState(state) if !state.is_recovering()));
             records.extend(batch.entries.into_iter().map(encode_entry));
         }
-        if let Err(error) = log.isolate_damage().and_then(|()| log.append_records(&records)) {
+        let result =
+            record_signing.take_if(|_| permits_signing).map_or(Ok(()), |record| record()).and_then(|()| {
+                (log.isolate_damage().and_then(|()| log.append_records(&records)))
+                    .context("cannot write the block log, so the validator signs nothing more")
+            });
+        if result.is_err() {
             // Closing the queue would let the consensus thread report that first, and hide the cause.
             std::mem::forget(batches.clone());
-            return Err(error).context("cannot write the block log, so the validator signs nothing more");
+            return result;
         }
         #[cfg(feature = "fault-injection")]
         crate::faults::delay_fsync();

@@ -166,6 +166,15 @@ impl RetirementRecord {
         record.record_initialization(chain_id)
     }
 
+    /// Records that `key` signs for the chain of `genesis`, so that `--initialize` cannot reset its signer state. That
+    /// command may have been interrupted, or never run. The caller holds the lock of [`Self::permit_signing`].
+    pub(crate) fn record_signing(key_file: &Path, key: &PublicKey, genesis: &Genesis) -> Result<()> {
+        if genesis.predecessor.is_none() || genesis.validators.iter().all(|validator| validator.key != *key) {
+            return Ok(());
+        }
+        Self::read(key_file)?.record_initialization(genesis.compute_chain_id())
+    }
+
     fn record_initialization(&mut self, chain_id: ChainId) -> Result<()> {
         self.store_fields(RecordFields { initialized_chain_id: Some(chain_id), ..self.fields.clone() })
     }

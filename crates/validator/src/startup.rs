@@ -42,6 +42,7 @@ use crate::read_barrier::ReadBarriers;
 use crate::receipt_exchange::{ReceiptHandle, ReceiptService};
 use crate::receipt_repair::ReceiptRepair;
 use crate::restore::{RestoredState, restore_state};
+use crate::retirement::RetirementRecord;
 use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::ServedCheck;
@@ -402,13 +403,18 @@ impl Startup<'_> {
         log: BlockLog,
     ) -> std::io::Result<()> {
         let (slot_duration, peer_sender) = (self.get_slot_duration(), driver.peer_sender.clone());
-        let Self { identity, directory, supervisor, inbox, metrics, store, .. } = self;
+        let Self { config, identity, directory, supervisor, inbox, metrics, store, .. } = self;
         let DriverQueues { log_queue, commit_queue, request_queue, conflict_queue } = queues;
         let Services { receipts, receipt_events, committer, mempool } = services;
         let (trace_metrics, start) = (metrics.clone(), driver.start);
         supervisor.spawn_thread("latency-trace", move || trace_metrics.latency.run_tracer(start))?;
-        supervisor
-            .spawn_thread("log-writer", || log_writer::run_log_writer(log, log_queue, inbox, metrics))?;
+        let (key_file, signer) = (config.key_file.clone(), identity.clone());
+        let record_signing = move || {
+            RetirementRecord::record_signing(&key_file, &signer.keys.get_public_key(), &signer.genesis)
+        };
+        supervisor.spawn_thread("log-writer", || {
+            log_writer::run_log_writer(log, log_queue, inbox, metrics, record_signing)
+        })?;
         supervisor.spawn_thread("block-server", || {
             block_server::run_block_server(store, peer_sender, request_queue)
         })?;

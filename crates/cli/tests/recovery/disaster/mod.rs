@@ -182,3 +182,61 @@ fn a_running_validator_retires_nothing_through_another_configuration() {
         format!("recover retire --config first/validator-0/config.toml --accept-height {height} second");
     assert_refused(network.try_command(&command), "instead of superseding it");
 }
+
+#[test]
+fn a_gateway_does_not_count_the_successors_validators_as_a_quorum_of_its_own_chain() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let data_path = network.cluster.add_gateway(None).unwrap().get_config().data_directory.clone();
+    network.cluster.start_stopped().unwrap();
+    network.cluster.wait_until_gateway_status(0, |status| status.finalized_height > 0).unwrap();
+    network.cluster.kill_together(0..4).unwrap();
+    let report = network.write_successor("next", &network.format_sources(0..4)).unwrap();
+    let mut successor = network.start_successor("next");
+    successor
+        .cluster
+        .wait_until_status(0, |status| status.finalized_height > report.predecessor.height)
+        .unwrap();
+    (0..8).for_each(|_| successor.wait_for_blocks(0, 100));
+    let status = network.cluster.wait_until_gateway_status(0, |_| true).unwrap();
+    assert_eq!(status.node.halt_reason, None);
+    assert!(!data_path.join("abandoned-chain").exists());
+}
+
+#[test]
+fn a_key_that_has_signed_for_a_successor_never_initializes_it() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_all().unwrap();
+    network.write_successor("next", &network.format_sources(0..4)).unwrap();
+    (0..3).for_each(|index| drop(network.retire_validator(index, "next").unwrap()));
+    let record_path = network.cluster.get_config(0).key_file.with_added_extension("retirements");
+    let record = std::fs::read(&record_path).unwrap();
+    let directory = network.initialize_successor("next").cluster.get_directory().clone();
+    // The `--initialize` of validator 0 was killed before it wrote the record, and validator 3 joins without one.
+    std::fs::write(&record_path, record).unwrap();
+    network.retire_validator(3, "next").unwrap();
+    let mut successor = PaymentCluster::resume(
+        mesa_testnet::LocalCluster::open(PROGRAM, directory.clone()).unwrap(),
+        Vec::new(),
+    );
+    successor.assert_votes(3);
+    successor.cluster.kill_all().unwrap();
+    for index in [0, 3] {
+        successor.cluster.wipe_validator(index).unwrap();
+        assert_refused(network.try_initialize(&directory.get_config_path(index)), "has initialized chain");
+    }
+}
+
+#[test]
+fn a_start_that_signs_nothing_does_not_prevent_the_initialization() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.cluster.kill_all().unwrap();
+    network.write_successor("next", &network.format_sources(0..4)).unwrap();
+    (0..4).for_each(|index| drop(network.retire_validator(index, "next").unwrap()));
+    let directory =
+        mesa_testnet::NetworkDirectory::new(network.cluster.get_directory().get_path().join("next"));
+    let mut cluster = mesa_testnet::LocalCluster::open(PROGRAM, directory.clone()).unwrap();
+    cluster.restart_validator(0).unwrap();
+    cluster.wait_until_status(0, |_| true).unwrap();
+    cluster.wipe_validator(0).unwrap();
+    network.try_initialize(&directory.get_config_path(0)).unwrap();
+}
