@@ -1,5 +1,6 @@
 // The API's values (`docs/openrpc.json`), with amounts as `bigint`.
 import type { InheritedWallets } from "./addresses.js";
+import { listBatchReferences } from "./batches.js";
 import { GatewayError } from "./errors.js";
 
 export type Commitment = "confirmed" | "finalized";
@@ -54,7 +55,7 @@ export interface BalanceEvent {
   amount: bigint;
   /** The balance afterwards, or null if the client's keys may not see it. */
   balance: bigint | null;
-  /** The record's. In a batch that the client's keys have not signed, a private gateway gives each credit its own. */
+  /** The record's. In a batch, each credit has that of its own payment. */
   reference: string;
 }
 
@@ -99,6 +100,7 @@ export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey"> {
 
 export interface WireRecord extends Omit<TransactionRecord, "id" | "code" | "events"> {
   creditReferences?: string[];
+  transaction: string;
   receipt: { id: string; code: string; events: OtherEvent["fields"][] };
 }
 
@@ -144,15 +146,19 @@ export function decodeRecord({
   wallet,
   reference,
   creditReferences = [],
+  transaction,
   receipt,
 }: WireRecord): TransactionRecord {
-  let creditCount = 0;
-  const events = receipt.events.map((fields) =>
-    decodeEvent(
-      fields,
-      fields.type === "credit" ? (creditReferences[creditCount++] ?? reference) : reference,
-    ),
-  );
+  // A private gateway omits the bytes of another wallet's batch, and sends `creditReferences` instead.
+  const partReferences = listBatchReferences(transaction);
+  const isAtomic = receipt.events.some(({ type }) => type === "instruction_started");
+  const firstTypes = isAtomic ? ["instruction_started"] : ["debit", "payment_failed"];
+  let [creditCount, partIndex] = [0, -1];
+  const events = receipt.events.map((fields) => {
+    if (firstTypes.includes(fields.type)) partIndex++;
+    if (fields.type !== "credit") return decodeEvent(fields, reference);
+    return decodeEvent(fields, partReferences[partIndex] ?? creditReferences[creditCount++] ?? reference);
+  });
   return { id: receipt.id, code: receipt.code, slot, height, timestampMs, wallet, reference, events };
 }
 

@@ -29,3 +29,29 @@ test("a subscription uses a key that is added later, also after the tokens have 
     );
   }
 });
+
+test("each credit of a batch has its own reference, with or without the payer's key", async (context) => {
+  const cluster = await startCluster(context);
+  const [to, key] = [cluster.addresses.bob, (name: string) => `--key=${cluster.getKeyPath(name)}`];
+  const payments = [`${to},1,Café`, `${to},9000000,unpaid`, `${to},2,INV-2`].map(
+    (text) => `--payment=${text}`,
+  );
+  await assert.rejects(cluster.runCommand("transfer-batch", key("alice"), ...payments), /index 1/);
+  await cluster.runCommand("order", "deposit", key("carol"), "--amount=1000", "--asset=USD");
+  await cluster.runCommand("order", "replace", key("carol"), "--bid=10@20");
+  const order = ["--side=sell", "--quantity=3", "--price=20", `--to=${to}`, "--amount=7", "--asset=USD"];
+  await cluster.runCommand("order", "convert", key("alice"), ...order, "--reference=FX-1");
+  const bob = await cluster.openWallet("bob");
+  const { id } = await getAccount(bob, USD);
+  for (const [name, wallet] of [
+    ["bob", 2],
+    ["alice", 1],
+  ] as const) {
+    bob.client.addAccessKey(await cluster.readKey(name), wallet);
+    const events = (await bob.client.getHistory(id)).records.flatMap((record) => record.events);
+    assert.deepEqual(
+      events.flatMap((event) => (event.type === "credit" && event.account === id ? event.reference : [])),
+      ["FX-1", "Café", "INV-2"],
+    );
+  }
+});
