@@ -41,7 +41,7 @@ pub use interrupt::{defer_interrupts, handle_interrupt, is_interrupted};
 pub use joining::JoiningValidator;
 pub use json_lines::JsonLinesReader;
 pub use layout::{StateLayout, TRACE_VERSION};
-pub use parameters::{ChainParameters, parse_tuning};
+pub use parameters::{ChainParameters, parse_network_tuning, parse_tuning};
 pub use ports::PortReservation;
 pub use process::spawn_child;
 pub use state::{DEMO_WALLET_NAMES, InitialState, derive_wallet_key};

@@ -89,6 +89,17 @@ pub fn parse_tuning(settings: &[String]) -> anyhow::Result<Tuning> {
     parse_settings(settings).context("a tuning setting is invalid")
 }
 
+/// Like [`parse_tuning`], for validators at `addresses`. Unless those are all on this machine, `rpc.access` defaults to
+/// `private`, because a node cannot recognize a TCP tunnel to its loopback listener.
+pub fn parse_network_tuning<'a>(
+    addresses: impl IntoIterator<Item = &'a str>,
+    settings: &[String],
+) -> anyhow::Result<Tuning> {
+    let is_local = |address| crate::description::parse_address(address).is_ok_and(|(ip, _)| ip.is_loopback());
+    let default = (!addresses.into_iter().all(is_local)).then(|| "rpc.access=private".to_owned());
+    parse_tuning(&Vec::from_iter(default.into_iter().chain(settings.iter().cloned())))
+}
+
 /// A value that is not a TOML value is taken as a string, so strings need no quotes. A key may be `TABLE.KEY`.
 fn parse_settings<T: DeserializeOwned>(settings: &[String]) -> anyhow::Result<T> {
     let mut table = toml::Table::new();
@@ -110,6 +121,17 @@ fn parse_settings<T: DeserializeOwned>(settings: &[String]) -> anyhow::Result<T>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn network_beyond_this_machine_is_private_unless_a_setting_says_otherwise() {
+        use mesa_node::Access;
+        let get_access = |address, settings: &[String]| {
+            parse_network_tuning(["127.0.0.1:9000", address], settings).unwrap().rpc.access
+        };
+        assert_eq!(get_access("127.0.1.2:9000", &[]), Access::Local);
+        assert_eq!(get_access("b.example:9000", &[]), Access::Private);
+        assert_eq!(get_access("192.0.2.1:9000", &["rpc.access=local".into()]), Access::Local);
+    }
 
     #[test]
     fn settings_parse_numbers_and_unquoted_strings_and_refuse_unknown_keys() {

@@ -46,13 +46,14 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     let key_file = arguments.key.as_deref().map(KeyFile::read).transpose()?;
+    let tuning = mesa_testnet::parse_network_tuning([arguments.address.as_str()], &arguments.tuning)?;
     let mut validator = JoiningValidator {
         key: key_file.map_or_else(SigningKey::generate, |file| file.key),
         address: arguments.address,
         bootstrap_peers: arguments.bootstrap_peers,
         trusted_set: None,
         rpc_address: SocketAddr::new(arguments.rpc_bind, arguments.base_port),
-        tuning: mesa_testnet::parse_tuning(&arguments.tuning)?,
+        tuning,
     };
     let trusted_set = arguments.trusted_set.map_or_else(|| validator.fetch_set_hash(&directory), Ok)?;
     validator.trusted_set = Some(trusted_set);
