@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures_util::FutureExt;
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
-use mesa_api::methods::{Authenticate, GetChallenge};
-use mesa_api::{Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, TokenClaims, read_token_clock};
+use mesa_api::methods::{Authenticate, GetChallenge, GetWallet};
+use mesa_api::{
+    Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, ReadOptions, TokenClaims, read_token_clock,
+};
 use mesa_crypto::SigningKey;
 use mesa_types::{ChainId, WalletId};
 use parking_lot::Mutex;
@@ -85,6 +87,28 @@ impl Client {
     /// to add a guardian's or a participant's first.
     pub fn add_access_key(&self, key: &SigningKey, wallet: Option<WalletId>) -> Result<(), ClientError> {
         self.get_endpoints().keyring.add_key(key, wallet).then_some(()).ok_or_else(build_key_limit_error)
+    }
+
+    /// Returns a wallet of one of this client's keys that the nodes of `chain` hide, and so omit from a search. `chain`
+    /// is this client or that of an ancestor, which knows only the keys at its end.
+    pub async fn find_hidden_wallet(&self, chain: &Self) -> Result<Option<WalletId>, ClientError> {
+        let keys = [&PROCESS_KEYS, &self.get_endpoints().keyring].map(|keyring| keyring.0.lock().clone());
+        for (key, wallet) in keys.concat() {
+            let wallets = match wallet {
+                Some(wallet) => vec![wallet],
+                None => self.find_wallets(key.get_public_key(), ReadOptions::CONFIRMED).await?,
+            };
+            for wallet in wallets {
+                let accounts = match chain.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await {
+                    Err(error) if error.get_code() == Some(ErrorCode::NotFound) => continue,
+                    response => response?.value.accounts,
+                };
+                if accounts.iter().any(|account| account.is_hidden) {
+                    return Ok(Some(wallet));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Adds the key of `signer` if it is local. Returns false if the key limit prevents that.

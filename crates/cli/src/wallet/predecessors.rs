@@ -1,7 +1,7 @@
 //! Continues lookups and lists of transactions on the chains that disaster recoveries have ended.
 
-use mesa_api::methods::GetTransaction;
-use mesa_api::{Page, ReadMethod, ReadOptions, TransactionRecord};
+use mesa_api::methods::{FindTransactions, GetTransaction};
+use mesa_api::{Method, Page, ReadMethod, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::{ChainId, Genesis, TransactionId};
 
@@ -40,6 +40,7 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
     limit: u32,
     build_method: impl Fn(Option<String>, u32) -> M,
 ) -> Result<Page<TransactionRecord>, ClientError> {
+    let (own_client, mut searched_ancestors) = (client, Vec::new());
     let (own_id, mut client, mut items) = (client.get_genesis().chain_id, client.clone(), Vec::new());
     if let Some((prefix, rest)) = cursor.clone().as_deref().and_then(|text| text.split_once('/'))
         && let Ok(chain_id) = prefix.parse::<ChainId>()
@@ -72,12 +73,30 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
             (None, Some(chain_id)) => {
                 (client, options, cursor) =
                     (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED, None);
+                searched_ancestors.push(client.clone());
                 continue;
             }
             (next_cursor, _) => next_cursor,
         };
+        if M::NAME == FindTransactions::NAME && items.is_empty() {
+            check_search_coverage(own_client, &searched_ancestors).await?;
+        }
         return Ok(Page { items, next_cursor, previous_chain_id });
     }
+}
+
+/// Fails if a private archive of one of `ancestors` has omitted the records of a wallet whose key `client` has.
+async fn check_search_coverage(client: &Client, ancestors: &[Client]) -> Result<(), ClientError> {
+    for ancestor in ancestors {
+        if let Some(wallet) = client.find_hidden_wallet(ancestor).await? {
+            return Err(ClientError::InvalidInput(format!(
+                "the ended chain {} may have the transaction, but was not searched, because wallet {wallet} had \
+                 another key there; pass that key, a guardian's or a participant's as --access-key",
+                ancestor.get_genesis().chain_id
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the line that tells how to read the records after `page`, if there may be any.
