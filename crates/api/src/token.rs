@@ -50,13 +50,18 @@ impl TokenClaims {
             .expect("every seed is an Ed25519 key")
     }
 
-    /// Returns the claims of `token` if it is now valid on the chain `chain_id`.
-    pub fn verify_token(token: &str, chain_id: ChainId) -> Result<Self, RpcError> {
+    /// Returns the claims of `token` if it is valid on the chain `chain_id`. The Unix time is between `earliest_time`
+    /// and `latest_time`, and the error is retryable if the verdict depends on it.
+    pub fn verify_token(
+        token: &str,
+        chain_id: ChainId,
+        (earliest_time, latest_time): (u64, u64),
+    ) -> Result<Self, RpcError> {
         let decode_claims = || {
             let key = jsonwebtoken::dangerous::insecure_decode::<Self>(token)?.claims.key;
             let mut validation = Validation::new(Algorithm::EdDSA);
             validation.set_audience(&[chain_id]);
-            (validation.leeway, validation.reject_tokens_expiring_in_less_than) = (0, 1);
+            validation.validate_exp = false;
             jsonwebtoken::decode::<Self>(token, &DecodingKey::from_ed_der(&key.0), &validation)
         };
         let build_error = |error| {
@@ -70,8 +75,7 @@ impl TokenClaims {
         if claims.key == PublicKey::ZERO {
             return Err(build_error("iss is the zero key".into()));
         }
-        let (actual, max_time) =
-            (claims.challenge.expiry_time, read_token_clock() + MAX_TOKEN_LIFETIME_SECONDS);
+        let (actual, max_time) = (claims.challenge.expiry_time, latest_time + MAX_TOKEN_LIFETIME_SECONDS);
         if actual > max_time {
             return Err(RpcError::from_values(
                 ErrorCode::Unauthorized,
@@ -80,6 +84,16 @@ impl TokenClaims {
                 "at most",
                 max_time,
             ));
+        }
+        if actual <= earliest_time {
+            return Err(build_error(format!("it expired at Unix time {actual}")));
+        }
+        if actual <= latest_time {
+            let message = format!(
+                "this node cannot judge the token's exp {actual}, because its clock differs from the block times by {} s",
+                latest_time - earliest_time
+            );
+            return Err(RpcError::new(ErrorCode::CatchingUp, message));
         }
         Ok(claims)
     }

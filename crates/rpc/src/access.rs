@@ -1,6 +1,7 @@
 //! What a connection has shown about its identity (`docs/access.md`). [`rules`] decides what it may then see.
 
 pub(crate) mod rules;
+pub(crate) mod token_clock;
 mod viewer;
 
 use std::collections::HashMap;
@@ -9,7 +10,7 @@ use std::net::IpAddr;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
-use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims, read_token_clock};
+use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::PublicKey;
 
@@ -101,7 +102,7 @@ impl Backend {
         if audience == Audience::Anyone || !credentials.needs_token {
             return Ok(());
         }
-        if read_token_clock() >= credentials.expiry_time {
+        if self.token_clock.read_time() >= credentials.expiry_time {
             let message = match credentials.keys.is_empty() {
                 true => format!("this node is private, and {subject} needs an access token"),
                 false => {
@@ -122,7 +123,7 @@ impl Backend {
     pub fn build_challenge(&self) -> Challenge {
         Challenge {
             chain_id: self.chain_id,
-            expiry_time: read_token_clock() + self.config.token_lifetime_seconds,
+            expiry_time: self.token_clock.read_time() + self.config.token_lifetime_seconds,
         }
     }
 
@@ -146,7 +147,9 @@ impl Backend {
     /// Adds the keys of `tokens` to the credentials of `client`, or renews them.
     pub fn add_tokens(&self, client: &ClientConnection, tokens: &[impl AsRef<str>]) -> RpcResult<()> {
         check_limit("the token count", tokens.len(), MAX_CALL_TOKENS)?;
-        let tokens = tokens.iter().map(|token| TokenClaims::verify_token(token.as_ref(), self.chain_id));
+        let times = self.token_clock.read_bounds();
+        let tokens =
+            tokens.iter().map(|token| TokenClaims::verify_token(token.as_ref(), self.chain_id, times));
         let (tokens, mut keys) = (tokens.collect::<RpcResult<Vec<_>>>()?, HashMap::new());
         for TokenClaims { key, wallet, challenge } in tokens {
             let view = self.store.read_state(ReadLevel::Confirmed);
@@ -186,7 +189,7 @@ impl Backend {
         let (header, mut credentials) = (headers.get(header::AUTHORIZATION), client.credentials.write());
         if header.is_some()
             && (credentials.needs_token, credentials.header.as_ref()) == (needs_token, header)
-            && read_token_clock() < credentials.expiry_time
+            && self.token_clock.read_time() < credentials.expiry_time
         {
             return Ok(());
         }

@@ -12,6 +12,7 @@ use mesa_types::{ChainId, Genesis};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use crate::access::token_clock::TokenClock;
 use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
 use crate::client::{ClientConnection, Resource};
@@ -41,6 +42,7 @@ pub(crate) struct Backend {
     pub block_cache: Arc<BlockCache>,
     pub dispatcher: Dispatcher,
     pub block_clock: BlockClock,
+    pub token_clock: TokenClock,
     pub stall_detector: StallDetector,
     /// Checks each outcome and balance before it is sent.
     pub reference: Arc<Reference>,

@@ -154,8 +154,9 @@ async fn check_token(
         return next.run(request).await;
     };
     let headers = [(header::CONTENT_TYPE, "application/json"), (header::WWW_AUTHENTICATE, "Bearer")];
-    (StatusCode::UNAUTHORIZED, headers, Responder::new(&registration.0, None).encode_error(error))
-        .into_response()
+    let status =
+        if error.is_retryable() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::UNAUTHORIZED };
+    (status, headers, Responder::new(&registration.0, None).encode_error(error)).into_response()
 }
 
 async fn upgrade_to_websocket(

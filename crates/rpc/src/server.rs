@@ -66,6 +66,7 @@ impl RpcServer {
             dispatcher: Dispatcher::start(store.clone(), block_cache.clone()),
             block_cache,
             block_clock: BlockClock::new(&genesis),
+            token_clock: Default::default(),
             stall_detector: StallDetector::new(config.stall_timeout),
             reference,
             verified_blocks: Default::default(),
@@ -171,6 +172,8 @@ impl RpcServer {
         self.backend.rules_version.store(block.block.get_header().rules_version, Relaxed);
         self.backend.stall_detector.record_progress();
         self.backend.block_clock.record_header(block.block.get_header());
+        let header = block.block.get_header();
+        self.backend.token_clock.record_block_time(header.get_time_ms().unwrap_or(header.timestamp_ms));
         self.backend.tracker.handle_confirmed(&self.backend, &block);
         self.backend.confirmed_tip.send_replace(self.backend.store.get_position(ReadLevel::Confirmed));
         self.backend.dispatcher.notify_block();

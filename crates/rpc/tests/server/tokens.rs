@@ -215,3 +215,34 @@ async fn only_a_loopback_host_needs_no_token_by_default() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one_invalid() {
+    for offset_seconds in [7200, -7200] {
+        let fixture = start_fixture(build_private_config()).await;
+        let mut socket = open_socket(&fixture).await;
+        let mut present_token = async |expiry_time| {
+            let tokens = json!({"tokens": [sign_expiring_token(&fixture, &derive_key(OWNER), expiry_time)]});
+            get_error_name(&call_method(&mut socket, "authenticate", tokens).await).to_owned()
+        };
+        // With the first offset it has expired, and with the second it is valid.
+        let expiry_time = read_token_clock().strict_add_signed(offset_seconds / 2);
+        let confirm_blocks = async {
+            for height in 1.. {
+                if present_token(expiry_time).await == "catching_up" {
+                    break;
+                }
+                let system_time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+                fixture.chain.controls.lock().clock_offset_ms =
+                    system_time_ms.strict_add_signed(1000 * (offset_seconds - height));
+                fixture.confirm_empty_blocks(1);
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, confirm_blocks).await.unwrap();
+        assert_eq!(present_token(read_token_clock() - 8000).await, "unauthorized");
+        let client = connect_trusting_client(&fixture.server.address).await;
+        client.add_access_key(&derive_key(OWNER), None).unwrap();
+        assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
+    }
+}

@@ -1,0 +1,76 @@
+//! The time by which tokens expire, on a node whose system clock may be wrong.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
+
+use mesa_api::read_token_clock;
+use parking_lot::Mutex;
+
+/// A block's time may differ from a correct clock by this much when the block is confirmed.
+const TOLERATED_OFFSET_MS: u64 = 5000;
+/// A wrong clock keeps its offset for this long. In a catch-up, and while block times stand still, the offset changes.
+const STEADY_DURATION: Duration = Duration::from_secs(2);
+const MAX_STEADY_DRIFT_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct TokenClock {
+    /// The seconds by which block times are steadily ahead of the system clock, or 0.
+    offset_seconds: AtomicI64,
+    /// The first of the latest blocks that all had about the same offset, with that offset in milliseconds.
+    first_sample: Mutex<Option<(Instant, i64)>>,
+}
+
+impl TokenClock {
+    /// Compares the time of a block that was just confirmed with the system clock.
+    pub fn record_block_time(&self, block_time_ms: u64) {
+        let system_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        self.record_offset(Instant::now(), (block_time_ms as i64).saturating_sub(system_time_ms as i64));
+    }
+
+    fn record_offset(&self, now: Instant, offset_ms: i64) {
+        let first_sample = &mut *self.first_sample.lock();
+        first_sample.take_if(|sample| sample.1.abs_diff(offset_ms) > MAX_STEADY_DRIFT_MS);
+        let (start, _) = *first_sample.get_or_insert((now, offset_ms));
+        if offset_ms.unsigned_abs() <= TOLERATED_OFFSET_MS {
+            self.offset_seconds.store(0, Relaxed);
+        } else if now - start >= STEADY_DURATION {
+            self.offset_seconds.store(offset_ms / 1000, Relaxed);
+        }
+    }
+
+    /// Returns the earlier and the later of the system clock and the chain's, in Unix seconds. A node that lags steadily
+    /// cannot tell which is right, so only a token that is valid at both grants access.
+    pub fn read_bounds(&self) -> (u64, u64) {
+        let system_time = read_token_clock();
+        let chain_time = system_time.saturating_add_signed(self.offset_seconds.load(Relaxed));
+        (system_time.min(chain_time), system_time.max(chain_time))
+    }
+
+    /// Returns the later bound.
+    pub fn read_time(&self) -> u64 {
+        self.read_bounds().1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block() {
+        let (clock, start) = (TokenClock::default(), Instant::now());
+        let record_offsets = |first_second: u64, offsets_ms: &[i64]| {
+            for (second, offset_ms) in (first_second..).zip(offsets_ms) {
+                clock.record_offset(start + Duration::from_secs(second), *offset_ms);
+            }
+            clock.offset_seconds.load(Relaxed)
+        };
+        // Block times stand still in the future, and then the node catches up.
+        assert_eq!(record_offsets(0, &[90_000, 89_001, 88_002, 87_003, 86_004, 85_005]), 0);
+        assert_eq!(record_offsets(10, &[-90_000, -60_000, -30_000]), 0);
+        assert_eq!(record_offsets(20, &[60_000, 60_400]), 0);
+        assert_eq!(record_offsets(22, &[60_100]), 60);
+        assert_eq!(record_offsets(23, &[50_000]), 60);
+        assert_eq!(record_offsets(24, &[-100]), 0);
+    }
+}

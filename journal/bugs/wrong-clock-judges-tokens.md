@@ -1,0 +1,14 @@
+# A node with a wrong clock refused valid tokens and accepted expired ones
+
+**Found by** the history check, and a model tester of stress.
+
+**Symptom.** With a clock two hours ahead, a valid token got `unauthorized`. With one two hours behind, an expired token read a balance.
+
+**Cause.** The expiry was compared with the system clock alone.
+
+**Fix.** The node also measures the offset of each confirmed block's time. An offset of over 5 s that stays within 1 s for 2 s gives a second clock. Challenges and open connections use the later clock, and a token that has expired by only one gets a retryable error.
+Block time alone was not built: it stands still in a stall and on a sealed archive. Neither was the later of both without the test of steadiness: after a quorum has dated a block in the future, clients would refuse every challenge until that date.
+
+**Cost.** A node trusts its clock until it has confirmed blocks for 2 s, and a sealed archive always does.
+
+**Tests.** `node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one_invalid` and `only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block`.
