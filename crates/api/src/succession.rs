@@ -1,6 +1,6 @@
 //! What the API states about a chain that a disaster recovery has ended, and about cursors on its successor.
 
-use mesa_types::{ChainId, Genesis};
+use mesa_types::{BlockId, ChainId, Genesis};
 
 use crate::{ErrorCode, ResultProof, RpcError};
 
@@ -20,6 +20,31 @@ impl ChainEnd {
     /// Builds the error for a request that needs a later block.
     pub fn build_error(&self) -> RpcError {
         build_chain_ended_error(self.successor_chain_id)
+    }
+
+    /// Returns the height up to which a height identifies a block. The recovery may have lost others at the later heights.
+    pub fn get_confirmed_height(&self) -> u64 {
+        self.last_confirmed.as_ref().map_or(0, |proof| proof.header.height)
+    }
+
+    /// Returns the id of the kept block at `height`, if that is from [`Self::get_confirmed_height`] to the last.
+    pub fn find_block_id(&self, height: u64) -> Option<BlockId> {
+        let index = height.checked_sub(self.get_confirmed_height())?;
+        Some(self.last_confirmed.as_ref()?.results.get(usize::try_from(index).ok()?)?.block_id)
+    }
+
+    /// Builds the error for a cursor at `height` whose block may be lost.
+    pub fn build_cursor_error(&self, height: u64) -> RpcError {
+        let (confirmed_height, last_height) =
+            (self.get_confirmed_height(), self.successor.get_predecessor_tip().map_or(0, |tip| tip.height));
+        let message = format!(
+            "the cursor at height {height} does not name a block that the recovery has kept, and the chain ends at height \
+             {last_height}; discard what was read above height {confirmed_height}, and resume after that height"
+        );
+        let mut error = RpcError::new(ErrorCode::InvalidParams, message);
+        (error.data.expected, error.data.actual) =
+            (Some(confirmed_height.to_string()), Some(height.to_string()));
+        error
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{Client, ClientError, Cursor};
 /// The notifications of one topic, in block order. Up to 64 subscriptions of a client share one socket.
 pub struct Subscription {
     chain_id: ChainId,
-    cursor: Option<u64>,
+    cursor: Option<Cursor>,
     receiver: Arc<Mutex<NotificationReceiver>>,
     /// The wait for the next notification. It outlives a cancelled call, so its timeouts and reconnections do too.
     wait: Option<JoinHandle<Result<Notification, ClientError>>>,
@@ -50,7 +50,8 @@ impl Client {
         self.subscribe_after(topic, commitment, after_height.map(Cursor::from_height)).await
     }
 
-    /// Like [`Self::subscribe`], but fails with [`ClientError::AbandonedCursor`] if `cursor` may be of another chain.
+    /// Like [`Self::subscribe`], but fails with [`ClientError::AbandonedCursor`] if `cursor` may be of another chain,
+    /// and with `invalid_params` if it may be of a block that a recovery has lost.
     pub async fn subscribe_after(
         &self,
         topic: Topic,
@@ -89,7 +90,10 @@ impl Client {
         (subscription.endpoint_index, *subscription.sockets[index].get_mut()) = (index, Some(socket));
         Ok(Subscription {
             chain_id,
-            cursor: subscription.cursor,
+            cursor: match cursor {
+                Some(cursor) => Some(Cursor { chain_id: Some(chain_id), ..cursor }),
+                None => subscription.cursor.map(|height| Cursor::from_report(self.get_genesis(), height)),
+            },
             receiver: Arc::new(subscription.into()),
             wait: None,
         })
@@ -99,12 +103,12 @@ impl Client {
 impl Subscription {
     /// Returns the height up to which blocks have been reported.
     pub fn get_cursor(&self) -> Option<u64> {
-        self.cursor
+        self.cursor.map(|cursor| cursor.height)
     }
 
     /// Returns the last reported block. Store it, and pass it to [`Client::subscribe_after`] in another process.
     pub fn get_block_cursor(&self) -> Option<Cursor> {
-        self.cursor.map(|height| Cursor::new(self.chain_id, height))
+        self.cursor
     }
 
     /// Waits for the next notification, reconnecting as needed. It is safe to cancel, and to call again after
@@ -117,7 +121,10 @@ impl Subscription {
         let result = wait.await;
         self.wait = None;
         let notification = result.map_err(|error| ClientError::from_transport("a validator", error))??;
-        self.cursor = Some(notification.context.height);
+        self.cursor = Some(Cursor {
+            block_id: notification.block_id,
+            ..Cursor::new(self.chain_id, notification.context.height)
+        });
         Ok(notification)
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use mesa_api::methods::{Method, Subscribe};
 use mesa_api::{
-    Commitment, Context, ErrorCode, Notification, Response, RpcError, ServerMessage, Termination, Topic,
-    TransactionRecord, Update,
+    ChainEnd, Commitment, Context, ErrorCode, Notification, Response, RpcError, ServerMessage, Termination,
+    Topic, TransactionRecord, Update,
 };
 use mesa_storage::{ChainPosition, ReceiptLocation};
 use mesa_types::{BlockId, ChainId, Slot};
@@ -45,6 +45,11 @@ pub(crate) async fn check_cursor(
         backend.check_cursor_chain("afterChainId", after_chain_id)?;
     }
     let get_height = || backend.get_context(Commitment::Confirmed).height;
+    let is_lost =
+        |end: &ChainEnd| end.successor.get_predecessor_tip().is_some_and(|tip| after_height > tip.height);
+    if let Some(end) = backend.node.get_chain_end().filter(|end| is_lost(end)) {
+        return Err(end.build_cursor_error(after_height));
+    }
     let is_ahead = || after_height > get_height() + MAX_CURSOR_LEAD_BLOCKS;
     if is_ahead() {
         backend.wait_for_barrier().await?;

@@ -1,26 +1,25 @@
 //! `mesa export postings`: writes every finalized change of a balance as one line of JSON.
-//!
-//! The cursor file has the last exported height and the output's length at that height. The output is durable before
-//! the cursor file is replaced, and a restart truncates it to that length. So each row is in it exactly once.
+
+mod cursor_file;
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom, Write};
+use std::io::Write;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
-use mesa_api::{Commitment, ErrorCode, PostingFilter};
+use anyhow::Context as _;
+use mesa_api::methods::GetWallet;
+use mesa_api::{Commitment, ErrorCode, PostingFilter, ReadOptions};
 use mesa_client::Cursor;
-use serde::{Deserialize, Serialize};
+use mesa_types::ChainId;
 
+use self::cursor_file::CursorFile;
 use crate::output::{OutputFormat, escape_json};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::keys::{WalletArgument, parse_wallet};
 use crate::wallet::network::NetworkArguments;
 
-const CURSOR_FILE_VERSION: u32 = 1;
 /// The cursor file is replaced at most this often, because that takes three fsyncs.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -47,6 +46,9 @@ struct PostingsArguments {
     /// Start after this block, unless the cursor file exists.
     #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
     after_height: u64,
+    /// The chain that --after-height belongs to. A successor chain requires it for a height above 0.
+    #[arg(long, value_name = "HEX")]
+    after_chain: Option<ChainId>,
     /// Keep running, and write new postings as they are finalized.
     #[arg(long)]
     follow: bool,
@@ -58,55 +60,6 @@ struct PostingsArguments {
     out: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
-}
-
-/// The content of the cursor file.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Progress {
-    version: u32,
-    cursor: Cursor,
-    filter: PostingFilter,
-    /// Identifies the output, so that no other file is truncated.
-    output_inode: u64,
-    output_bytes: u64,
-}
-
-impl Progress {
-    /// Locks `output`. Returns the progress in `path` and removes the rows beyond it, or else stores `self` there.
-    fn resume_export(mut self, path: &Path, output: &mut File) -> anyhow::Result<Self> {
-        ensure!(
-            output.metadata()?.is_file(),
-            "--cursor-file needs --out or `>> FILE`, because rows in a pipe cannot be withdrawn after a crash"
-        );
-        output.try_lock().context("another export is writing to the output")?;
-        let metadata = output.metadata()?;
-        (self.output_inode, self.output_bytes) = (metadata.ino(), metadata.len());
-        let stored: Self = match std::fs::read(path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => self,
-            text => serde_json::from_slice(&text?).context("it is not a cursor file")?,
-        };
-        let Self { version, cursor: Cursor { height, chain_id }, output_bytes, .. } = stored;
-        ensure!(version == CURSOR_FILE_VERSION, "its version is {version}, expected {CURSOR_FILE_VERSION}");
-        ensure!(
-            chain_id == self.cursor.chain_id,
-            "it belongs to another chain; finish that export from the chain's archive"
-        );
-        ensure!(stored.filter == self.filter, "it was written with another --guardian or --asset");
-        ensure!(
-            stored.output_inode == self.output_inode && output_bytes <= self.output_bytes,
-            "the output was replaced or truncated; its first {output_bytes} bytes had the rows up to height {height}, so \
-             continue with a new cursor file and --after-height {height}"
-        );
-        output.set_len(output_bytes)?;
-        output.seek(SeekFrom::End(0))?;
-        stored.commit_rows(path, output).map(|()| stored)
-    }
-
-    fn commit_rows(&self, path: &Path, output: &File) -> anyhow::Result<()> {
-        output.sync_data().context("cannot write the output")?;
-        mesa_files::replace_file(path, &serde_json::to_vec(self)?)
-            .with_context(|| format!("cannot write {}", path.display()))
-    }
 }
 
 fn open_output(path: Option<&Path>) -> anyhow::Result<File> {
@@ -122,25 +75,37 @@ fn open_output(path: Option<&Path>) -> anyhow::Result<File> {
 async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> anyhow::Result<()> {
     let (client, mut filter) = (arguments.network.connect_for_history().await?, PostingFilter::default());
     if let Some(guardian) = arguments.guardian {
-        filter.guardian = Some(guardian.resolve_wallet(&client).await?);
+        let wallet = guardian.resolve_wallet(&client).await?;
+        // A wallet that does not exist would select no row.
+        client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+        filter.guardian = Some(wallet);
     }
     if let Some(name) = &arguments.asset {
         filter.asset = Some(Catalog::read(&client).await?.find_asset(Some(name))?.id);
     }
-    let cursor = Cursor::new(client.get_genesis().chain_id, arguments.after_height);
-    let mut progress =
-        Progress { version: CURSOR_FILE_VERSION, cursor, filter, output_inode: 0, output_bytes: 0 };
-    let (mut output, cursor_path) =
-        (open_output(arguments.out.as_deref())?, arguments.cursor_file.as_deref());
-    if let Some(path) = cursor_path {
-        progress = progress
-            .resume_export(path, &mut output)
-            .with_context(|| format!("cannot use {}", path.display()))?;
-    }
-    let mut feed = client.open_posting_feed(filter, Commitment::Finalized, progress.cursor).await?;
+    let (chain_id, mut output) = (client.get_genesis().chain_id, open_output(arguments.out.as_deref())?);
+    let open_cursor_file = |path: &Path| {
+        CursorFile::open(path, &output, chain_id, filter)
+            .with_context(|| format!("cannot use {}", path.display()))
+    };
+    let mut cursor_file = arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?;
+    let stored_cursor = cursor_file.as_ref().and_then(CursorFile::get_stored_cursor);
+    let mut cursor = stored_cursor
+        .unwrap_or(Cursor { chain_id: arguments.after_chain, ..Cursor::from_height(arguments.after_height) });
+    let mut feed = match client.open_posting_feed(filter, Commitment::Finalized, cursor).await {
+        Err(error) if stored_cursor.is_some() && error.get_code() == Some(ErrorCode::InvalidParams) => {
+            anyhow::bail!(
+                "{error}: remove those rows from the output, and pass it as --after-height with a new cursor file"
+            )
+        }
+        result => result?,
+    };
+    // Only a cursor that a node has accepted is stored.
+    cursor.chain_id = Some(chain_id);
+    cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
     let last_height = if arguments.follow { u64::MAX } else { feed.get_tip_height() };
     let (mut commit_time, mut row_count) = (Instant::now(), 0);
-    while progress.cursor.height < last_height {
+    while cursor.height < last_height {
         let (batch, mut lines) = match feed.receive_batch().await {
             // The client has retried for 15 s. Pruned history does not return.
             Err(error)
@@ -149,7 +114,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
                     && !error.is_contradiction()
                     && error.get_code() != Some(ErrorCode::HistoryUnavailable) =>
             {
-                eprintln!("warning: waiting for a node at height {}: {error}", progress.cursor.height);
+                eprintln!("warning: waiting for a node at height {}: {error}", cursor.height);
                 continue;
             }
             batch => (batch?, Vec::new()),
@@ -161,18 +126,23 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
             }
             lines.push(b'\n');
         }
-        output.write_all(&lines).context("cannot write the output")?;
-        row_count += batch.postings.len();
-        (progress.cursor, progress.output_bytes) = (batch.cursor, progress.output_bytes + lines.len() as u64);
-        if commit_time.elapsed() >= COMMIT_INTERVAL || batch.cursor.height >= last_height {
-            cursor_path.map_or(Ok(()), |path| progress.commit_rows(path, &output))?;
+        match &mut cursor_file {
+            Some(file) => file.append_rows(&lines)?,
+            None => output.write_all(&lines).context("cannot write the output")?,
+        }
+        (cursor, row_count) = (batch.cursor, row_count + batch.postings.len());
+        if commit_time.elapsed() >= COMMIT_INTERVAL || cursor.height >= last_height {
+            cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
             commit_time = Instant::now();
         }
     }
-    let height = progress.cursor.height;
-    let summary = serde_json::json!({"row_count": row_count, "height": height});
+    cursor_file.map_or(Ok(()), |file| file.check_no_further_bytes())?;
+    let height = cursor.height;
+    let summary = serde_json::json!({"row_count": row_count, "height": height, "chain_id": chain_id});
     arguments.out.map_or(Ok(()), |_| {
-        format.print_result(&summary, || format!("Exported {row_count} postings, up to height {height}."))
+        format.print_result(&summary, || {
+            format!("Exported {row_count} postings, up to height {height} of chain {chain_id}.")
+        })
     })
 }
 

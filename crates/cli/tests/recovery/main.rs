@@ -4,6 +4,7 @@ mod archive;
 mod block_times;
 mod catch_up;
 mod disaster;
+mod ended_cursors;
 mod gateway;
 #[cfg(feature = "fault-injection")]
 mod guard;

@@ -11,12 +11,9 @@ const EXPORT: &str = "export postings --cursor-file cursor.json";
 #[test]
 fn killed_export_continues_without_a_gap_or_a_repeated_row() {
     let shell = Shell::start(1);
-    let open_rows = || {
-        std::fs::File::options().append(true).create(true).open(shell.directory.path().join("rows")).unwrap()
-    };
     for round in 0..4 {
         let mut follower =
-            shell.build_command(&format!("{EXPORT} --follow")).stdout(open_rows()).spawn().unwrap();
+            shell.build_command(&format!("{EXPORT} --follow")).stdout(open_rows(&shell)).spawn().unwrap();
         let (reference, deadline) = (format!("invoice-{round}"), Instant::now() + Duration::from_secs(60));
         shell.run_text(&format!("transfer --key alice --to bob --amount 1 --reference {reference}"));
         while !shell.read_file("rows").contains(&reference) && Instant::now() < deadline {
@@ -30,7 +27,7 @@ fn killed_export_continues_without_a_gap_or_a_repeated_row() {
             "{second_export:?}"
         );
         // A kill can also leave a part of a row.
-        open_rows().write_all(br#"{"height":"#).unwrap();
+        open_rows(&shell).write_all(br#"{"height":"#).unwrap();
     }
     shell.run_text(&format!("{EXPORT} --out rows"));
     let rows = shell.read_file("rows");
@@ -62,4 +59,105 @@ fn following_export_outlasts_an_outage() {
     follower.kill().unwrap();
     follower.wait().unwrap();
     assert!(has_row, "the export ended with {warning:?}");
+}
+
+fn open_rows(shell: &Shell) -> std::fs::File {
+    std::fs::File::options().append(true).create(true).open(shell.directory.path().join("rows")).unwrap()
+}
+
+fn send_payment(shell: &Shell) {
+    shell.run_text("transfer --key alice --to bob --amount 1 --asset EUR");
+}
+
+#[test]
+fn a_restart_keeps_its_uncommitted_rows_and_replaces_the_zeros_of_a_power_loss() {
+    let (shell, command) = (Shell::start(1), format!("{EXPORT} --out rows"));
+    send_payment(&shell);
+    shell.run_text(&command);
+    let (cursor, committed) = (shell.read_file("cursor.json"), shell.read_file("rows"));
+    (0..2).for_each(|_| send_payment(&shell));
+    let expected = shell.run_text("export postings");
+    let middle = (committed.len() + expected.len()) / 2;
+    let with_zeros =
+        |start: usize| format!("{}{}{}", &expected[..start], "\0".repeat(64), &expected[start + 64..]);
+    for rows in [expected.clone(), expected[..middle].into(), with_zeros(middle), with_zeros(committed.len())]
+    {
+        shell.write_file("cursor.json", &cursor);
+        shell.write_file("rows", &rows);
+        shell.run_text(&command);
+        assert_eq!(shell.read_file("rows"), expected);
+    }
+}
+
+#[test]
+fn an_export_deletes_nothing_that_another_program_wrote() {
+    let (shell, command) = (Shell::start(1), format!("{EXPORT} --out rows --asset EUR"));
+    send_payment(&shell);
+    shell.run_text(&command);
+    let committed = shell.read_file("rows");
+    for has_new_rows in [false, true] {
+        for foreign in [shell.run_text("export postings --asset USD"), "warning\n".into(), "warning".into()] {
+            has_new_rows.then(|| send_payment(&shell));
+            shell.write_file("rows", format!("{committed}{foreign}"));
+            shell
+                .assert_failure(&command, &format!("move all after the first {} elsewhere", committed.len()));
+            assert_eq!(shell.read_file("rows"), format!("{committed}{foreign}"));
+        }
+    }
+    shell.write_file("rows", &committed);
+    shell.run_text(&command);
+    assert_eq!(shell.read_file("rows"), shell.run_text("export postings --asset EUR"));
+
+    let status = shell.build_command(&command).stderr(open_rows(&shell)).status().unwrap();
+    assert!(!status.success() && shell.read_file("rows").contains("the standard error is the output too"));
+}
+
+#[test]
+fn a_following_export_commits_nothing_after_its_output_has_changed() {
+    type Change = fn(&Shell);
+    let changes: [(Change, &str); 3] = [
+        (
+            |shell| {
+                std::fs::rename(shell.directory.path().join("rows"), shell.directory.path().join("old"))
+                    .unwrap()
+            },
+            "--after-height",
+        ),
+        (|shell| open_rows(shell).set_len(0).unwrap(), "--after-height"),
+        (|shell| open_rows(shell).write_all(b"warning\n").unwrap(), "not this export's rows"),
+    ];
+    let shell = Shell::start(1);
+    send_payment(&shell);
+    for (index, (change_output, expected)) in changes.into_iter().enumerate() {
+        shell.write_file("rows", "");
+        let (name, length) = (format!("cursor-{index}"), shell.run_text("export postings").len());
+        let mut command = shell.build_command(&format!("export postings --follow --cursor-file {name}"));
+        let follower = command.stdout(open_rows(&shell)).stderr(Stdio::piped()).spawn().unwrap();
+        let is_committed = || {
+            let text = std::fs::read_to_string(shell.directory.path().join(&name)).unwrap_or_default();
+            text.contains(&format!(r#""output_bytes":{length}}}"#))
+        };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_committed() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        change_output(&shell);
+        send_payment(&shell);
+        let message = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
+        assert!(message.contains(expected) && is_committed(), "{message}");
+    }
+}
+
+#[test]
+fn a_refused_export_stores_no_cursor() {
+    let shell = Shell::start(1);
+    send_payment(&shell);
+    shell.assert_failure(&format!("{EXPORT} --out rows --after-height 1000000000"), "afterHeight");
+    shell.assert_failure(
+        &format!("{EXPORT} --out rows --after-height 1 --after-chain {}", "0".repeat(64)),
+        "does not name chain",
+    );
+    shell.assert_failure(&format!("{EXPORT} --out rows --guardian 4000"), "wallet 4000");
+    shell.run_text(&format!("{EXPORT} --out rows"));
+    assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
 }

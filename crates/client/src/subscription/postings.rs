@@ -133,28 +133,36 @@ impl PostingFeed {
 
     /// Waits for the next blocks. It is safe to cancel, and to call again after an error.
     pub async fn receive_batch(&mut self) -> Result<PostingBatch, ClientError> {
-        let (chain_id, commitment) = (self.client.get_genesis().chain_id, self.tip.commitment);
+        let commitment = self.tip.commitment;
         if self.subscription.is_none() && self.height >= self.tip.height {
             let tip = self.client.read(&GetSlot {}, self.get_options()).await?.context;
             if tip.height <= self.height + MAX_REPLAYED_BLOCKS {
-                let (topic, cursor) =
-                    (Topic::Postings(self.filter), Some(Cursor::new(chain_id, self.height)));
+                let (topic, cursor) = (
+                    Topic::Postings(self.filter),
+                    Some(Cursor::from_report(self.client.get_genesis(), self.height)),
+                );
                 self.subscription = Some(self.client.subscribe_after(topic, commitment, cursor).await?);
             }
             self.tip = tip;
         }
-        let (postings, height) = match &mut self.subscription {
-            None => self.receive_range().await.inspect_err(|_| self.ranges.clear())?,
+        let (postings, height, block_id) = match &mut self.subscription {
+            None => {
+                let (postings, height) = self.receive_range().await.inspect_err(|_| self.ranges.clear())?;
+                (postings, height, None)
+            }
             Some(subscription) => {
                 let notification = subscription.receive_notification().await?;
                 match notification.update {
-                    Update::Postings { postings } => (postings, notification.context.height),
-                    _ => (Vec::new(), notification.context.height),
+                    Update::Postings { postings } => {
+                        (postings, notification.context.height, notification.block_id)
+                    }
+                    _ => (Vec::new(), notification.context.height, notification.block_id),
                 }
             }
         };
         self.height = height;
-        Ok(PostingBatch { postings, cursor: Cursor::new(chain_id, height) })
+        let cursor = Cursor::from_report(self.client.get_genesis(), height);
+        Ok(PostingBatch { postings, cursor: Cursor { block_id: block_id.or(cursor.block_id), ..cursor } })
     }
 
     fn get_options(&self) -> ReadOptions {

@@ -29,8 +29,8 @@ pub struct EventArguments {
     /// Has no effect. Stored cursors may contain it.
     #[arg(long, requires = "after_height", hide = true)]
     after_slot: Option<u64>,
-    /// Has no effect. Stored cursors may contain it.
-    #[arg(long, requires = "after_height", hide = true)]
+    /// The block at --after-height. An ended chain requires it for its last heights.
+    #[arg(long, requires = "after_height", value_name = "HEX")]
     after_block: Option<BlockId>,
     /// Wait for new events instead of ending at the latest block.
     #[arg(long)]
@@ -63,8 +63,11 @@ impl super::Arguments {
         let commitment = Commitment::from(arguments.commitment);
         let last_height = client.read(&GetWallet { wallet }, commitment.into()).await?.context.height;
         let chain_id = client.get_genesis().chain_id;
-        let mut cursor =
-            arguments.after_height.map(|height| Cursor { height, chain_id: arguments.after_chain });
+        let mut cursor = arguments.after_height.map(|height| Cursor {
+            height,
+            chain_id: arguments.after_chain,
+            block_id: arguments.after_block,
+        });
         let mut subscription = client.subscribe_after(Topic::Orders { wallet }, commitment, cursor).await?;
         let print_notifications = async {
             let mut is_interrupted = false;
@@ -103,8 +106,9 @@ impl super::Arguments {
             result = print_notifications => result,
             Ok(()) = signal => Ok(()),
         };
-        if let Some(Cursor { height, .. }) = cursor {
-            eprintln!("To continue, pass --after-height {height} --after-chain {chain_id}");
+        if let Some(Cursor { height, block_id, .. }) = cursor {
+            let block_option = block_id.map(|id| format!(" --after-block {id}")).unwrap_or_default();
+            eprintln!("To continue, pass --after-height {height} --after-chain {chain_id}{block_option}");
         }
         result
     }
