@@ -17,7 +17,7 @@ use mesa_node::store::{
 use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use mesa_node::{NodeSettings, read_genesis};
 use mesa_rpc::RpcServer;
-use mesa_storage::{ChainStore, DataDirectory, LogReplay, ReadLevel, StoreConfig};
+use mesa_storage::{ChainStore, DataDirectory, HistoryStoreConfig, LogReplay, ReadLevel, StoreConfig};
 use mesa_sync::ReceiptCheck;
 use mesa_types::{BlockHeader, BlockResult};
 use tokio::net::TcpListener;
@@ -178,15 +178,20 @@ impl Startup<'_> {
             "loaded the snapshot and the log"
         );
         let (sidecar, freshness) = (stored.as_ref().map(|stored| &stored.sidecar), self.freshness.clone());
+        let is_chain_ended = config.successor_genesis_file.is_some();
+        let history_store =
+            build_history_store_config(settings, false)?.map(|store_config| HistoryStoreConfig {
+                // Validators prune in favor of a running archive's own disk.
+                completes_history: self.is_gateway() || is_chain_ended,
+                is_chain_ended,
+                ..store_config
+            });
         let store = ChainStore::open(
             directory,
             log.get_reader(),
             snapshot,
             sidecar,
-            StoreConfig {
-                history_store: build_history_store_config(settings, false)?,
-                ..build_store_config(settings)
-            },
+            StoreConfig { history_store, ..build_store_config(settings) },
             build_store_hooks(settings, supervisor.clone(), move |reason| freshness.record_halt(reason)),
         )?;
         let base_header = sidecar.and_then(|sidecar| Some(sidecar.ancestors.last()?.header));

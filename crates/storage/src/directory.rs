@@ -3,6 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use mesa_types::{ChainId, ValidatorId};
@@ -50,6 +51,8 @@ pub struct DataDirectory {
     file_system: FileSystemInfo,
     /// Held while snapshots are added or removed.
     snapshot_lock: Arc<Mutex<()>>,
+    /// Set by [`Self::discard_derived_data`].
+    pub(crate) is_rebuilding: Arc<AtomicBool>,
     _lock: Arc<LockedFile>,
 }
 
@@ -92,6 +95,7 @@ impl DataDirectory {
             chain_id,
             file_system,
             snapshot_lock: Arc::default(),
+            is_rebuilding: Arc::default(),
             _lock: Arc::new(lock),
         };
         let snapshot_path = directory.get_snapshots_path();
@@ -357,6 +361,7 @@ impl DataDirectory {
     /// Deletes the history's indexes, which the next [`crate::ChainStore::open`] rebuilds from the stored blocks. No
     /// store may be open. Blocks and receipts stay, because they may be the only copy.
     pub fn discard_derived_data(&self) -> Result<()> {
+        self.is_rebuilding.store(true, Ordering::Relaxed);
         let history_path = self.get_history_path();
         for name in files::list_names(&history_path)?.iter().filter(|name| name.parse::<u64>().is_ok()) {
             crate::history::run::remove_runs(&history_path.join(name))?;

@@ -78,7 +78,12 @@ impl DataDirectory {
 
     /// Returns an error that names the missing space if the disk is too full for a node to start.
     pub fn find_shortage(&self) -> Result<Option<StorageError>> {
-        let byte_count = (DiskSpace::measure(self.get_path())?.size_bytes / 64).min(64 << 20);
+        self.find_shortage_for(0)
+    }
+
+    /// Like [`Self::find_shortage`], for a start that writes `replay_bytes` again.
+    fn find_shortage_for(&self, replay_bytes: u64) -> Result<Option<StorageError>> {
+        let byte_count = replay_bytes + (DiskSpace::measure(self.get_path())?.size_bytes / 64).min(64 << 20);
         Ok(self.probe_allocation(byte_count).err().filter(StorageError::is_out_of_space))
     }
 }
@@ -161,6 +166,6 @@ impl ChainStore {
         if DiskSpace::measure(directory.get_path())?.available_bytes < SEGMENT_BYTES {
             log.trim_first_segment(history.find_pruned_log_height(self.shared.get_history_height())?, stop)?;
         }
-        directory.find_shortage()
+        directory.find_shortage_for(history.discarded_bytes)
     }
 }

@@ -5,6 +5,7 @@ mod retention;
 mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -170,6 +171,9 @@ impl ChainStore {
         }
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
         stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));
+        if directory.is_rebuilding.load(Ordering::Relaxed) {
+            stored_history.record_rebuild(header.height);
+        }
         let shared = Shared {
             directory: directory.clone(),
             history: stored_history,

@@ -67,8 +67,8 @@ impl Volume {
     /// Returns whether the damage at `height` is new.
     pub fn mark_damaged(&self, height: u64) -> bool {
         let mut damaged_heights = self.damaged_heights.lock();
-        // A read can overlap the trimming of its block.
-        let is_new = height >= self.get_heights().start && damaged_heights.insert(height);
+        // A read can overlap the pruning of its block.
+        let is_new = !self.has_pruned_height(height) && damaged_heights.insert(height);
         if is_new {
             self.context.counters.count_damage();
         }
@@ -274,8 +274,10 @@ impl History {
         }
     }
 
-    pub fn get_health(&self, last_height: u64) -> StorageHealth {
-        let [damaged, missing] = self.list_defects(last_height);
+    /// No block below `first_local_height` counts as missing.
+    pub fn get_health(&self, first_local_height: u64, last_height: u64) -> StorageHealth {
+        let [damaged, mut missing] = self.list_defects(last_height);
+        missing.iter_mut().for_each(|gap| gap.start = first_local_height.clamp(gap.start, gap.end));
         let counters = &self.context.counters;
         StorageHealth {
             damaged_block_count: count_heights(&damaged),

@@ -84,6 +84,8 @@ struct Context {
     compute_receipts_hash: Option<ReceiptsHasher>,
     /// A height at which wrong receipts were just found. The scrub reports it.
     wrong_receipts_height: Mutex<Option<u64>>,
+    /// The stored heights whose receipts a rebuild after an incident replaces. Wrong ones are no new incident.
+    rebuilt_heights: OnceLock<Range<u64>>,
     /// Every height at which this process has found wrong receipts.
     wrong_receipt_heights: Mutex<HeightSet>,
 }
@@ -99,6 +101,8 @@ pub(crate) struct History {
     index_check: IndexCheck,
     /// Set if unlinked blocks are hidden.
     links: OnceLock<unlinked::Links>,
+    /// The bytes of the blocks that were not durable at the start, which the replay stores again.
+    pub discarded_bytes: u64,
     /// The record that is on the disk.
     scrub_record: Mutex<ScrubRecord>,
     /// Held during a backfill, which pruning must not deprive of its volume.
@@ -107,6 +111,11 @@ pub(crate) struct History {
     maintenance_lock: Mutex<()>,
     /// Wakes the thread that calls [`Self::maintain_volumes`].
     maintenance_sender: Sender<()>,
+}
+
+/// Returns the length of the block files of the volume at `path`.
+fn count_block_bytes(path: &Path) -> u64 {
+    [ROWS_FILE, DATA_FILE].iter().filter_map(|name| files::find_length(&path.join(name)).ok()?).sum()
 }
 
 /// Opens the volume at `path`, unless it has no block.
@@ -149,13 +158,17 @@ impl History {
             backward_repair_blocks: AtomicU64::default(),
             compute_receipts_hash: config.compute_receipts_hash,
             wrong_receipts_height: Mutex::default(),
+            rebuilt_heights: OnceLock::new(),
             wrong_receipt_heights: Mutex::default(),
         });
         let (history_path, mut volumes) = (directory.get_history_path(), Vec::<Arc<Volume>>::new());
+        let mut discarded_bytes = 0;
         for name in files::list_names(&history_path)? {
             let path = history_path.join(&name);
             if let Ok(first_height) = name.parse() {
+                let byte_count = count_block_bytes(&path);
                 volumes.extend(open_volume(&context, &path, first_height)?.map(Arc::new));
+                discarded_bytes += byte_count.saturating_sub(count_block_bytes(&path));
             } else if path.extension().is_some_and(|extension| extension == PRUNED_EXTENSION) {
                 files::remove_directory(&path)?;
             }
@@ -172,6 +185,7 @@ impl History {
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
             index_check: IndexCheck::default(),
             links: OnceLock::new(),
+            discarded_bytes,
             scrub_record: Mutex::default(),
             backfill_lock: Mutex::default(),
             maintenance_lock: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use super::block_file::DATA_FILE;
 use super::read_back::ReadBack;
@@ -142,6 +143,7 @@ impl History {
         for volume in plan.whole_volumes {
             // The checkpoint leaves a concurrent one nothing to write.
             volume.write_checkpoint(false, &StopSignal::default())?;
+            volume.is_pruned.store(true, Ordering::SeqCst);
             let path = volume.path.with_extension(PRUNED_EXTENSION);
             files::rename_durably(&volume.path, &path)?;
             drop(volume);

@@ -22,7 +22,9 @@ impl Context {
         let (height, expected) = (summary.header.height, summary.result.receipts_hash);
         match self.compute_receipts_hash.map(|compute_hash| compute_hash(receipts)) {
             Some(actual) if actual != expected => {
-                *self.wrong_receipts_height.lock() = Some(height);
+                if !self.rebuilt_heights.get().is_some_and(|heights| heights.contains(&height)) {
+                    *self.wrong_receipts_height.lock() = Some(height);
+                }
                 self.wrong_receipt_heights.lock().insert(height);
                 Err(StorageError::from_corruption(
                     &self.directory.get_history_path(),
@@ -80,6 +82,12 @@ impl Volume {
 }
 
 impl History {
+    /// Notes that the replay from `snapshot_height` is the rebuild after an incident. If it stores wrong receipts again,
+    /// the next snapshot is rejected.
+    pub fn record_rebuild(&self, snapshot_height: u64) {
+        self.context.rebuilt_heights.get_or_init(|| snapshot_height + 1..self.get_end_height());
+    }
+
     /// Fails with damage unless `receipts` are those of `summary`.
     pub fn verify_receipts(&self, summary: &BlockSummary, receipts: &ReceiptList) -> Result<()> {
         self.context.verify_receipts(summary, receipts)

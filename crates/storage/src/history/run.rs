@@ -218,8 +218,12 @@ pub(super) struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn open_sequential(run: &'a Run) -> Result<Self> {
-        let reader = DirectReader::open(&run.file.path).map_err(|error| run.note_damage(error))?;
-        Ok(Self { sequential_reader: Some(reader), ..run.open_cursor() })
+        Self::open_without_marking(run).map_err(|error| run.note_damage(error))
+    }
+
+    /// Like [`Self::open_sequential`], but a failure does not mark the run, which a pruning or a merge may have deleted.
+    pub fn open_without_marking(run: &'a Run) -> Result<Self> {
+        Ok(Self { sequential_reader: Some(DirectReader::open(&run.file.path)?), ..run.open_cursor() })
     }
 
     #[inline]

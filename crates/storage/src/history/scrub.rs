@@ -214,11 +214,13 @@ impl<'a> Scrub<'a> {
             .iter()
             .filter(|run| heights.contains(&run.info.heights.start.max(first_height)))
         {
-            // A merge may have deleted the file since the runs were listed.
-            if run.is_damaged() || !volume.has_run(run) {
+            let cursor = Cursor::open_without_marking(run);
+            // A merge or a pruning may have deleted the file since the runs were listed. Both first withdraw the run.
+            if run.is_damaged() || !volume.has_run(run) || volume.has_pruned_height(run.info.heights.end - 1)
+            {
                 continue;
             }
-            let result = Cursor::open_sequential(run).and_then(|mut cursor| {
+            let result = cursor.map_err(|error| run.note_damage(error)).and_then(|mut cursor| {
                 (0..run.get_page_count()).try_for_each(|page_index| {
                     let byte_count = size_of_val(cursor.get_page(0, page_index)?);
                     self.schedule.completed_work += RECEIPTS_PER_RUN_PAGE;

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -62,6 +62,8 @@ pub(super) struct Volume {
     pub context: Arc<Context>,
     /// The heights that await a repair.
     pub damaged_heights: Mutex<HeightSet>,
+    /// Set before its files are deleted. Reads that have started can still use it.
+    pub is_pruned: AtomicBool,
     pub writer: Mutex<WriterState>,
     visible: RwLock<VisibleState>,
     /// A direct-mapped cache of `(height - files.first_height) << 32 | first_ordinal`. A repair changes neither value.
@@ -120,6 +122,7 @@ impl Volume {
             files,
             context: context.clone(),
             damaged_heights: Mutex::default(),
+            is_pruned: AtomicBool::default(),
             first_ordinals: OnceLock::new(),
             writer: Mutex::new(WriterState { manifest, sort_buffers: Default::default() }),
         };
@@ -161,6 +164,11 @@ impl Volume {
     pub fn get_heights(&self) -> Range<u64> {
         let visible = self.visible.read();
         visible.first_height..visible.end_height
+    }
+
+    /// Whether a pruning has withdrawn `height`, so that a failed read of it is no damage.
+    pub fn has_pruned_height(&self, height: u64) -> bool {
+        self.is_pruned.load(Ordering::SeqCst) || height < self.get_heights().start
     }
 
     /// Makes the blocks below `first_height` count as pruned.

@@ -155,6 +155,8 @@ pub struct LogReader {
     cached_group: Arc<Mutex<Option<Arc<RecordGroup>>>>,
     /// No read has found damage in the segments from this sequence on.
     pub(super) first_intact_sequence: Arc<AtomicU64>,
+    /// This process has pruned the segments below this sequence.
+    first_retained_sequence: Arc<AtomicU64>,
 }
 
 impl LogReader {
@@ -164,6 +166,7 @@ impl LogReader {
             index: Arc::default(),
             cached_group: Arc::default(),
             first_intact_sequence: Arc::default(),
+            first_retained_sequence: Arc::default(),
         }
     }
 
@@ -244,7 +247,10 @@ impl LogReader {
 
     /// Notes the segment of `location` for [`super::BlockLog::isolate_damage`] if `result` is damage.
     fn note_damage<T>(&self, location: &RecordLocation, result: Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(StorageError::is_damage) {
+        // A read can overlap the pruning of its segment.
+        if result.as_ref().is_err_and(StorageError::is_damage)
+            && location.segment.sequence >= self.first_retained_sequence.load(Ordering::SeqCst)
+        {
             self.first_intact_sequence.fetch_max(location.segment.sequence + 1, Ordering::Relaxed);
         }
         result
@@ -290,6 +296,7 @@ impl LogReader {
         self.evict_below(height + 1);
         let log_path = self.directory.get_log_path();
         for name in self.list_expired_segments(height)? {
+            self.first_retained_sequence.fetch_max(name.sequence + 1, Ordering::SeqCst);
             remove_file_gradually(&name.get_path(&log_path))?;
             remove_file_gradually(&name.get_compacted_path(&log_path))?;
         }

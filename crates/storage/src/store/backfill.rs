@@ -16,7 +16,12 @@ impl ChainStore {
 
     /// Returns what is known to be missing or damaged. It does not read the disk.
     pub fn get_health(&self) -> StorageHealth {
-        self.shared.history.get_health(self.shared.get_history_height())
+        let completes_history =
+            self.shared.history_store.as_ref().is_some_and(|store| store.get_config().completes_history);
+        let sealed = self.shared.get_sealed_view().filter(|_| completes_history);
+        self.shared
+            .history
+            .get_health(sealed.map_or(1, |view| view.end_height), self.shared.get_history_height())
     }
 
     /// Returns the lowest height from which [`Self::read_proposal`] is expected to have every block.

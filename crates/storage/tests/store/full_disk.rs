@@ -168,3 +168,19 @@ fn low_disk_space_keeps_the_older_snapshot_if_the_newest_is_damaged() {
     node.store.prune_history().unwrap();
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![30]));
 }
+
+#[test]
+fn a_start_waits_for_the_space_of_the_blocks_that_it_replays() {
+    let (disk, model) = (Disk::new(), ChainModel::new(400, 150));
+    let config = StoreConfig { index_memory_entries: 1 << 20, ..build_config() };
+    let mut node = Node::start(&disk.path, &model, config.clone());
+    node.advance_to(&model, 400);
+    let data_path = disk.path.join("history/0000000000000001/data");
+    wait_until(|| disk.file_system.count_allocated_bytes(&data_path) >= 1 << 20);
+    drop(node);
+    disk.set_free_bytes(0);
+    let mut node = Node::start(&disk.path, &model, config);
+    assert!(node.store.free_full_disk(&mut node.log).unwrap().is_some());
+    disk.set_free_bytes(16 << 20);
+    assert_eq!(node.store.free_full_disk(&mut node.log), Ok(None));
+}

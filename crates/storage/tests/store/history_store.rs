@@ -14,8 +14,8 @@ const ABSENT_ID: TransactionId = TransactionId([7; 32]);
 /// A node whose background work runs when the test says.
 pub struct SteppedNode {
     pub stepped: SteppedStore,
-    _log: BlockLog,
-    _disk: SimulatedFileSystem,
+    pub log: BlockLog,
+    pub disk: SimulatedFileSystem,
 }
 
 impl SteppedNode {
@@ -28,7 +28,7 @@ impl SteppedNode {
         let snapshot = model.build_snapshot(height);
         let stepped =
             SteppedStore::open(&directory, log.get_reader(), snapshot, None, config, hooks).unwrap();
-        Self { stepped, _log: log, _disk: disk }
+        Self { stepped, log, disk }
     }
 
     pub fn start_writer(model: &ChainModel, config: HistoryStoreConfig) -> Self {

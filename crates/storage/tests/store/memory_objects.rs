@@ -21,6 +21,10 @@ pub struct ObjectState {
     pub failure_probability: f64,
     pub is_full: bool,
     pub read_count: u64,
+    /// It includes the lost requests.
+    pub request_count: u64,
+    /// The objects whose reads fail as those of a damaged sector do.
+    pub unreadable_names: BTreeSet<String>,
     random: StdRng,
 }
 
@@ -28,7 +32,16 @@ impl MemoryObjects {
     pub fn new(seed: u64) -> Arc<Self> {
         let (objects, random) = (BTreeMap::new(), StdRng::seed_from_u64(seed));
         Arc::new(Self(
-            ObjectState { objects, failure_probability: 0.0, is_full: false, read_count: 0, random }.into(),
+            ObjectState {
+                objects,
+                failure_probability: 0.0,
+                is_full: false,
+                read_count: 0,
+                request_count: 0,
+                unreadable_names: BTreeSet::new(),
+                random,
+            }
+            .into(),
         ))
     }
 
@@ -62,6 +75,7 @@ impl MemoryObjects {
 
     fn run_request<T>(&self, run: impl FnOnce(&mut ObjectState) -> io::Result<T>) -> io::Result<T> {
         let state = &mut *self.0.lock();
+        state.request_count += 1;
         let check_link = |state: &mut ObjectState| match state.random.random_bool(state.failure_probability) {
             true => Err(io::Error::from(ErrorKind::TimedOut)),
             false => Ok(()),
@@ -76,6 +90,9 @@ impl ObjectStore for MemoryObjects {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
         self.run_request(|state| {
             state.read_count += 1;
+            if state.unreadable_names.contains(name) {
+                return Err(io::Error::other("input/output error"));
+            }
             let bytes = state.objects.get(name).ok_or(ErrorKind::NotFound)?;
             let range = range.map_or(0..bytes.len(), |range| range.start as usize..range.end as usize);
             Ok(Bytes::copy_from_slice(bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?))

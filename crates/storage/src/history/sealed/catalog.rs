@@ -78,7 +78,7 @@ impl Catalog {
     }
 }
 
-fn format_catalog_name(number: u64) -> String {
+pub(super) fn format_catalog_name(number: u64) -> String {
     format!("{CATALOG_PREFIX}/{:09}/{number:012}", number / CATALOGS_PER_PREFIX)
 }
 
@@ -144,7 +144,12 @@ impl HistoryStore {
             Err(error) if error.is_damage() => Ok(false),
             result => result.map(|catalog| catalog.is_none()),
         };
-        if number > 1 && is_absent(1)? && is_absent(number - 1)? {
+        if number <= 1 {
+            return Ok(());
+        }
+        // One unreadable catalog is harmless if the other is present.
+        let is_first_absent = is_absent(1);
+        if is_first_absent != Ok(false) && is_absent(number - 1)? && is_first_absent? {
             let reason =
                 format!("catalogs 1 and {} are absent, so the store has lost its content", number - 1);
             return Err(StorageError::from_corruption(Path::new(&format_catalog_name(number)), reason));

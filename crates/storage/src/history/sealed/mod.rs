@@ -10,13 +10,14 @@ pub(crate) mod merge;
 pub(crate) mod objects;
 pub(crate) mod reader;
 mod rollback;
+mod scrub;
 mod sealing;
 pub(crate) mod snapshots;
 mod tree;
 pub(crate) mod verification;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use mesa_types::{ChainId, Hash};
@@ -56,8 +57,6 @@ pub(crate) struct HistoryStore {
     earlier_catalogs: Cache<Hash, Arc<Catalog>>,
     /// A catalog, and the height up to which it is known to have this node's chain.
     linked: Mutex<(Arc<Catalog>, u64)>,
-    /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
-    is_unreachable: AtomicBool,
     failure_count: AtomicU64,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -93,7 +92,6 @@ impl HistoryStore {
             catalog: Mutex::new(catalog),
             watermark,
             earlier_catalogs: Cache::new(CACHED_CATALOG_COUNT),
-            is_unreachable: AtomicBool::default(),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),
         })

@@ -31,6 +31,10 @@ pub struct HistoryStoreConfig {
     pub is_writer: bool,
     /// Whether reads of the heights that the disk lacks use the store.
     pub serves_reads: bool,
+    /// Whether the missing blocks that the store serves count as present in [`crate::ChainStore::get_health`].
+    pub completes_history: bool,
+    /// Whether a recovery has ended the chain, so that the store can end with blocks of another fork.
+    pub is_chain_ended: bool,
     /// Whether a block is pruned only after it was read back from the store.
     pub limits_pruning: bool,
     /// A volume is sealed once this many blocks are finalized above the store.
@@ -66,6 +70,8 @@ impl HistoryStoreConfig {
             location: String::new(),
             is_writer: false,
             serves_reads: true,
+            completes_history: false,
+            is_chain_ended: false,
             limits_pruning: false,
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,

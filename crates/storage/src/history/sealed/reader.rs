@@ -41,11 +41,11 @@ impl Shared {
 
 impl SealedView<'_> {
     fn run_read<T>(&self, heights: &Range<u64>, read: impl FnOnce() -> Result<T>) -> Result<T> {
-        if self.store.is_unreachable.load(Ordering::Relaxed) {
+        if self.store.pages.is_unreachable.load(Ordering::Relaxed) {
             return Err(describe_gap(heights));
         }
         read().map_err(|error| {
-            self.store.is_unreachable.fetch_or(!error.is_damage(), Ordering::Relaxed);
+            self.store.pages.note_failure(&error);
             self.store.record_failure(&error);
             describe_gap(heights)
         })

@@ -3,10 +3,11 @@
 //! The pages that one writer produces are concatenated into **packs**, the objects `PREFIX/NUMBER`.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use zstd::bulk::Compressor;
 
+use super::catalog::format_catalog_name;
 use super::concurrency::ThreadBudget;
 use super::objects::HistoryStoreConfig;
 use crate::error::{IoContext, Result, StorageError};
@@ -27,6 +29,8 @@ type Children = Vec<(Key, PageReference)>;
 const CHILD_BYTES: usize = size_of::<(Key, PageReference)>();
 /// A cursor keeps this many pages, which exceeds the depth of a tree.
 const RECENT_PAGE_COUNT: usize = 32;
+/// An object is damaged if this many consecutive reads fail while the store answers other requests.
+const READ_ATTEMPT_COUNT: usize = 3;
 pub(super) const INDEX_PREFIX: &str = "index";
 
 /// Names the packs of one [`TreeWriter`].
@@ -118,6 +122,8 @@ pub(super) struct PageStore {
     pub config: HistoryStoreConfig,
     cache: Cache<Hash, Page, PageWeighter>,
     next_nonce: AtomicU64,
+    /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
+    pub is_unreachable: AtomicBool,
     /// The roots of indexes, each with a key whose search has found damage there.
     suspect_indexes: Mutex<Vec<(PageReference, Key)>>,
 }
@@ -136,6 +142,7 @@ impl PageStore {
         Self {
             cache: Cache::with_options(options, PageWeighter, Default::default(), Default::default()),
             suspect_indexes: Mutex::default(),
+            is_unreachable: AtomicBool::default(),
             next_nonce: config.first_nonce.into(),
             config,
         }
@@ -150,9 +157,38 @@ impl PageStore {
         PackPrefix { is_index: true, ..self.create_block_prefix(heights) }
     }
 
+    /// Disks and servers with checksums report damage as a read error, which only its persistence tells from an outage.
     fn read_pack(&self, reference: &PageReference, range: Option<Range<u64>>) -> Result<Bytes> {
         let name = reference.format_name();
-        self.config.objects.read_object(&name, range).add_context("read", Path::new(&name))
+        let (objects, path) = (&self.config.objects, Path::new(&name));
+        let is_store_readable = || objects.read_object(&format_catalog_name(1), Some(0..1)).is_ok();
+        let mut failure_count = 0;
+        loop {
+            let error = match objects.read_object(&name, range.clone()) {
+                Err(error) if error.kind() == ErrorKind::Other && is_store_readable() => error,
+                result => return result.add_context("read", path),
+            };
+            failure_count += 1;
+            if failure_count == READ_ATTEMPT_COUNT {
+                return Err(StorageError::from_corruption(path, error));
+            }
+        }
+    }
+
+    /// Marks the store as unreachable unless `error` is damage.
+    pub fn note_failure(&self, error: &StorageError) {
+        self.is_unreachable.fetch_or(!error.is_damage(), Ordering::Relaxed);
+    }
+
+    /// The threads that need one page take turns, so each would otherwise wait for the timeouts of those before it.
+    fn read_cached_page(&self, reference: &PageReference) -> Result<Page> {
+        self.cache.get_or_insert_with(&reference.hash, || {
+            if self.is_unreachable.load(Ordering::Relaxed) {
+                return Err(ErrorKind::HostUnreachable.into())
+                    .add_context("read", Path::new(&reference.format_name()));
+            }
+            self.read_page(reference).inspect_err(|error| self.note_failure(error))
+        })
     }
 
     fn read_page(&self, reference: &PageReference) -> Result<Page> {
@@ -216,7 +252,7 @@ impl<'a> TreeCursor<'a> {
 
     fn read_page(&mut self, reference: &PageReference) -> Result<Page> {
         if !self.is_sequential {
-            return self.pages.cache.get_or_insert_with(&reference.hash, || self.pages.read_page(reference));
+            return self.pages.read_cached_page(reference);
         }
         let name = reference.format_name();
         if self.pack.0 != name {

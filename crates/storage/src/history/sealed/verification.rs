@@ -10,6 +10,7 @@ use mesa_types::Hash;
 use super::HistoryStore;
 use super::blocks::BlockReader;
 use super::catalog::Catalog;
+use super::scrub::ScrubProgress;
 use super::sealing::WrittenVolume;
 use super::tree::TreeCursor;
 use crate::error::{Result, StorageError};
@@ -33,6 +34,7 @@ pub(crate) struct VerifierState {
     /// The last height at which the store was damaged. Until that is read back, the node repairs its own blocks from there on.
     damaged_height: Option<u64>,
     unconfirmed_volume: Option<WrittenVolume>,
+    scrub: ScrubProgress,
 }
 
 /// The thread `storage-poll`.
@@ -54,7 +56,7 @@ impl<'a> StoreVerifier<'a> {
         let (store, history) = (self.store, &self.shared.history);
         let start_time = (history.config.read_clock)();
         let catalog = store.load_catalog().and_then(|catalog| {
-            store.is_unreachable.store(false, Ordering::Relaxed);
+            store.pages.is_unreachable.store(false, Ordering::Relaxed);
             Ok((self.find_linked_height(&catalog)?, catalog))
         });
         // A store that does not answer may have lost its data.
@@ -69,10 +71,13 @@ impl<'a> StoreVerifier<'a> {
             self.state.verified = ReadBack::default();
         }
         let config = store.get_config();
-        let read_result = match config.limits_pruning {
+        let mut read_result = match config.limits_pruning {
             true => self.verify_expired_blocks(&catalog, linked_height, start_time),
             false => Ok(false),
         };
+        if config.is_writer && history.config.history_retention_blocks.is_none() {
+            read_result = read_result.and_then(|_| self.scrub_blocks(&catalog, linked_height));
+        }
         history.set_sealed_heights(if read_result.is_ok() {
             self.state.verified.clone()
         } else {
@@ -106,14 +111,39 @@ impl<'a> StoreVerifier<'a> {
         else {
             return Ok(0);
         };
-        let actual = if height == catalog.get_last_height() {
-            catalog.last_result_hash
-        } else {
-            let cursor = TreeCursor::open_cached(&self.store.pages, catalog.find_segment(height)?.blocks);
-            let mut reader = BlockReader::new(cursor, self.store).with_fallback(catalog.number);
-            reader.read_head(height)?.summary.result.compute_hash()
-        };
-        if actual == expected { Ok(height) } else { Err(describe_other_chain(height, actual, expected)) }
+        match self.read_stored_result_hash(catalog, height)? {
+            actual if actual == expected => Ok(height),
+            actual if self.store.get_config().is_chain_ended => self
+                .find_common_height(catalog, height)?
+                .ok_or(describe_other_chain(height, actual, expected)),
+            actual => Err(describe_other_chain(height, actual, expected)),
+        }
+    }
+
+    fn read_stored_result_hash(&self, catalog: &Catalog, height: u64) -> Result<Hash> {
+        if height == catalog.get_last_height() {
+            return Ok(catalog.last_result_hash);
+        }
+        let cursor = TreeCursor::open_cached(&self.store.pages, catalog.find_segment(height)?.blocks);
+        let mut reader = BlockReader::new(cursor, self.store).with_fallback(catalog.number);
+        Ok(reader.read_head(height)?.summary.result.compute_hash())
+    }
+
+    /// Returns the highest height below `end_height` at which the store has this node's result. A fork of an ended chain
+    /// starts among its last blocks, so an unknown result is below it.
+    fn find_common_height(&self, catalog: &Catalog, end_height: u64) -> Result<Option<u64>> {
+        let (mut heights, mut common_height) = (1..end_height, None);
+        while !heights.is_empty() {
+            let height = heights.start.midpoint(heights.end);
+            match self.find_own_result_hash(height) {
+                Some(expected) if self.read_stored_result_hash(catalog, height)? != expected => {
+                    heights.end = height
+                }
+                Some(_) => (heights.start, common_height) = (height + 1, Some(height)),
+                None => heights.start = height + 1,
+            }
+        }
+        Ok(common_height)
     }
 
     /// Returns whether it has verified a block.
@@ -156,6 +186,41 @@ impl<'a> StoreVerifier<'a> {
             let end_time = (shared.history.config.read_clock)();
             self.state.verified.record_heights(height..height + 1, start_time..end_time);
             start_time = end_time;
+            if receipt_count >= STEP_RECEIPT_COUNT {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reads the next blocks of the scrub back, and replaces damaged ones. Returns whether there were any.
+    fn scrub_blocks(&mut self, catalog: &Catalog, linked_height: u64) -> Result<bool> {
+        let (store, shared) = (self.store, self.shared);
+        let Some(heights) =
+            self.state.scrub.find_next_heights(linked_height, store.get_config().volume_blocks)
+        else {
+            return Ok(false);
+        };
+        let segment = catalog.find_segment(heights.start)?;
+        let Range { start, end } = intersect_ranges(&heights, &segment.heights);
+        let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
+        let mut receipt_count = 0;
+        for height in start..end {
+            shared.stop.check_signal()?;
+            match self.verify_block(&mut reader, height) {
+                Ok(count) => receipt_count += count,
+                Err(error) if error.is_damage() => match store.replace_blocks(shared, segment, height..end) {
+                    // This node lacks the block too, which must not delay the repair of later volumes.
+                    Err(StorageError::HistoryUnavailable { .. }) => {
+                        store.record_failure(&error);
+                        self.state.scrub.skip_to_height(end);
+                        break;
+                    }
+                    result => return result.and(Err(error)),
+                },
+                Err(error) => return Err(error),
+            }
+            self.state.scrub.skip_to_height(height + 1);
             if receipt_count >= STEP_RECEIPT_COUNT {
                 break;
             }
