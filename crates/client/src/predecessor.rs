@@ -170,9 +170,10 @@ impl Client {
                     .read_checked(connection, &GetTransactionByNonce { wallet, nonce }, options)
                     .await?
                     .value;
-                record.ok_or_else(|| {
+                // Only the bytes link the wallet and the nonce to the proven id.
+                record.filter(|record| !record.transaction.0.is_empty()).ok_or_else(|| {
                     ClientError::InvalidProof(format!(
-                        "the consumed nonce {nonce} of wallet {wallet} has no record"
+                        "no transaction with nonce {nonce} of wallet {wallet} was shown"
                     ))
                 })
             })

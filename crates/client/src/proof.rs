@@ -344,6 +344,11 @@ impl Client {
             blocks.first().and_then(|block| decode_proven_receipts(&block.receipts.0, result.receipts_hash));
         for record in records {
             let id = record.receipt.id;
+            // Only the bytes link the sender, the nonce and the references to the proven id.
+            require!(
+                !record.transaction.0.is_empty() || (id.0, record.wallet) == (result.block_id.0, None),
+                "the record of transaction {id} omits its bytes"
+            );
             let proven =
                 match receipts.as_ref().and_then(|receipts| receipts.get(record.entry_index as usize)) {
                     Some(receipt) if !receipt.get_code().is_rejection() => {

@@ -47,6 +47,17 @@ async fn read_headers(
     }
 }
 
+/// Whether another node's record `other` confirms `record`. The id covers the bytes, from which [`crate::checks`] derives
+/// the sender, the nonce and the references. Without the bytes, each of those needs the confirmation.
+fn confirms_record(other: &TransactionRecord, record: &TransactionRecord) -> bool {
+    let has_equal_fields = (other.wallet, other.nonce, other.sponsor, &other.credit_references)
+        == (record.wallet, record.nonce, record.sponsor, &record.credit_references)
+        // `findTransactions` gives a batch the reference by which it was found.
+        && (other.reference == record.reference || other.credit_references.contains(&record.reference));
+    (other.slot, other.height, &other.receipt) == (record.slot, record.height, &record.receipt)
+        && (!record.transaction.0.is_empty() || other.transaction.0.is_empty() && has_equal_fields)
+}
+
 impl Client {
     /// Whether `error` withholds a proof for which this client accepts a replacement.
     pub(crate) fn is_withheld(&self, error: &ClientError) -> bool {
@@ -108,6 +119,13 @@ impl Client {
         let confirm_balance = |connection: Connection| async move {
             let options = build_options(context);
             let other = self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
+            // Only the slot is bounded by `min_context_slot`, and the balance is compared at the height.
+            if other.context != context {
+                let method = GetBlock { height: Some(context.height) };
+                if self.read_checked(connection.clone(), &method, options).await?.value.slot != context.slot {
+                    return Ok(false);
+                }
+            }
             // The account may have changed since. Only its balance can be read for a past height, so the rest must be equal.
             let has_other_change = AccountInfo { balance: value.balance, ..other.value } != value;
             if other.value == value || has_other_change || other.context.height == context.height {
@@ -168,14 +186,14 @@ impl Client {
         Ok(Response { context, value: record.receipt })
     }
 
-    /// Fails unless `records` have their receipts, slots and heights in a block that satisfies `options`.
+    /// Fails unless `records` have their receipts, positions and other fields in a block that satisfies `options`.
     pub(crate) async fn confirm_records(
         &self,
         records: &[&TransactionRecord],
         options: ReadOptions,
     ) -> Result<(), ClientError> {
         let confirm_record = |connection: Connection, index: usize| async move {
-            let TransactionRecord { slot, height, receipt, transaction, .. } = records[index];
+            let TransactionRecord { receipt, transaction, .. } = records[index];
             let other = match self
                 .read_checked(connection.clone(), &GetTransaction { id: receipt.id }, options)
                 .await
@@ -195,11 +213,7 @@ impl Client {
                 }
                 response => response?.value,
             };
-            Ok::<_, ClientError>(
-                other.is_some_and(|other| {
-                    (&other.slot, &other.height, &other.receipt) == (slot, height, receipt)
-                }),
-            )
+            Ok::<_, ClientError>(other.is_some_and(|other| confirms_record(&other, records[index])))
         };
         let confirm_all = |connection: Connection| async move {
             for start in (0..records.len()).step_by(CONCURRENT_LOOKUPS) {

@@ -41,7 +41,17 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
         match record.receipt.events[:1]:
             case [models.Fee(is_hidden=True) | models.Debit(is_hidden=True) | models.InstructionStarted()]:
                 return require_equal("the code of a batch", record.receipt.code, "applied")
-        return require_equal("the block receipt's sender", record.wallet, None)
+        has_debit = any(isinstance(event, models.Fee | Debit) for event in record.receipt.events)
+        require(
+            not (record.reference or record.credit_references or has_debit),
+            f"the record of {record.receipt.id} has a reference or a debit, but no transaction",
+        )
+        sender = record.wallet, record.nonce, record.sponsor
+        return require_equal("the block receipt's sender, nonce and sponsor", sender, (None, None, None))
+    require(
+        not record.credit_references,
+        f"the record of {record.receipt.id} has a transaction and creditReferences",
+    )
     try:
         _check_transaction_record(SignedTransaction.decode(chain_id, record.transaction), record)
     except (ValueError, IndexError, struct.error):

@@ -26,6 +26,7 @@ from .models import (
     Superseded,
     TransactionRecord,
     TransactionStatus,
+    UnknownEvent,
 )
 from .proofs import (
     Committee,
@@ -34,6 +35,7 @@ from .proofs import (
     verify_last_confirmed,
     verify_receipt_proof,
 )
+from .receipts import FINAL_CODE_NAMES
 from .record_checks import require, require_equal
 from .transactions import SignedTransaction
 
@@ -51,11 +53,19 @@ def compute_record_id(chain_id: str, wallet: int, nonce: int, record: Transactio
     raise InvalidProofError(f"no transaction with nonce {nonce} of wallet {wallet} was shown")
 
 
-def _list_failed_payments(receipt: Receipt) -> list[int] | None:
-    """Returns the indexes of a batch's failed payments, or `None` if the whole transaction failed."""
-    if receipt.code != "applied":
-        return None
-    return [event.index for event in receipt.events if isinstance(event, PaymentFailed)]
+def _has_failure(receipt: Receipt) -> bool:
+    """Whether the transaction, or a payment of its batch, failed."""
+    return receipt.code != "applied" or any(isinstance(event, PaymentFailed) for event in receipt.events)
+
+
+def _matches_proven(receipt: Receipt, proven: Receipt) -> bool:
+    """A proof does not show the code or the events of a later rules version."""
+    event_pairs = zip(receipt.events, proven.events, strict=True)
+    return (
+        (receipt.index, len(receipt.events)) == (proven.index, len(proven.events))
+        and proven.code == (receipt.code if receipt.code in FINAL_CODE_NAMES.values() else "unknown")
+        and all(isinstance(expected, UnknownEvent) or event == expected for event, expected in event_pairs)
+    )
 
 
 class Verifier:
@@ -189,7 +199,7 @@ class Verifier:
             if isinstance(status, Executed):
                 require_equal("the receipt's id", status.receipt.id, transaction.id)
                 check_records(self.genesis.chain_id, response.context, [status], lambda _: True)
-                if _list_failed_payments(status.receipt) != []:
+                if _has_failure(status.receipt):
                     unapplied.append((transaction, status))
             elif isinstance(status, Superseded | Expired):
                 unapplied.append((transaction, status))
@@ -218,7 +228,7 @@ class Verifier:
         if isinstance(status, Executed):
             receipt = await self._read_receipt(connection, transaction.id, context)
             require(
-                _list_failed_payments(receipt) == _list_failed_payments(status.receipt),
+                _matches_proven(status.receipt, receipt),
                 f"transaction {transaction.id} or one of its payments is reported as failed, "
                 "but its proven receipt differs",
             )

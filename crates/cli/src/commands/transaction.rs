@@ -66,6 +66,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                     record.receipt.matches_proven(&proven.value) && proven.context.slot == record.slot,
                     "the validator's receipt differs from the proven one"
                 );
+                if record.transaction.0.is_empty() {
+                    check_against_proof(&source, &record).await?;
+                }
                 // Only proven values are shown.
                 (record.receipt, record.original) = (proven.value, None);
                 if record.receipt.has_unknown_value() {

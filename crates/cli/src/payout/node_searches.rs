@@ -18,17 +18,20 @@ use crate::wallet::account_history::MAX_LAG_BLOCKS;
 /// How long a call to one node is retried. The payer's nonce may be consumed meanwhile, which restarts the search.
 const NODE_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What identifies a payment on every node, whether or not that has pruned the reference.
+/// What identifies a payment on every node. One transaction can make several, from several accounts.
 #[derive(PartialEq, Eq, Hash)]
 enum PaymentKey {
-    Transaction(TransactionId),
+    Transaction { id: TransactionId, payment: Payment, is_capture_total: bool, has_other_terms: bool },
     LiveHold(Option<u64>, Payment),
 }
 
 fn build_key(earlier: &EarlierPayment) -> PaymentKey {
+    // A node may have pruned the reference of a hold. Every other reference is proven with its transaction.
+    let payment = Payment { reference: String::new(), ..earlier.payment };
+    let EarlierPayment { is_capture_total, has_other_terms, .. } = *earlier;
     match earlier.record.as_ref().filter(|_| !earlier.is_live_hold) {
-        Some(record) => PaymentKey::Transaction(record.id),
-        None => PaymentKey::LiveHold(earlier.nonce, Payment { reference: String::new(), ..earlier.payment }),
+        Some(record) => PaymentKey::Transaction { id: record.id, payment, is_capture_total, has_other_terms },
+        None => PaymentKey::LiveHold(earlier.nonce, payment),
     }
 }
 

@@ -444,6 +444,45 @@ fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
     });
 }
 
+/// Without a fee, the receipt of an atomic batch looks like that of a batch whose bytes a private node omits.
+#[test]
+fn archive_cannot_assign_a_nonce_to_another_transaction() {
+    static BATCH_RECORD: OnceLock<Value> = OnceLock::new();
+    let mut network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    network.parameters.min_fee = Some(0);
+    let mut first = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    let (address, key_file) =
+        (first.cluster.get_rpc_address(0), first.cluster.get_directory().read_wallet("alice").unwrap());
+    let connect_client = async || Client::connect(&[&address], ClientOptions::default()).await.unwrap();
+    let transactions = first.runtime.block_on(async {
+        let wallet =
+            Wallet::open(connect_client().await, key_file.wallet.unwrap(), key_file.key).await.unwrap();
+        let leg = Leg { from: ALICE_USD, to: BOB_USD, amount: 1 };
+        let transfers = vec![Instruction::Transfer { leg, reference: Default::default() }; 2];
+        let batch = Instruction::build_atomic_batch(transfers.clone()).unwrap();
+        let outcome = wallet.execute_instruction(batch, Commitment::Finalized).await.unwrap();
+        BATCH_RECORD.get_or_init(|| serde_json::json!(outcome.get_applied().unwrap()));
+        let transactions = wallet.sign_instructions(transfers).await.unwrap();
+        wallet.submit_transactions(&transactions, Commitment::Finalized).await.unwrap();
+        transactions
+    });
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let proxy = Proxy::start(&archive.address, None);
+    proxy.alter_values("getTransactionByNonce", |record| {
+        let nonce = record["nonce"].take();
+        *record = BATCH_RECORD.get().unwrap().clone();
+        (record["nonce"], record["transaction"]) = (nonce, "".into());
+    });
+    first.runtime.block_on(async {
+        let client = connect_client().await;
+        client.set_old_archives(&[&proxy.address, &archive.address]);
+        let resolutions = client.resolve_earlier_transactions(&transactions).await.unwrap();
+        assert_eq!(resolutions.iter().flatten().filter(|resolution| resolution.is_applied()).count(), 2);
+    });
+}
+
 #[test]
 fn an_unsent_first_revocation_resolves_after_a_recovery() {
     let mut first = start_validator();

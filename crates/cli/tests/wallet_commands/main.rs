@@ -7,6 +7,7 @@ mod batches;
 mod catalog;
 mod exports;
 mod failover;
+mod faulty_validators;
 mod freezes;
 mod holds;
 mod interruptions;

@@ -27,12 +27,22 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         if is_hidden_batch {
             return require_equal("the code of a batch", code, Code::Applied);
         }
+        require!(
+            record.reference.is_empty()
+                && record.credit_references.is_empty()
+                && !events.iter().any(|event| matches!(event, EventInfo::Fee(_) | EventInfo::Debit(_))),
+            "the record of {id} has a reference or a debit, but no transaction"
+        );
         return require_equal(
-            "the block receipt's sender and code",
-            (record.wallet, code),
-            (None, Code::Applied),
+            "the block receipt's sender, nonce, sponsor and code",
+            (record.wallet, record.nonce, record.sponsor, code),
+            (None, None, None, Code::Applied),
         );
     }
+    require!(
+        record.credit_references.is_empty(),
+        "the record of {id} has a transaction and creditReferences"
+    );
     let (computed_id, envelope) = peek_transaction(chain_id, &record.transaction.0).ok_or_else(|| {
         ClientError::InvalidResponse(format!("the record of {id} has a truncated transaction"))
     })?;

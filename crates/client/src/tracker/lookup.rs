@@ -14,13 +14,10 @@ pub(crate) const CONCURRENT_PROOFS: usize = 64;
 /// The events of this many payment batches fit in one response.
 pub(super) const MAX_LOOKUP_COUNT: usize = 64;
 
-/// Lists the indexes of a batch's failed payments. Returns `None` if the whole transaction failed.
-fn list_failed_payments(receipt: &Receipt) -> Option<Vec<u8>> {
-    let indexes = receipt.events.iter().filter_map(|event| match *event {
-        EventInfo::PaymentFailed { index, .. } => Some(index),
-        _ => None,
-    });
-    (receipt.code == Code::Applied).then(|| indexes.collect())
+/// Whether the transaction, or a payment of its batch, failed.
+fn has_failure(receipt: &Receipt) -> bool {
+    receipt.code != Code::Applied
+        || receipt.events.iter().any(|event| matches!(event, EventInfo::PaymentFailed { .. }))
 }
 
 impl Client {
@@ -54,13 +51,16 @@ impl Client {
     /// Returns the proven receipt of `record`, and fails unless the record's receipt, slot and height equal it.
     pub async fn verify_record(&self, record: &TransactionRecord) -> Result<Response<Receipt>, ClientError> {
         let (id, options) = (record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot));
+        let context = Context { slot: record.slot, height: record.height, commitment: options.commitment };
+        let build_response = |()| Response { context, value: record.receipt.clone() };
+        if record.transaction.0.is_empty() {
+            // The receipt's proof would cover none of its other fields.
+            return self.verify_records(&[record]).await.map(build_response);
+        }
         let proven = match self.get_verified_receipt(id, options).await {
             // A private node shows another wallet's receipt only to whoever has the signed bytes.
             Err(error) if self.is_withheld(&error) => {
-                self.confirm_records(&[record], options).await?;
-                let context =
-                    Context { slot: record.slot, height: record.height, commitment: options.commitment };
-                return Ok(Response { context, value: record.receipt.clone() });
+                return self.confirm_records(&[record], options).await.map(build_response);
             }
             proven => proven?,
         };
@@ -105,9 +105,7 @@ impl Client {
         let (id, Envelope { wallet, nonce, expiry_slot, .. }) = (transaction.id, transaction.envelope);
         let proof_options = ReadOptions::from(context.commitment).with_min_slot(context.slot);
         let is_superseded = match status {
-            TransactionStatus::Executed(record)
-                if list_failed_payments(&record.receipt).is_none_or(|indexes| !indexes.is_empty()) =>
-            {
+            TransactionStatus::Executed(record) if has_failure(&record.receipt) => {
                 let proven = match self.read_proven_receipt(connection, id, proof_options).await {
                     Err(error) if self.is_withheld(&error) => {
                         return Box::pin(self.confirm_records(&[record], proof_options)).await;
@@ -115,7 +113,7 @@ impl Client {
                     proven => proven?,
                 };
                 require!(
-                    list_failed_payments(&proven.value) == list_failed_payments(&record.receipt),
+                    record.receipt.matches_proven(&proven.value),
                     "transaction {id} or one of its payments is reported as failed, but its proven receipt differs"
                 );
                 return Ok(());
