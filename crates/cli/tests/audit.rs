@@ -72,4 +72,18 @@ fn audit_reports_a_wrong_balance_beside_correct_blocks() {
     let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
     assert!(exit_code == Some(1) && report["finding"].is_null(), "{report}");
     assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("balance"), "{report}");
+
+    let raise_height = |response: &mut Value| {
+        response
+            .pointer_mut("/result/context/height")
+            .into_iter()
+            .for_each(|height| *height = u32::MAX.into())
+    };
+    proxy.set_faults(proxy::Faults {
+        response_alteration: Some(("getBalance", raise_height)),
+        ..Default::default()
+    });
+    let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
+    assert_eq!(exit_code, Some(1), "{report}");
+    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("context.height"), "{report}");
 }

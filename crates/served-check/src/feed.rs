@@ -36,7 +36,7 @@ pub enum Source {
 pub struct Counters {
     /// Messages that the checker received from the server and examined.
     pub answer_count: AtomicU64,
-    /// Requests that got a retryable error or no answer.
+    /// Requests that got a retryable error, no answer, or a remote answer at a height that the feed did not reach.
     pub unanswered_count: AtomicU64,
     /// Wrong answers.
     pub mismatch_count: AtomicU64,

@@ -145,7 +145,8 @@ impl Session {
             // A local server has no block that the feed was not given, unless the feed had to drop it.
             let is_announced = height <= self.feed.get_bounds(false).announced;
             if Instant::now() > deadline || is_announced && self.feed.confirmed_blocks.1.is_empty() {
-                return Err(Failure::Inconclusive);
+                let is_remote = self.feed.source == Source::Remote;
+                return Err(if is_remote { self.count_unanswered() } else { Failure::Inconclusive });
             }
             self.ingest_blocks(POLL_INTERVAL);
         }
@@ -292,6 +293,14 @@ impl Session {
         ensure_correct!(height >= min_height, "context.height is {height}, expected at least {min_height}");
         let min_slot = view.min_slot.unwrap_or(0);
         ensure_correct!(slot >= min_slot, "context.slot is {slot}, expected at least {min_slot}");
+        // The answer could not be compared at a height that the replay never reaches. Each block has a later slot.
+        if let Some(tip) = self.window.get_tip().map(|tip| &tip.head).filter(|tip| tip.height < height) {
+            let max_height = tip.height.saturating_add(slot.saturating_sub(tip.slot));
+            ensure_correct!(
+                height <= max_height,
+                "context.height is {height}, expected at most {max_height} in slot {slot}"
+            );
+        }
         Ok(Some(Answer { slot, height, value: result["value"].take() }))
     }
 
