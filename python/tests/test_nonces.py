@@ -67,10 +67,8 @@ async def test_nonces_of_expired_transactions_are_assigned_again(cluster: Cluste
 
 
 async def test_wallet_recovers_from_a_false_nonce(cluster: Cluster) -> None:
-    async with open_wallet(cluster, 1, transaction_lifetime=0.5) as (other, (proxy,)):
-        proxy.alterations["getWallet"] = lambda info: info.update(nonce=1000)
-        wallet = await Wallet.open(other.client, cluster.read_key("alice"))
-        proxy.alterations.clear()
+    async with open_wallet(cluster, 1, transaction_lifetime=0.5) as (wallet, _):
+        wallet._nonces.observe_state(1000, 0)
         assert await wallet.execute_instruction(PAYMENT) == models.Expired()
         assert (await wallet.sign_instructions([PAYMENT]))[0].nonce == 0
 

@@ -67,7 +67,7 @@ async def test_customer_of_a_remote_sponsor_resolves_an_expired_draft(cluster: C
         with pytest.raises(RpcError, match="fee"):
             await wallet.cancel_transaction(live, "confirmed")
         proxy.alterations["getAccountProof"] = lambda proof: flip_byte(proof["owner"], "record", 64)
-        with pytest.raises(RpcError, match="fee"):
+        with pytest.raises(InvalidProofError, match="the wallet is not part"):
             await wallet.resolve_transaction(expired, "confirmed")
 
 

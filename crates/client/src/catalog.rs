@@ -32,7 +32,7 @@ impl Client {
         &self,
         options: ReadOptions,
     ) -> Result<Response<VerifiedCatalog>, ClientError> {
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             let (context, proof, commitment) =
                 self.read_account_proof(&connection, CATALOG_ACCOUNT, options).await?;
             let opening =

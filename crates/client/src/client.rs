@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{
@@ -20,6 +22,7 @@ use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
 use crate::item_limit::ItemLimit;
 use crate::predecessor::OldArchives;
+use crate::response_signers::ResponseSigners;
 use crate::routing::DEFAULT_HEDGE_DELAY;
 use crate::subscription::sockets::SocketPool;
 use crate::validator_sets::KnownSets;
@@ -103,6 +106,8 @@ struct Shared {
     sets: KnownSets,
     old_archives: OldArchives,
     confirming_client: std::sync::OnceLock<Client>,
+    /// Present in a client of [`Client::connect_node`].
+    response_signers: std::sync::OnceLock<Arc<ResponseSigners>>,
     endpoints: Arc<Endpoints>,
     item_limit: ItemLimit,
     subscription_sockets: SocketPool,
@@ -160,6 +165,7 @@ impl Client {
             sets,
             old_archives,
             confirming_client: Default::default(),
+            response_signers: Default::default(),
             endpoints: endpoints.into(),
             item_limit: ItemLimit::new(options.request_timeout),
             subscription_sockets,
@@ -170,13 +176,18 @@ impl Client {
     }
 
     /// Returns a client of the node at `address` alone, with this client's chain, keys and other options. This client's
-    /// nodes confirm each answer whose proof that node withholds.
+    /// nodes confirm each answer whose proof that node withholds. It asks for signed responses, for [`Self::identify_node`].
     pub async fn connect_node(&self, address: &str, retry_timeout: Duration) -> Result<Self, ClientError> {
         let (options, keyring) =
             (ClientOptions { retry_timeout, ..self.0.options }, self.0.endpoints.keyring.clone());
         let client = Self::connect_to_chain(&[address], options, Some(self.0.chain), keyring).await?;
         client.0.confirming_client.get_or_init(|| self.get_confirming_client().clone());
+        client.0.response_signers.get_or_init(|| ResponseSigners::new(self.get_set_history().get_latest()));
         Ok(client)
+    }
+
+    pub(crate) fn get_response_signers(&self) -> Option<&Arc<ResponseSigners>> {
+        self.0.response_signers.get()
     }
 
     pub(crate) fn get_confirming_client(&self) -> &Self {
@@ -311,7 +322,12 @@ impl Client {
         method: &M,
         options: ReadOptions,
     ) -> Result<Response<M::Output>, ClientError> {
-        let response = connection.read(method, options).await?;
+        let outcome_slot = self.0.endpoints.get_outcome_slot().filter(|_| options == ReadOptions::CONFIRMED);
+        let mut response = connection.read(method, options).await?;
+        // The first request has no minimum slot, because a stale node would answer one that has.
+        if let Some(slot) = outcome_slot.filter(|slot| response.context.slot < *slot) {
+            response = connection.read(method, options.with_min_slot(slot)).await?;
+        }
         check_response(&self.get_genesis().chain_id, method, Some(options), &response).map(|()| response)
     }
 
@@ -402,9 +418,51 @@ impl Client {
     ) -> Result<T, ClientError> {
         let Shared { endpoints, genesis, options, .. } = &*self.0;
         let timeout = options.compute_call_timeout(genesis.genesis.slot_duration_ms);
-        endpoints
-            .call_endpoint(index, self.0.chain, |connection| attempt(connection.with_timeout(timeout)))
-            .await
+        let signers = self.get_response_signers().cloned();
+        let attempt =
+            |connection: Connection| attempt(connection.with_timeout(timeout).with_signers(signers));
+        endpoints.call_endpoint(index, self.0.chain, attempt).await
+    }
+
+    /// Runs `attempt` on every listed node at once, and yields each success with the node's index. It ends when each
+    /// node has answered, has failed or is frozen.
+    pub(crate) fn call_all_nodes<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: &impl Fn(Connection) -> F,
+    ) -> impl Stream<Item = (usize, T)> + Unpin {
+        let call_node = move |index| async move {
+            tokio::select! {
+                biased;
+                result = self.call_endpoint(index, attempt) => result.ok().map(|value| (index, value)),
+                _ = self.0.endpoints.wait_until_frozen(index) => None,
+            }
+        };
+        FuturesUnordered::from_iter((0..self.0.endpoints.get_count()).map(call_node))
+            .filter_map(std::future::ready)
+    }
+
+    /// Like [`Self::retry_call`] for an `attempt` that verifies its result. An error that denies the result has no
+    /// proof, so it is returned only if no other node supplies one.
+    pub(crate) async fn retry_verified_call<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<T, ClientError> {
+        Ok(self.retry_verified_race(attempt).await?.1)
+    }
+
+    /// Like [`Self::retry_verified_call`], but also returns the validator's index.
+    pub(crate) async fn retry_verified_race<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<(usize, T), ClientError> {
+        match self.retry_race(&attempt).await {
+            Err(error) if error.is_denial() && self.0.endpoints.get_count() > 1 => {
+                let (index, value) = self.call_all_nodes(&attempt).next().await.ok_or(error)?;
+                self.0.endpoints.set_active_index(index);
+                Ok((index, value))
+            }
+            result => result,
+        }
     }
 
     /// Returns a validator that follows the chain, other than the one at `first_index`, with its index. Without

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::methods::{GetSignedHeight, GetStatus};
-use mesa_api::{Commitment, ReadOptions, compute_height_digest};
-use mesa_types::{Hash, SigningDomain, ValidatorId};
+use mesa_api::ReadOptions;
+use mesa_types::ValidatorId;
 
+use crate::response_signers::ResponseSigners;
 use crate::{Client, ClientError, Connection};
 
 /// Returns the lowest number of validators that hold over 1/3 of `stakes`, whichever they are.
@@ -27,40 +27,23 @@ impl Client {
     pub async fn count_required_validators(&self) -> Result<usize, ClientError> {
         // The proof fetches the sets up to its slot. It may be old, so that slot does not select the set.
         self.get_verified_catalog(ReadOptions::CONFIRMED).await?;
+        if !self.get_options().trusts_node {
+            self.poll_sets_of_all_nodes().await;
+        }
         Ok(count_required_validators(self.get_set_history().get_latest().get_stakes().to_vec()))
     }
 
-    /// Returns the id that the node reports, if that validator has stake and its key signs a new nonce. A node can
-    /// relay the nonce to any validator whose RPC it reaches, so this does not show who sent the other answers.
-    async fn identify_validator(&self, connection: &Connection) -> Result<Option<ValidatorId>, ClientError> {
-        let node = connection.call(&GetStatus {}).await?.value.node;
-        if node.is_archive || node.is_gateway {
-            return Ok(None);
-        }
-        let (nonce, committee) = (Hash(rand::random()), self.get_set_history().get_latest());
-        let response = connection.call(&GetSignedHeight { nonce, commitment: Commitment::Confirmed }).await?;
-        let digest = compute_height_digest(
-            &committee.get_chain_id(),
-            nonce,
-            response.context,
-            response.value.block_id,
-        );
-        let is_signed = committee.verify_signature(
-            node.validator,
-            SigningDomain::Height,
-            &digest,
-            &response.value.signature,
-        );
-        Ok((is_signed && committee.get_stake(node.validator) > 0).then_some(node.validator))
-    }
-
-    /// Returns the validator of this client's latest set whose stake the only node of `node_client` represents, if any.
+    /// Returns the validator with stake that has given every response to `node_client`, if any. That client comes from
+    /// [`Self::connect_node`]. Call this after the reads for which the validator shall count.
     pub async fn identify_node(&self, node_client: &Self) -> Result<Option<ValidatorId>, ClientError> {
-        node_client.retry_call(|connection| async move { self.identify_validator(&connection).await }).await
+        let Some(signers) = node_client.get_response_signers() else { return Ok(None) };
+        node_client
+            .retry_call(|connection| async move { signers.identify_validator(&connection).await })
+            .await
     }
 
     /// Runs `confirm` on every listed node, and returns once the validators for which it is true hold over 1/3 of the
-    /// stake. A node can relay another's signature, so they count with the lowest stakes of the set. With
+    /// stake. A validator counts if it has signed each of its responses, and with the lowest stakes of the set. With
     /// `trusts_node`, one node suffices unless another contradicts it. `subject` names the statement in the error.
     pub async fn confirm_by_stake(
         &self,
@@ -77,11 +60,15 @@ impl Client {
         subject: &str,
         confirm: impl Fn(Connection) -> F,
     ) -> Result<(), ClientError> {
-        let stakes = self.get_set_history().get_latest().get_stakes().to_vec();
+        let committee = &self.get_set_history().get_latest();
+        let stakes = committee.get_stakes().to_vec();
         let (required_count, mut validators) = (count_required_validators(stakes), BTreeSet::new());
         let confirm = &confirm;
         let ask_node = |connection: Connection| async move {
-            Ok((self.identify_validator(&connection).await.unwrap_or(None), confirm(connection).await?))
+            let signers = ResponseSigners::new(committee.clone());
+            let connection = connection.with_signers(Some(signers.clone()));
+            let is_confirmed = confirm(connection.clone()).await?;
+            Ok((signers.identify_validator(&connection).await.unwrap_or(None), is_confirmed))
         };
         // A node that is listed twice could report two ids.
         let indexes = BTreeMap::from_iter(self.list_addresses().into_iter().zip(0..)).into_values();

@@ -9,7 +9,7 @@ use futures_util::SinkExt;
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::methods::GetSlot;
 use mesa_api::{Method, ReadMethod, ReadOptions, Response, RpcError, ServedResponse, ServerMessage};
-use mesa_types::Slot;
+use mesa_types::{Hash, Slot};
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
 use crate::ClientError;
 use crate::access::{Authenticator, TokenScope, Transport};
+use crate::response_signers::ResponseSigners;
 use crate::routing::ProbeReply;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
@@ -56,6 +57,8 @@ pub struct Connection {
     /// The `minContextSlot` of a read that has none.
     default_min_slot: Option<Slot>,
     authenticator: Arc<Authenticator>,
+    /// If present, each request asks for a signed response.
+    signers: Option<Arc<ResponseSigners>>,
 }
 
 #[derive(Serialize)]
@@ -64,11 +67,17 @@ pub(crate) struct Request<P> {
     id: u64,
     method: &'static str,
     params: P,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    challenge: Option<Hash>,
 }
 
 impl<P: Serialize> Request<P> {
     pub(crate) fn encode(id: u64, method: &'static str, params: P) -> String {
-        serde_json::to_string(&Self { jsonrpc: "2.0", id, method, params })
+        Self::encode_with_challenge(id, method, params, None)
+    }
+
+    fn encode_with_challenge(id: u64, method: &'static str, params: P, challenge: Option<Hash>) -> String {
+        serde_json::to_string(&Self { jsonrpc: "2.0", id, method, params, challenge })
             .expect("parameters are valid JSON")
     }
 }
@@ -166,6 +175,7 @@ impl Connection {
             probe_timeout,
             default_min_slot: None,
             authenticator: Arc::default(),
+            signers: None,
         })
     }
 
@@ -180,6 +190,10 @@ impl Connection {
 
     pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {
         Self { default_min_slot, ..self }
+    }
+
+    pub(crate) fn with_signers(self, signers: Option<Arc<ResponseSigners>>) -> Self {
+        Self { signers, ..self }
     }
 
     /// Whether the socket has not failed so far.
@@ -273,7 +287,8 @@ impl Transport for &Connection {
         params: &(impl Serialize + Sync),
     ) -> Result<Utf8Bytes, ClientError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let request = Request::encode(id, method, params);
+        let challenge = self.signers.as_ref().map(|_| Hash(rand::random()));
+        let request = Request::encode_with_challenge(id, method, params, challenge);
         check_request_length(method, &request)?;
         let (sender, response) = oneshot::channel();
         self.calls.lock().as_mut().map_err(|error| error.clone())?.insert(id, sender);
@@ -283,7 +298,12 @@ impl Transport for &Connection {
             response.await.ok()
         };
         let cause = match tokio::time::timeout(self.timeout, exchange).await {
-            Ok(Some(text)) => return Ok(text),
+            Ok(Some(text)) => {
+                let Some((signers, challenge)) = self.signers.as_ref().zip(challenge) else {
+                    return Ok(text);
+                };
+                return signers.record_response(challenge, method, &serde_json::to_value(params)?, &text);
+            }
             Ok(None) => "it is closed".to_owned(),
             Err(_) => format!("no response to {method} within {:?}", self.timeout),
         };

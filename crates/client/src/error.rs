@@ -87,6 +87,11 @@ impl ClientError {
         matches!(self, Self::ChainEnded { .. })
     }
 
+    /// Whether one node's word has ended a call, without a failover.
+    pub(crate) fn is_denial(&self) -> bool {
+        !self.is_retryable() && !self.is_unsupported() && matches!(self, Self::Rpc(_) | Self::InvalidInput(_))
+    }
+
     /// Whether a validator of another release may accept the request.
     pub(crate) fn is_unsupported(&self) -> bool {
         matches!(self.get_code(), Some(ErrorCode::MethodNotFound | ErrorCode::InvalidParams))

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::GetGenesis;
-use mesa_api::{ErrorCode, ServedResponse};
+use mesa_api::{Context, ErrorCode, ServedResponse};
 use mesa_types::Slot;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,6 +21,10 @@ use crate::{ClientError, Connection};
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a validator gets no submission after it has failed one.
 pub(crate) const ERROR_SUSPENSION: Duration = Duration::from_secs(1);
+/// How long a validator gets no submission after it has reported an outcome that the chain contradicts.
+const CONTRADICTION_SUSPENSION: Duration = Duration::from_secs(60);
+/// How long confirmed reads wait for the slot of an outcome. It is unproven, and a node that lags longer is stale.
+const OUTCOME_SLOT_LIFETIME: Duration = Duration::from_secs(10);
 /// How long a connection attempt runs before the next validator is tried too.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// A validator that stays unresponsive for this much longer counts as frozen.
@@ -35,6 +39,10 @@ pub(crate) struct Endpoints {
     active_index: AtomicUsize,
     /// The highest block in an answer to a submission.
     outcome_height: AtomicU64,
+    /// The highest recent slot in such an answer, and when it was reported.
+    outcome_slot: Mutex<Option<(Slot, Instant)>>,
+    /// The node that gave the latest such answer.
+    reporter_index: AtomicUsize,
     pub prober: Prober,
     request_timeout: Duration,
     reported_end: Mutex<Option<ClientError>>,
@@ -91,6 +99,8 @@ impl Endpoints {
             endpoints: endpoints.collect(),
             active_index: 0.into(),
             outcome_height: 0.into(),
+            outcome_slot: None.into(),
+            reporter_index: 0.into(),
             prober: Prober::new(addresses.len()),
             request_timeout,
             reported_end: None.into(),
@@ -114,14 +124,40 @@ impl Endpoints {
         self.prober.get_target_index().unwrap_or_else(|| self.get_active_index())
     }
 
-    /// Records that `index` reported an outcome at `height`. While measurements select the validator of a submission,
+    /// Records that `index` reported an outcome at `context`. While measurements select the validator of a submission,
     /// reads follow the highest report, so that they include every outcome.
-    pub(crate) fn record_outcome(&self, index: usize, height: u64) {
+    pub(crate) fn record_outcome(&self, index: usize, Context { slot, height, .. }: Context) {
+        self.reporter_index.store(index, Ordering::Relaxed);
+        let mut latest = self.outcome_slot.lock();
+        if latest.is_none_or(|(other, time)| other < slot || time.elapsed() >= OUTCOME_SLOT_LIFETIME) {
+            *latest = Some((slot, Instant::now()));
+        }
         if self.outcome_height.fetch_max(height, Ordering::Relaxed) <= height
             && self.prober.get_target_index().is_some()
         {
             self.active_index.store(index, Ordering::Relaxed);
         }
+    }
+
+    /// Returns the slot that a confirmed read must reach to include every reported outcome.
+    pub(crate) fn get_outcome_slot(&self) -> Option<Slot> {
+        self.outcome_slot
+            .lock()
+            .filter(|(_, time)| time.elapsed() < OUTCOME_SLOT_LIFETIME)
+            .map(|(slot, _)| slot)
+    }
+
+    /// Moves submissions and reads away from the node that reported the latest outcome.
+    pub(crate) fn avoid_reporter(&self) {
+        let index = self.reporter_index.load(Ordering::Relaxed);
+        self.prober.suspend_endpoint(index, CONTRADICTION_SUSPENSION);
+        self.fail_over(index);
+        self.outcome_height.store(0, Ordering::Relaxed);
+        *self.outcome_slot.lock() = None;
+    }
+
+    pub(crate) fn set_active_index(&self, index: usize) {
+        self.active_index.store(index, Ordering::Relaxed);
     }
 
     /// Makes the endpoint after `failed_index` active, unless another call has replaced `failed_index` already.

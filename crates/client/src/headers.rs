@@ -52,7 +52,7 @@ impl Client {
     /// Returns the headers at `heights`, which a quorum's signatures prove. This downloads the blocks.
     pub async fn get_verified_headers(&self, heights: Range<u64>) -> Result<Vec<BlockHeader>, ClientError> {
         let heights = &heights;
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             match self.read_proven_headers(&connection, heights).await {
                 Err(error) if self.is_withheld(&error) => {
                     self.read_confirmed_headers(&connection, heights).await

@@ -37,6 +37,7 @@ mod prober;
 mod proof;
 mod read_pipeline;
 mod refusal;
+mod response_signers;
 mod result_proof;
 pub mod routing;
 mod searches;

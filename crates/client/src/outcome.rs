@@ -89,7 +89,7 @@ pub enum Resolution {
     /// The transaction with this receipt consumed its nonce, so it has not applied and never will.
     Superseded(Response<Receipt>),
     /// Its nonce was unconsumed in this block, which reached its expiry slot, so it has not applied and never will.
-    /// This is the result only if a `noop` is refused, as for a wallet without fee funds or for a revoked key.
+    /// This is the result only if no `noop` applies, as for a wallet without fee funds, a revoked key or a far nonce.
     /// For a transaction of an earlier chain, the block is the last one of that chain.
     Expired(Context),
 }

@@ -165,7 +165,7 @@ impl Client {
             return Ok(vec![self.get_verified_nonce_receipt(wallet, nonce, options).await?]);
         }
         let read_record = |Envelope { wallet, nonce, .. }| {
-            self.retry_call(move |connection| async move {
+            self.retry_verified_call(move |connection| async move {
                 let record = self
                     .read_checked(connection, &GetTransactionByNonce { wallet, nonce }, options)
                     .await?
@@ -238,7 +238,7 @@ impl Client {
             transactions.iter().filter(|item| item.envelope.get_sequence() == sequence);
         let accepts_absence =
             !self.get_options().requires_proofs || own_transactions.all(is_pending_revocation);
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             let Response { context, value } = self
                 .read_proven_nonce(connection, sequence, wallet.last_account, ReadOptions::FINALIZED)
                 .await?;
@@ -269,7 +269,7 @@ impl Client {
             let context = Context { slot: Slot::GENESIS, height: 0, commitment: Commitment::Finalized };
             return Ok(Response { context, value: None });
         }
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             let options = ReadOptions::FINALIZED;
             let Response { context, value: state } =
                 self.read_proven_commitment(&connection, options).await?;

@@ -9,14 +9,16 @@ use mesa_api::methods::{
 };
 use mesa_api::{
     AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
-    StateProofInfo, TransactionRecord,
+    StateProofInfo, TransactionRecord, WalletInfo,
 };
 use mesa_types::merkle::compute_root;
+use mesa_types::sequence::FIRST_TRADE_NONCE;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
 use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
 
 use crate::checks::{peek_transaction, require};
 use crate::result_proof::verify_result;
+use crate::wallet_keys::ProvenWallet;
 use crate::{Client, ClientError, Connection, ProofRoot};
 
 const CONCURRENT_PROOFS: usize = 256;
@@ -30,6 +32,23 @@ pub(crate) fn build_missing_sequence_error() -> ClientError {
     ClientError::InvalidProof(
         "the node shows no trade sequence, and no proof shows that one is absent".into(),
     )
+}
+
+pub(crate) fn find_account(wallet: &WalletInfo, asset: AssetId) -> Result<AccountInfo, ClientError> {
+    let build_error =
+        || ClientError::InvalidInput(format!("wallet {} has no account in asset {asset}", wallet.id));
+    wallet.find_account(asset).copied().ok_or_else(build_error)
+}
+
+fn check_owner(proven: &AccountInfo, wallet: WalletId, asset: AssetId) -> Result<(), ClientError> {
+    require!(
+        (proven.wallet, proven.asset) == (wallet, asset),
+        "account {} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
+        proven.id,
+        proven.wallet,
+        proven.asset
+    );
+    Ok(())
 }
 
 pub(crate) fn decode_state_commitment(bytes: &[u8]) -> Option<StateCommitment> {
@@ -148,7 +167,7 @@ impl Client {
         account: AccountId,
         options: ReadOptions,
     ) -> Result<Response<AccountInfo>, ClientError> {
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             let proof = match connection.read(&GetAccountProof { account }, options).await {
                 Err(error) if self.is_withheld(&error) => {
                     return Box::pin(self.read_confirmed_balance(&connection, account, options)).await;
@@ -169,28 +188,41 @@ impl Client {
         wallet: WalletId,
         asset: AssetId,
     ) -> Result<AccountInfo, ClientError> {
-        self.retry_call(|connection| async move {
-            let Response { context, value } =
-                connection.read(&GetWallet { wallet }, ReadOptions::FINALIZED).await?;
-            let info @ AccountInfo { id: account, .. } = *value.find_account(asset).ok_or_else(|| {
-                ClientError::InvalidInput(format!("wallet {wallet} has no account in asset {asset}"))
-            })?;
-            let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
-            let proof = match connection.read(&GetAccountProof { account }, options).await {
-                Err(error) if self.is_withheld(&error) => {
-                    return Box::pin(self.confirm_owners(&[(account, wallet, asset)])).await.map(|()| info);
-                }
-                response => response?.value,
-            };
-            let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
-            let proven = self.get_known_sets().verify_proof(&connection, &proof.block, verify).await?.value;
-            require_condition(
-                (proven.wallet, proven.asset) == (wallet, asset),
-                "the account has another wallet or asset",
-            )?;
-            Ok(proven)
+        self.read_verified_account(wallet, asset, ReadOptions::FINALIZED).await
+    }
+
+    /// Like [`Self::get_verified_account`] for an account that exists in a state that satisfies `options`.
+    pub(crate) async fn read_verified_account(
+        &self,
+        wallet: WalletId,
+        asset: AssetId,
+        options: ReadOptions,
+    ) -> Result<AccountInfo, ClientError> {
+        self.retry_verified_call(|connection| async move {
+            let state = self.read_checked(connection.clone(), &GetWallet { wallet }, options).await?;
+            self.prove_wallet_account(&connection, &state, asset).await
         })
         .await
+    }
+
+    /// Returns the account in `asset` of the reported `state`, after proving its wallet and its asset.
+    pub(crate) async fn prove_wallet_account(
+        &self,
+        connection: &Connection,
+        state: &Response<WalletInfo>,
+        asset: AssetId,
+    ) -> Result<AccountInfo, ClientError> {
+        let info @ AccountInfo { id: account, wallet, .. } = find_account(&state.value, asset)?;
+        let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
+        let proof = match connection.read(&GetAccountProof { account }, options).await {
+            Err(error) if self.is_withheld(&error) => {
+                return Box::pin(self.confirm_owners(&[(account, wallet, asset)])).await.map(|()| info);
+            }
+            response => response?.value,
+        };
+        let verify = |root: ProofRoot<'_>| verify_account_proof(root, account, &proof, options);
+        let proven = self.get_known_sets().verify_proof(connection, &proof.block, verify).await?.value;
+        check_owner(&proven, wallet, asset).map(|()| proven)
     }
 
     /// Returns proven accounts of `wallets` in `asset`, with one request per 1,000 wallets. No absence is proven, and a
@@ -259,14 +291,14 @@ impl Client {
                 *proven_result.lock() = Some(result);
                 verify_account_inclusion(result, account, &proof)
             };
-            let proven = self.retry_call(prove_account).await?;
-            require!(
-                (proven.wallet, proven.asset) == (wallet, asset),
-                "account {account} belongs to wallet {} in asset {}, but a validator reports wallet {wallet} in asset {asset}",
-                proven.wallet,
-                proven.asset
-            );
-            Ok(())
+            let proven = match self.retry_call(prove_account).await {
+                // Every private node withholds each of these proofs.
+                Err(error) if error.is_denial() && !self.is_withheld(&error) => {
+                    Box::pin(self.retry_verified_call(prove_account)).await?
+                }
+                proven => proven?,
+            };
+            check_owner(&proven, wallet, asset)
         };
         let proofs = futures_util::stream::iter(0..accounts.len()).map(verify_owner);
         match proofs.buffer_unordered(CONCURRENT_PROOFS).try_collect().await {
@@ -284,18 +316,24 @@ impl Client {
         account: AccountId,
         options: ReadOptions,
     ) -> Result<Response<Option<u64>>, ClientError> {
-        if !sequence.is_trade {
-            let Response { context, value } =
-                self.read_proven_wallet(&connection, sequence.wallet, account, options).await?;
-            return Ok(Response { context, value: Some(value.record.nonce) });
-        }
-        let (context, proof, state) = self.read_account_proof(&connection, account, options).await?;
-        let proven = proof.trade_sequence.map(|proven| proven.0);
-        require_condition(
-            proven.iter().all(|proven| proven.record.wallet == sequence.wallet && proven.verify(&state)),
-            "the trade sequence is not part of the block's state",
-        )?;
-        Ok(Response { context, value: proven.map(|proven| proven.record.nonce) })
+        let Response { context, value: ProvenWallet { record, trade_sequence, .. } } =
+            self.read_proven_wallet(&connection, sequence.wallet, account, options).await?;
+        let value =
+            if sequence.is_trade { trade_sequence.map(|proven| proven.nonce) } else { Some(record.nonce) };
+        Ok(Response { context, value })
+    }
+
+    /// Returns the next nonce of `sequence`, whose wallet owns `account`, in a proven state that satisfies `options`.
+    /// A trade sequence that the node does not show has its first nonce, so no node can overstate the result.
+    pub async fn get_verified_nonce(
+        &self,
+        sequence: SequenceId,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<Response<u64>, ClientError> {
+        let read_nonce = |connection| self.read_proven_nonce(connection, sequence, account, options);
+        let Response { context, value } = self.retry_verified_call(read_nonce).await?;
+        Ok(Response { context, value: value.unwrap_or(FIRST_TRADE_NONCE) })
     }
 
     /// Reads a transaction's receipt and checks its proof. A validator that sends an invalid proof is skipped.
@@ -304,17 +342,19 @@ impl Client {
         id: TransactionId,
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
-        self.retry_call(|connection| async move { self.read_proven_receipt(&connection, id, options).await })
-            .await
+        self.retry_verified_call(|connection| async move {
+            self.read_proven_receipt(&connection, id, options).await
+        })
+        .await
     }
 
     /// Proves the receipts, slots and heights of `records`. Consecutive records of one block share one proof and one download
     /// of the block.
     pub async fn verify_records(&self, records: &[&TransactionRecord]) -> Result<(), ClientError> {
         for records in records.chunk_by(|first, second| first.slot == second.slot) {
-            self.retry_call(
-                |connection| async move { self.verify_block_records(&connection, records).await },
-            )
+            self.retry_verified_call(|connection| async move {
+                self.verify_block_records(&connection, records).await
+            })
             .await?;
         }
         Ok(())
@@ -412,7 +452,7 @@ impl Client {
         nonce: u64,
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
-        self.retry_call(|connection| async move {
+        self.retry_verified_call(|connection| async move {
             let record = connection.read(&GetTransactionByNonce { wallet, nonce }, options).await?.value;
             self.prove_nonce_record(&connection, wallet, nonce, record, options).await
         })

@@ -20,7 +20,7 @@ impl Client {
     pub(crate) async fn prove_current_state(&self) -> Result<Response<Global>, ClientError> {
         let read_global =
             |connection| async move { self.read_proven_global(&connection, ReadOptions::CONFIRMED).await };
-        let global = self.retry_call(read_global).await?;
+        let global = self.retry_verified_call(read_global).await?;
         *self.get_known_sets().proven_slot.lock() = Some((Instant::now(), global.context.slot));
         Ok(global)
     }

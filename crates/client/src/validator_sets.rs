@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use mesa_api::methods::GetSetProofs;
 use mesa_api::{GenesisInfo, ResultProof};
 use mesa_crypto::{Committee, SetHistory};
@@ -47,6 +48,8 @@ pub(crate) struct KnownSets {
     /// that the restart procedure then abandoned.
     settled_number: Mutex<u32>,
     poll_time: Mutex<Option<Instant>>,
+    /// When every listed node was last asked. It is locked during that poll.
+    full_poll_time: tokio::sync::Mutex<Option<Instant>>,
     /// The minimum fee of a proven state. Neither the chain id nor the hash of set 0 covers that set's fee.
     proven_fee: OnceLock<u64>,
     /// The slot of the latest proven state, and when it was proven.
@@ -82,6 +85,7 @@ impl KnownSets {
             first_trusted_slot,
             settled_number,
             poll_time: None.into(),
+            full_poll_time: None.into(),
             proven_fee: OnceLock::new(),
             proven_slot: None.into(),
             ended_chain: tip.map(EndedChain::new),
@@ -136,6 +140,19 @@ impl Client {
         self.retry_call(|connection| async move { connection.fetch_set_proofs(history).await }).await?;
         *self.get_known_sets().poll_time.lock() = Some(Instant::now());
         Ok(history.get_latest())
+    }
+
+    /// Fetches the sets of every listed node that is not frozen, unless it has done so recently. Stake counts in the
+    /// latest set, and a node could hide that one to lower the threshold.
+    pub(crate) async fn poll_sets_of_all_nodes(&self) {
+        let mut poll_time = self.get_known_sets().full_poll_time.lock().await;
+        if poll_time.is_none_or(|time| time.elapsed() >= POLL_INTERVAL) {
+            let history = self.get_set_history();
+            let fetch_sets =
+                |connection: Connection| async move { connection.fetch_set_proofs(history).await };
+            self.call_all_nodes(&fetch_sets).count().await;
+            *poll_time = Some(Instant::now());
+        }
     }
 
     pub(crate) async fn refresh_fees_if_due(&self) -> Result<(), ClientError> {

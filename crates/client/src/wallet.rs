@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use mesa_api::encoding::Base64;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
-use mesa_api::methods::{GetWallet, Submit};
-use mesa_api::{Commitment, ErrorCode, ReadOptions, Response, RpcError, TransactionStatus, WalletInfo};
+use mesa_api::methods::Submit;
+use mesa_api::{Commitment, ReadOptions, Response, TransactionStatus};
 use mesa_types::{AccountId, AssetId, Envelope, Instruction, SequenceId, Slot, WalletId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -26,17 +26,12 @@ pub use self::revocation::Revocation;
 use self::signing::Cosigner;
 use self::signing_queue::SigningQueue;
 use crate::nonces::NonceTracker;
+use crate::proof::find_account;
 use crate::refusal::RefusalKind;
 use crate::tracker::Gap;
 use crate::{Client, ClientError, Connection, Outcome, SignedTransaction, Signer, TransactionState};
 
 const GAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
-
-fn find_fee_account(wallet: &WalletInfo) -> Result<AccountId, ClientError> {
-    wallet.find_account(AssetId::FEE).map(|account| account.id).ok_or_else(|| {
-        ClientError::InvalidInput(format!("wallet {} has no account in asset 0, which pays fees", wallet.id))
-    })
-}
 
 /// A wallet with its key. Its methods may run concurrently, and transactions apply in the order of signing.
 ///
@@ -91,26 +86,15 @@ impl Drop for OpenSubmissions<'_> {
 }
 
 impl Wallet {
-    /// Reads the wallet's nonce and checks that `key` is its key or its trade key. A granted trade key signs trade nonces.
+    /// Proves the wallet's nonce and fee account, and that `key` is its key or its trade key. A granted trade key signs trade nonces.
     pub async fn open(client: Client, id: WalletId, key: impl Signer + 'static) -> Result<Self, ClientError> {
         let is_key_added = client.add_signer_key(&key, id);
-        let info = client.read(&GetWallet { wallet: id }, ReadOptions::CONFIRMED).await?.value;
         let public_key = key.get_public_key();
-        if public_key != info.key && Some(public_key) != info.trade_key {
-            let subject = format!("the key for wallet {id}");
-            return Err(RpcError::from_values(
-                ErrorCode::UnauthorizedKey,
-                &subject,
-                public_key,
-                "",
-                info.key,
-            )
-            .into());
-        }
+        let info = client.read_signing_wallet(id, public_key).await?;
         if !is_key_added && info.accounts.iter().any(|account| account.is_hidden) {
             return Err(crate::access::build_key_limit_error());
         }
-        let fee_account = find_fee_account(&info)?;
+        let fee_account = find_account(&info, AssetId::FEE)?.id;
         let is_trade_key = public_key != info.key;
         let is_trade = is_trade_key && info.is_trade_key_granted;
         Ok(Self {
@@ -130,27 +114,29 @@ impl Wallet {
         })
     }
 
-    /// Returns a wallet with the same signers that uses the trade nonces or the wallet nonces of `info`.
-    fn copy_for_sequence(&self, is_trade: bool, info: &WalletInfo) -> Self {
-        Self {
+    /// Returns a wallet with the same signers that uses the chain's trade nonces or wallet nonces.
+    async fn copy_for_sequence(&self, is_trade: bool) -> Result<Self, ClientError> {
+        let sequence = SequenceId { wallet: self.id, is_trade };
+        let nonce =
+            self.client.get_verified_nonce(sequence, self.fee_account, ReadOptions::CONFIRMED).await?.value;
+        Ok(Self {
             client: self.client.clone(),
             key: self.key.clone(),
-            sequence: SequenceId { wallet: self.id, is_trade },
+            sequence,
             lacks_increased_fee: false.into(),
             sponsor: self.sponsor.clone(),
             cosigners: self.cosigners.clone(),
-            nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
+            nonces: NonceTracker::new(nonce).into(),
             signing_queue: SigningQueue::default(),
             gap_lock: ().into(),
             ..*self
-        }
+        })
     }
 
     /// Returns a wallet with the same signers that continues from the chain's nonce. It knows none of the transactions
     /// that this one has signed.
     pub async fn copy_with_chain_nonce(&self) -> Result<Self, ClientError> {
-        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
-        Ok(self.copy_for_sequence(self.sequence.is_trade, &info))
+        self.copy_for_sequence(self.sequence.is_trade).await
     }
 
     /// Returns the number of other wallets that sign each transaction, the sponsor included.
@@ -320,24 +306,21 @@ impl Wallet {
         OpenSubmissions { tracker: &self.nonces, transactions: transactions.collect() }
     }
 
-    /// Reads, adopts and returns the chain's next nonce in this wallet's sequence.
+    /// Proves, adopts and returns the chain's next nonce in this wallet's sequence.
     pub async fn refresh_nonce(&self, options: ReadOptions) -> Result<Response<u64>, ClientError> {
-        let Response { context, value } = self.client.read(&GetWallet { wallet: self.id }, options).await?;
-        let value = value.get_nonce(self.sequence.is_trade);
-        self.nonces.lock().observe_state(value, context.slot);
-        Ok(Response { context, value })
+        let state =
+            Box::pin(self.client.get_verified_nonce(self.sequence, self.fee_account, options)).await?;
+        self.nonces.lock().observe_state(state.value, state.context.slot);
+        Ok(state)
     }
 
     /// Adopts the wallet's nonce at `min_slot` or later.
     async fn replace_nonce(&self, min_slot: Slot) -> Result<(), ClientError> {
         let previous_nonce = self.nonces.lock().get_first_unconsumed();
         let options = ReadOptions::CONFIRMED.with_min_slot(min_slot);
-        let state = self.client.read_once(&GetWallet { wallet: self.id }, options).await?;
-        self.nonces.lock().replace_state(
-            previous_nonce,
-            state.value.get_nonce(self.sequence.is_trade),
-            state.context.slot,
-        );
+        let state =
+            Box::pin(self.client.get_verified_nonce(self.sequence, self.fee_account, options)).await?;
+        self.nonces.lock().replace_state(previous_nonce, state.value, state.context.slot);
         Ok(())
     }
 

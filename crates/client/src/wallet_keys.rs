@@ -1,11 +1,13 @@
 //! Proves who controls a wallet: its keys and its guardians.
 
+use futures_util::future::try_join;
 use mesa_api::methods::GetWallet;
-use mesa_api::{PolicyProofInfo, ReadOptions, Response, WalletInfo};
+use mesa_api::{ErrorCode, PolicyProofInfo, ReadOptions, Response, RpcError, WalletInfo};
+use mesa_types::sequence::TradeSequence;
 use mesa_types::state::{Policy, PolicyProof, StateCommitment, Wallet};
-use mesa_types::{AccountId, Hash, PublicKey, WalletId};
+use mesa_types::{AccountId, AssetId, Hash, PublicKey, WalletId};
 
-use crate::proof::require_condition;
+use crate::proof::{find_account, require_condition};
 use crate::{Client, ClientError, Connection};
 
 /// A wallet's records in one proven state.
@@ -13,6 +15,8 @@ pub(crate) struct ProvenWallet {
     pub record: Wallet,
     /// Without guardians, its `threshold` is 0. `None` if the wallet has a policy whose proof the node omits.
     pub policy: Option<Policy>,
+    /// `None` if the node shows none, which has no proof.
+    pub trade_sequence: Option<TradeSequence>,
 }
 
 /// Returns the policy of `proof` if `commitment` has it at `index`.
@@ -30,7 +34,7 @@ impl Client {
     /// if one is listed and answers, must report the same keys and guardians.
     pub async fn get_verified_wallet(&self, wallet: WalletId) -> Result<WalletInfo, ClientError> {
         let (index, (Response { context, value: info }, has_proven_policy)) =
-            self.retry_race(|connection| self.read_proven_keys(connection, wallet)).await?;
+            self.retry_verified_race(|connection| self.read_proven_keys(connection, wallet)).await?;
         let options = ReadOptions::CONFIRMED.with_min_slot(context.slot);
         let confirm_wallet = async |connection| {
             let other = self.read_checked(connection, &GetWallet { wallet }, options).await?.value;
@@ -53,8 +57,46 @@ impl Client {
         &self,
         wallet: WalletId,
     ) -> Result<(PublicKey, Option<PublicKey>), ClientError> {
-        let (state, _) = self.retry_call(|connection| self.read_proven_keys(connection, wallet)).await?;
+        let (state, _) =
+            self.retry_verified_call(|connection| self.read_proven_keys(connection, wallet)).await?;
         Ok((state.value.key, state.value.trade_key))
+    }
+
+    /// Returns `wallet` with proven keys, nonces and fee account, and fails unless `key` is its key or its trade key.
+    pub(crate) async fn read_signing_wallet(
+        &self,
+        wallet: WalletId,
+        key: PublicKey,
+    ) -> Result<WalletInfo, ClientError> {
+        self.retry_verified_call(|connection| async move {
+            let state =
+                self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+            let account = find_account(&state.value, AssetId::FEE)?.id;
+            let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
+            let (proven, _) = Box::pin(try_join(
+                self.read_proven_wallet(&connection, wallet, account, options),
+                self.prove_wallet_account(&connection, &state, AssetId::FEE),
+            ))
+            .await?;
+            let ProvenWallet { record, trade_sequence, .. } = proven.value;
+            let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
+            if key != record.key && Some(key) != trade_key {
+                let subject = format!("the key for wallet {wallet}");
+                return Err(
+                    RpcError::from_values(ErrorCode::UnauthorizedKey, &subject, key, "", record.key).into()
+                );
+            }
+            let sequence = trade_sequence.unwrap_or(TradeSequence::new(wallet));
+            Ok(WalletInfo {
+                key: record.key,
+                trade_key,
+                is_trade_key_granted: sequence.is_granted(),
+                nonce: record.nonce,
+                trade_nonce: sequence.nonce,
+                ..state.value
+            })
+        })
+        .await
     }
 
     /// Also returns whether the proof covers the guardians.
@@ -68,7 +110,7 @@ impl Client {
         let (info, options) = (&state.value, ReadOptions::CONFIRMED.with_min_slot(state.context.slot));
         let error = || ClientError::InvalidResponse(format!("wallet {wallet} has no account"));
         let account = info.accounts.first().ok_or_else(error)?.id;
-        let ProvenWallet { record, policy } =
+        let ProvenWallet { record, policy, .. } =
             self.read_proven_wallet(&connection, wallet, account, options).await?.value;
         // The proof may show a later state, whose keys must not be combined with the earlier guardians.
         require_condition(
@@ -106,6 +148,12 @@ impl Client {
                 Some(verify_policy_proof(proof, index, &commitment).ok_or_else(|| build_error("policy"))?)
             }
         };
-        Ok(Response { context, value: ProvenWallet { record, policy } })
+        let sequence = proof.trade_sequence.map(|proven| proven.0);
+        require_condition(
+            sequence.iter().all(|proven| proven.record.wallet == wallet && proven.verify(&commitment)),
+            "the trade sequence is not part of the block's state",
+        )?;
+        let trade_sequence = sequence.map(|proven| proven.record);
+        Ok(Response { context, value: ProvenWallet { record, policy, trade_sequence } })
     }
 }

@@ -74,6 +74,7 @@ impl Client {
             return Ok(());
         }
         let client = self.get_confirming_client();
+        client.poll_sets_of_all_nodes().await;
         client.refresh_sets().await?;
         let (is_contradicted, confirm) = (&AtomicBool::new(false), &confirm);
         let record_verdict = |connection| async move {

@@ -20,7 +20,7 @@ use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
 use crate::submission::SubmissionCall;
 use crate::subscription::check_cursor;
-use crate::{lookups, proofs, signed_height, submission};
+use crate::{lookups, proofs, signed_height, signed_response, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
 const MAX_INLINE_PARAMS_BYTES: usize = 512;
@@ -64,8 +64,14 @@ async fn handle_call(
     refusal: Option<&RpcError>,
 ) -> Option<Bytes> {
     let responder = Responder::from_call(client, &call);
+    let route = Route { backend, responder: &responder, call: &call };
     let result = match refusal {
-        None => Route { backend, responder: &responder, call: &call }.answer_call().await,
+        None if call.challenge.is_some() => {
+            let result = Box::pin(route.answer_call()).await;
+            let response = result.unwrap_or_else(|error| responder.encode_error(error));
+            Box::pin(signed_response::sign_response(backend, client, &call, response)).await
+        }
+        None => route.answer_call().await,
         Some(error) => Err(error.clone()),
     };
     call.id.map(|_| result.unwrap_or_else(|error| responder.encode_error(error)))
@@ -109,6 +115,7 @@ pub(crate) fn start_small_read(
     }
     // Only methods with small parameters and results, so that a batch neither holds the task nor fills the send queue.
     match &*call.method {
+        _ if call.challenge.is_some() => None,
         GetSlot::NAME => start_read::<GetSlot>(backend, client, call),
         GetBalance::NAME => start_read::<GetBalance>(backend, client, call),
         _ => None,

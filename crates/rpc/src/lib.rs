@@ -37,6 +37,7 @@ mod send_queue;
 mod server;
 mod session;
 mod signed_height;
+mod signed_response;
 mod state;
 mod statistics;
 mod statuses;

@@ -45,6 +45,11 @@ pub trait Node: Send + Sync + 'static {
         None
     }
 
+    /// Signs the `digest` of a response, or returns `None` if the node has no key.
+    fn sign_response(&self, _digest: &[u8; 32]) -> Option<mesa_api::Attestation> {
+        None
+    }
+
     /// Serves a gateway that follows this node, until its connection ends.
     fn serve_follower(&self, _socket: crate::FollowerSocket) -> BoxFuture<'_, ()> {
         Box::pin(async {})

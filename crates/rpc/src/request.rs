@@ -28,6 +28,8 @@ pub(crate) struct Call<'a> {
     pub method: Cow<'a, str>,
     #[serde(borrow)]
     params: Option<&'a RawValue>,
+    /// Asks a validator to sign the response together with this.
+    pub challenge: Option<mesa_types::Hash>,
 }
 
 fn deserialize_present<'de, D: serde::Deserializer<'de>>(
@@ -99,7 +101,7 @@ impl<'a> Call<'a> {
     }
 }
 
-fn parse_params<P: DeserializeOwned>(text: &str) -> RpcResult<P> {
+pub(crate) fn parse_params<P: DeserializeOwned>(text: &str) -> RpcResult<P> {
     if !text.starts_with('{') {
         return Err(RpcError::new(
             ErrorCode::InvalidParams,

@@ -41,6 +41,7 @@ pub enum SigningDomain {
     Change = 8,
     Height = 9,
     Retirement = 10,
+    Response = 11,
 }
 
 /// Builds the bytes that a key signs. `digest` is keyed with the chain id.

@@ -113,6 +113,12 @@ impl Node for ValidatorNode {
         Some(key.sign_digest(mesa_types::SigningDomain::Height, digest))
     }
 
+    fn sign_response(&self, digest: &[u8; 32]) -> Option<mesa_api::Attestation> {
+        let key = self.membership.identity.keys.get_signing_key();
+        let signature = key.sign_digest(mesa_types::SigningDomain::Response, digest);
+        Some(mesa_api::Attestation { validator: self.validator, signature })
+    }
+
     fn serve_follower(&self, socket: mesa_rpc::FollowerSocket) -> BoxFuture<'_, ()> {
         Box::pin(self.feed.serve_follower(socket))
     }

@@ -16,28 +16,29 @@ from .chain_selection import SelectedChain
 from .checks import RunningBalance, check_response
 from .connection import Connection, Socket
 from .errors import AbandonedCursorError, ArchiveRequiredError, InvalidProofError, MesaError, RpcError
-from .failover import ClientOptions, Endpoints, split_addresses
+from .failover import Attempt, ClientOptions, Endpoints, split_addresses
 from .keys import SigningKey
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import (
     get_state_wallet_count,
     verify_owner_proof,
+    verify_signing_wallet,
     verify_trade_sequence_proof,
     verify_wallet_proof,
 )
-from .record_checks import read_instruction, require_equal
+from .record_checks import read_instruction, require, require_equal
 from .submission import Outcome
 from .subscription import Subscription
 from .subscription_sockets import SocketPool
 from .tracker import TransactionTracker
 from .transactions import SignedTransaction
-from .validator_sets import ValidatorSet
+from .validator_sets import ValidatorSet, require_proof
 from .verifier import Verifier, compute_record_id
 
 __all__ = ["Client", "ClientOptions", "ReadOptions"]
 
 T = TypeVar("T")
-U = TypeVar("U")
+_Read = Callable[[Connection, Mapping[str, Any]], Awaitable[T]]
 _SLOT_CACHE_SECONDS = 1
 _SLOT_TOLERANCE_SECONDS = 2
 """How far a reported slot may exceed the proven slot plus the time since its proof."""
@@ -47,6 +48,7 @@ _SET_POLL_SECONDS = 30
 """A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
 _HISTORY_UNAVAILABLE_CODE = 2005
 _PAGE_ITEMS = 1000
+_FEE_ASSET = 0
 _connected_endpoints: weakref.WeakSet[Endpoints] = weakref.WeakSet()
 
 
@@ -65,6 +67,10 @@ def _add_options(params: Mapping[str, Any], options: ReadOptions) -> dict[str, A
         "commitment": options.get("commitment"),
         "minContextSlot": options.get("min_context_slot"),
     }
+
+
+def _build_proof_params(account: int, state: Response[models.WalletInfo]) -> dict[str, Any]:
+    return {"account": account, "commitment": "confirmed", "minContextSlot": state.context.slot}
 
 
 def find_open_endpoints(chain_id: str) -> Endpoints | None:
@@ -190,9 +196,7 @@ class Client:
         if not add_key(self.endpoints.access_keys, key):
             raise ValueError(KEY_LIMIT_MESSAGE)
 
-    async def _retry_read(
-        self, params: Mapping[str, Any], read: Callable[[Connection, Mapping[str, Any]], Awaitable[T]]
-    ) -> T:
+    def _build_attempt(self, params: Mapping[str, Any], read: _Read[T]) -> Attempt[T]:
         # An ended chain refuses a read of the current state.
         if self._committee.tip and params.get("minContextSlot", 0) is None:
             params = {**params, "minContextSlot": 0}
@@ -200,18 +204,24 @@ class Client:
         async def attempt(index: int) -> T:
             return await read(await self.endpoints.get_connection(index), params)
 
-        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+        return attempt
 
-    async def _call_and_check(
-        self, method: str, params: Mapping[str, Any], result_type: type[T], check: Callable[[T], U]
-    ) -> U:
-        async def read_result(connection: Connection, params: Mapping[str, Any]) -> U:
-            result = await connection.call_method(method, params, result_type, self._extra_timeout)
-            if isinstance(result, Response):
-                check_response(self.genesis.chain_id, method, params, result)
-            return check(result)
+    async def _retry_verified_read(self, params: Mapping[str, Any], read: _Read[T]) -> T:
+        return (await self.endpoints.retry_verified_attempt(self._build_attempt(params, read)))[1]
 
-        return await self._retry_read(params, read_result)
+    async def _call_checked(
+        self, connection: Connection, method: str, params: Mapping[str, Any], result_type: type[T]
+    ) -> T:
+        is_unbounded = params.get("commitment") == "confirmed" and params.get("minContextSlot") is None
+        min_slot = self.endpoints.get_outcome_slot() if is_unbounded else 0
+        result = await connection.call_method(method, params, result_type, self._extra_timeout)
+        if isinstance(result, Response):
+            # The first request has no minimum slot, because a stale node would answer one that has.
+            if result.context.slot < min_slot:
+                params = {**params, "minContextSlot": min_slot}
+                return await self._call_checked(connection, method, params, result_type)
+            check_response(self.genesis.chain_id, method, params, result)
+        return result
 
     async def _read_state(
         self,
@@ -219,7 +229,7 @@ class Client:
         options: ReadOptions,
         decode: Callable[[models.AccountProof | models.StateProof], T],
     ) -> Response[T]:
-        return await self._retry_read(
+        return await self._retry_verified_read(
             _add_options({"account": account}, options),
             lambda connection, params: self.verifier.read_state(connection, params, decode),
         )
@@ -232,7 +242,7 @@ class Client:
 
     async def _prove_current_state(self) -> Response[int]:
         """Returns the minimum fee of a proven confirmed state, whose slot bounds the reported slots."""
-        _, fee = await self.endpoints.retry_attempt(self._fetch_min_fee, self.endpoints.options.retry_timeout)
+        _, fee = await self.endpoints.retry_verified_attempt(self._fetch_min_fee)
         self._proven_slot = (time.monotonic(), fee.context.slot)
         return fee
 
@@ -279,7 +289,10 @@ class Client:
 
     async def call_method(self, method: str, params: Mapping[str, Any], result_type: type[T]) -> T:
         """Calls any method of `docs/api.md`."""
-        return await self._call_and_check(method, params, result_type, lambda result: result)
+        attempt = self._build_attempt(
+            params, lambda connection, params: self._call_checked(connection, method, params, result_type)
+        )
+        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
 
     async def _read(self, method: str, result_type: type[T], options: ReadOptions, **params: Any) -> T:
         return await self.call_method(method, _add_options(params, options), result_type)
@@ -433,18 +446,33 @@ class Client:
         params = _add_options({"from": from_account, "holdId": hold_id}, options)
         return await self.call_method("getHold", params, Response[models.HoldState])
 
+    async def _find_nonce_record(
+        self, wallet: int, nonce: int, options: ReadOptions
+    ) -> Response[TransactionRecord | None]:
+        """Reads the record from the chain that consumed `nonce`, as far as the old archives reach."""
+        try:
+            return await self._read(
+                "getTransactionByNonce",
+                Response[TransactionRecord | None],
+                options,
+                wallet=wallet,
+                nonce=nonce,
+            )
+        except RpcError as error:
+            is_before_genesis = error.name == "history_unavailable" and error.is_permanent
+            if not (is_before_genesis and self.endpoints.options.old_archives):
+                raise
+            if not (predecessor := await self.connect_predecessor()):
+                raise
+        return await predecessor._find_nonce_record(wallet, nonce, {})
+
     async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
         """Builds the capture of `amount`, with the reference of the transaction that placed `hold`."""
         payer = await self.get_balances([hold.from_account], commitment="confirmed")
         if not (account := payer.value[0]):
             raise LookupError(f"account {hold.from_account} does not exist")
-        response = await self._read(
-            "getTransactionByNonce",
-            Response[TransactionRecord | None],
-            {"commitment": "confirmed", "min_context_slot": payer.context.slot},
-            wallet=account.wallet,
-            nonce=hold.hold_id,
-        )
+        options = ReadOptions(commitment="confirmed", min_context_slot=payer.context.slot)
+        response = await self._find_nonce_record(account.wallet, hold.hold_id, options)
         if response.value is None:
             raise LookupError(f"account {hold.from_account} has placed no hold {hold.hold_id}")
         fields = hold.from_account, hold.to_account, hold.hold_id, amount
@@ -521,33 +549,89 @@ class Client:
         self, account: int, **options: Unpack[ReadOptions]
     ) -> Response[models.Account]:
         """Reads an account and checks its proof. A validator that sends an invalid proof is skipped."""
-        proven = await self._retry_read(
-            _add_options({"account": account}, options), self.verifier.read_account
-        )
-        return proven or await self.get_balance(account, **options)
+
+        async def read_account(connection: Connection, params: Mapping[str, Any]) -> Response[models.Account]:
+            proven = await self.verifier.read_account(connection, params)
+            proven = proven or await self._call_checked(
+                connection, "getBalance", params, Response[models.Account]
+            )
+            tip = self._committee.tip
+            require_proof(
+                not tip or proven.context.height == tip.height, "the state precedes the chain's last block"
+            )
+            return proven
+
+        return await self._retry_verified_read(_add_options({"account": account}, options), read_account)
 
     async def get_verified_account(self, wallet: int | str, asset: int) -> models.Account:
         """Returns the account of `wallet` in `asset`, with a proof that it is theirs. Use it for a payee."""
-        state = await self.get_wallet(wallet)
-        account = state.value.get_account(asset)
-        params = {"account": account.id, "commitment": "confirmed", "minContextSlot": state.context.slot}
-        proven = await self._retry_read(params, self.verifier.read_account)
-        response = proven or Response(state.context, account)
-        if (response.value.wallet, response.value.asset) != (self.parse_wallet(wallet), asset):
-            raise InvalidProofError(
-                f"account {response.value.id} is not that of wallet {wallet} in asset {asset}"
+        wallet = self.parse_wallet(wallet)
+
+        async def read_account(connection: Connection, params: Mapping[str, Any]) -> models.Account:
+            state = await self._call_checked(connection, "getWallet", params, Response[models.WalletInfo])
+            account = state.value.get_account(asset)
+            proven = await self.verifier.read_account(connection, _build_proof_params(account.id, state))
+            account = proven.value if proven else account
+            if (account.wallet, account.asset) != (wallet, asset):
+                raise InvalidProofError(
+                    f"account {account.id} is not that of wallet {wallet} in asset {asset}"
+                )
+            return account
+
+        return await self._retry_verified_read(_add_options({"wallet": wallet}, {}), read_account)
+
+    def _build_wallet_attempt(
+        self, wallet: int, verify: Callable[[models.WalletInfo, models.AccountProof | models.StateProof], T]
+    ) -> Attempt[Response[T]]:
+        """The attempt calls `verify` with the reported wallet and the accepted proof of its fee account."""
+
+        async def read_wallet(connection: Connection, params: Mapping[str, Any]) -> Response[T]:
+            state = await self._call_checked(connection, "getWallet", params, Response[models.WalletInfo])
+            params = _build_proof_params(state.value.get_account(_FEE_ASSET).id, state)
+            return await self.verifier.read_state(
+                connection, params, lambda proof: verify(state.value, proof)
             )
-        return response.value
+
+        return self._build_attempt(_add_options({"wallet": wallet}, {"commitment": "confirmed"}), read_wallet)
+
+    async def _read_signing_wallet(self, wallet: int, public_key: str | None = None) -> models.WalletInfo:
+        """Returns `wallet` with proven keys, nonces and fee account. It must have `public_key`, if given."""
+
+        def verify(
+            reported: models.WalletInfo, proof: models.AccountProof | models.StateProof
+        ) -> models.WalletInfo:
+            info = verify_signing_wallet(reported, proof)
+            if public_key and public_key not in (info.key, info.trade_key):
+                raise ValueError(f"the key for wallet {wallet} is {public_key}, expected {info.key}")
+            return info
+
+        return (await self.endpoints.retry_verified_attempt(self._build_wallet_attempt(wallet, verify)))[
+            1
+        ].value
 
     async def get_verified_wallet(self, wallet: int | str) -> models.WalletInfo:
-        """Reads `wallet`, and proves its key, its trade key and its guardians, but no other field."""
-        state = await self.get_wallet(wallet, commitment="confirmed")
-        if not state.value.accounts:
-            raise InvalidProofError(f"the validator lists no account of wallet {wallet}")
-        account = state.value.accounts[0].id
-        options = ReadOptions(commitment="confirmed", min_context_slot=state.context.slot)
-        await self._read_state(account, options, lambda proof: verify_wallet_proof(state.value, proof))
-        return state.value
+        """Reads `wallet`, and proves its key, its trade key and its guardians, but no other field.
+
+        No proof shows that a state is recent, so a second validator, if one is listed and answers, must
+        report the same.
+        """
+        attempt = self._build_wallet_attempt(self.parse_wallet(wallet), verify_wallet_proof)
+        index, state = await self.endpoints.retry_verified_attempt(attempt)
+        if not (second := await self.endpoints.find_second_validator(index)):
+            return state.value
+        info = state.value
+        params = {"wallet": info.id, "commitment": "confirmed", "minContextSlot": state.context.slot}
+        try:
+            other = (
+                await self._call_checked(second[1], "getWallet", params, Response[models.WalletInfo])
+            ).value
+        except MesaError:
+            return info
+        require(
+            (other.key, other.trade_key, other.policy) == (info.key, info.trade_key, info.policy),
+            f"two validators report different guardians or keys of wallet {info.id}",
+        )
+        return info
 
     async def get_verified_catalog(self, **options: Unpack[ReadOptions]) -> Response[models.Catalog]:
         """Reads the assets and markets, and checks their proof. Take decimals and lot sizes from here."""
@@ -568,7 +652,7 @@ class Client:
         self, transaction_id: str, **options: Unpack[ReadOptions]
     ) -> Response[models.Receipt]:
         """Reads a receipt and checks its proof. A validator that sends an invalid proof is skipped."""
-        return await self._retry_read(
+        return await self._retry_verified_read(
             _add_options({"id": transaction_id}, options), self.verifier.read_receipt
         )
 
@@ -578,14 +662,16 @@ class Client:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
         wallet = self.parse_wallet(wallet)
 
-        def compute_id(response: Response[TransactionRecord | None]) -> str:
-            return compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
+        async def read_receipt(connection: Connection, params: Mapping[str, Any]) -> Response[models.Receipt]:
+            response = await self._call_checked(
+                connection, "getTransactionByNonce", params, Response[TransactionRecord | None]
+            )
+            transaction_id = compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
+            read_options = {name: params[name] for name in ("commitment", "minContextSlot")}
+            return await self.verifier.read_receipt(connection, {"id": transaction_id, **read_options})
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
-        transaction_id = await self._call_and_check(
-            "getTransactionByNonce", params, Response[TransactionRecord | None], compute_id
-        )
-        return await self.get_verified_receipt(transaction_id, **options)
+        return await self._retry_verified_read(params, read_receipt)
 
     async def estimate_slot_after(self, seconds: float) -> int:
         """Returns the slot that is about `seconds` ahead of the confirmed slot."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from .errors import (
 )
 from .item_limit import ItemLimit
 from .keys import SigningKey
-from .models import Response, Status
+from .models import Context, Response, Status
 from .prober import Prober
 
 T = TypeVar("T")
@@ -28,6 +29,10 @@ Attempt = Callable[[int], Coroutine[Any, Any, T]]
 RETRY_DELAY_SECONDS = 0.1
 ERROR_SUSPENSION_SECONDS = 1
 """How long a validator gets no submission after it has failed one."""
+_CONTRADICTION_SUSPENSION_SECONDS = 60
+"""How long a validator gets no submission after it has reported an outcome that the chain contradicts."""
+_OUTCOME_SLOT_SECONDS = 10
+"""How long confirmed reads wait for an outcome's slot. It is unproven, and a longer lag is staleness."""
 _FROZEN_SECONDS = 1
 """A validator that stays unresponsive for this much longer counts as frozen."""
 _CONNECT_HEDGE_SECONDS = 0.3
@@ -117,6 +122,8 @@ class Endpoints:
             len(addresses), options.hedge_delay, self.get_connection, lambda: self.active_index
         )
         self._outcome_height = 0
+        self._outcome_slot, self._outcome_slot_deadline = 0, 0.0
+        self._reporter_index = 0
         self.item_limit = ItemLimit(options.request_timeout)
 
     async def open_socket(self, index: int) -> Socket:
@@ -215,12 +222,26 @@ class Endpoints:
         """Returns the validator that the next submission goes to."""
         return self.active_index if self.prober.target_index is None else self.prober.target_index
 
-    def record_outcome(self, index: int, height: int) -> None:
+    def record_outcome(self, index: int, context: Context) -> None:
         """While submissions are routed, reads follow the highest outcome, so that they include every one."""
-        if height >= self._outcome_height:
-            self._outcome_height = height
+        self._reporter_index = index
+        if context.slot > self.get_outcome_slot():
+            self._outcome_slot = context.slot
+            self._outcome_slot_deadline = time.monotonic() + _OUTCOME_SLOT_SECONDS
+        if context.height >= self._outcome_height:
+            self._outcome_height = context.height
             if self.prober.target_index is not None:
                 self.active_index = index
+
+    def get_outcome_slot(self) -> int:
+        """Returns the slot that a confirmed read must reach to include every reported outcome."""
+        return self._outcome_slot if time.monotonic() < self._outcome_slot_deadline else 0
+
+    def avoid_reporter(self) -> None:
+        """Moves submissions and reads away from the node that reported the latest outcome."""
+        self.prober.suspend_endpoint(self._reporter_index, _CONTRADICTION_SUSPENSION_SECONDS)
+        self.fail_over(self._reporter_index)
+        self._outcome_height = self._outcome_slot = 0
 
     def fail_over(self, failed_index: int) -> None:
         """Makes the validator after `failed_index` active, unless another call already has."""
@@ -241,8 +262,8 @@ class Endpoints:
         await connection.call_method("getSlot", {}, Response[int])
         return connection
 
-    async def _synchronize_unless_frozen(self, index: int) -> Connection:
-        task = asyncio.create_task(self.synchronize_validator(index))
+    async def _run_unless_frozen(self, attempt: Attempt[T], index: int) -> T:
+        task = asyncio.create_task(attempt(index))
         start_time = response_time = time.monotonic()
         try:
             while not task.done():
@@ -262,7 +283,9 @@ class Endpoints:
 
         Without `skips_frozen`, a frozen one is awaited until the request times out.
         """
-        attempt = self._synchronize_unless_frozen if skips_frozen else self.synchronize_validator
+        attempt: Attempt[Connection] = self.synchronize_validator
+        if skips_frozen:
+            attempt = functools.partial(self._run_unless_frozen, attempt)
         if count := self.get_count() - 1:
             with contextlib.suppress(MesaError):
                 return await self.race_attempts(attempt, (first_index + 1) % self.get_count(), count)
@@ -349,6 +372,33 @@ class Endpoints:
                     raise
             first_index = None
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def retry_verified_attempt(self, attempt: Attempt[T]) -> tuple[int, T]:
+        """Like `retry_attempt` for an `attempt` that verifies its result.
+
+        An error that denies the result has no proof, so it is raised only if no other node supplies one.
+        """
+
+        async def ask_node(index: int) -> tuple[int, T]:
+            return index, await self._run_unless_frozen(attempt, index)
+
+        try:
+            return await self.retry_attempt(attempt, self.options.retry_timeout)
+        except (RpcError, LookupError, ValueError) as error:
+            has_asked_all = isinstance(error, RpcError) and (error.is_retryable or error.is_unsupported)
+            if has_asked_all or self.get_count() == 1:
+                raise
+            tasks = [asyncio.create_task(ask_node(index)) for index in range(self.get_count())]
+            try:
+                for answer in asyncio.as_completed(tasks):
+                    with contextlib.suppress(MesaError, LookupError, ValueError):
+                        self.active_index, value = await answer
+                        return self.active_index, value
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
+            raise
 
     def close(self) -> None:
         self.is_closed = True

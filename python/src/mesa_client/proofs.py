@@ -5,9 +5,12 @@ import struct
 from collections.abc import Sequence
 from typing import Self
 
+import msgspec
+
 from .encoding import decode_hex
 from .errors import InvalidProofError, InvalidResponseError
 from .models import (
+    FIRST_TRADE_NONCE,
     Account,
     AccountProof,
     Commitment,
@@ -45,6 +48,7 @@ _WALLET_CONTROL = struct.Struct("<32s32s12xI")
 """Selects a wallet's key, its trade key, and the index of its policy plus 1."""
 _POLICY = struct.Struct("<BB?x7I")
 _TRADE_SEQUENCE_PROOF = struct.Struct("<32sI1536s4s32s")
+_GRANT_FLAG_OFFSET = 4
 _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
@@ -264,14 +268,15 @@ def verify_trade_key_proof(wallet: int, proof: AccountProof | StateProof) -> str
     return bytes(_WALLET_CONTROL.unpack_from(_verify_owner_record(wallet, proof))[1]).hex()
 
 
-def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof | StateProof) -> None:
-    """Checks the keys and guardians of `wallet` against a `proof` that `verify_account_proof` accepted."""
+def verify_wallet_proof(wallet: WalletInfo, proof: AccountProof | StateProof) -> WalletInfo:
+    """Returns `wallet` if its keys and guardians match a `proof` that `verify_account_proof` accepted."""
     key, trade_key, policy_number = _WALLET_CONTROL.unpack_from(_verify_owner_record(wallet.id, proof))
     policy = _verify_policy_proof(policy_number - 1, proof) if policy_number else None
     require_proof(
         (wallet.key, wallet.trade_key or _ZERO.hex(), wallet.policy) == (key.hex(), trade_key.hex(), policy),
         "the wallet's keys or guardians differ from the proven ones, or have just changed",
     )
+    return wallet
 
 
 def verify_trade_sequence_proof(wallet: int, proof: AccountProof | StateProof) -> int:
@@ -284,6 +289,23 @@ def verify_trade_sequence_proof(wallet: int, proof: AccountProof | StateProof) -
     is_proven = root == proof.state[136:168] and index < int.from_bytes(length, "little") and owner == wallet
     require_proof(is_proven, "the trade sequence is not part of the block's state")
     return int(nonce)
+
+
+def verify_signing_wallet(wallet: WalletInfo, proof: AccountProof | StateProof) -> WalletInfo:
+    """Returns `wallet` with the keys and nonces in the accepted `proof` of its fee account."""
+    if isinstance(proof, AccountProof):
+        is_own = proof.record.startswith(struct.pack("<II", wallet.id, 0))
+        require_proof(is_own, f"account {proof.account} is not the fee account of wallet {wallet.id}")
+    key, trade_key, _ = _WALLET_CONTROL.unpack_from(_verify_owner_record(wallet.id, proof))
+    sequence = proof.trade_sequence
+    return msgspec.structs.replace(
+        wallet,
+        key=key.hex(),
+        trade_key=None if trade_key == _ZERO else trade_key.hex(),
+        nonce=verify_owner_proof(wallet.id, proof),
+        trade_nonce=verify_trade_sequence_proof(wallet.id, proof) if sequence else FIRST_TRADE_NONCE,
+        is_trade_key_granted=bool(sequence and sequence[_GRANT_FLAG_OFFSET]),
+    )
 
 
 def get_state_min_fee(state: bytes) -> int:

@@ -208,7 +208,7 @@ class Submission:
             )
             statuses = response.value
             if any(isinstance(status, Executed | Superseded | Expired) for status in statuses):
-                self._endpoints.record_outcome(endpoint_index, response.context.height)
+                self._endpoints.record_outcome(endpoint_index, response.context)
         except MesaError as error:
             endpoint_index, statuses, self._last_status = -1, [], str(error)
             self._endpoints.fail_over(first_index)

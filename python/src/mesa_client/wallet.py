@@ -29,17 +29,21 @@ from .instructions import (
 from .item_limit import MAX_BATCH_TRANSACTIONS
 from .keys import SigningKey
 from .models import (
+    FIRST_TRADE_NONCE,
+    AccountProof,
     Commitment,
     Executed,
     Receipt,
     Refused,
     Response,
+    StateProof,
     Superseded,
     TransactionStatus,
     WalletInfo,
     is_trade_nonce,
 )
 from .nonces import NonceTracker
+from .proofs import verify_owner_proof, verify_trade_sequence_proof
 from .signers import Signer, authorize_transactions
 from .signing_queue import SigningQueue
 from .submission import Outcome, RefusalKind, Resolution, classify_refusal, is_applied
@@ -98,13 +102,11 @@ class Wallet:
 
     @classmethod
     async def open(cls, client: Client, key: Signer) -> Self:
-        """Reads the nonce of `key.wallet` and checks that `key` is its key or its trade key."""
+        """Proves the nonce and fee account of `key.wallet`, and that `key` is its key or its trade key."""
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
         is_key_omitted = isinstance(key, SigningKey) and not add_key(client.endpoints.access_keys, key)
-        info = (await client.get_wallet(key.wallet, commitment="confirmed")).value
-        if key.public_key not in (info.key, info.trade_key):
-            raise ValueError(f"the key for wallet {info.id} is {key.public_key}, expected {info.key}")
+        info = await client._read_signing_wallet(key.wallet, key.public_key)
         if is_key_omitted and any(account.is_hidden for account in info.accounts):
             raise ValueError(KEY_LIMIT_MESSAGE)
         return cls(client, key, info)
@@ -124,7 +126,7 @@ class Wallet:
             raise ValueError("the list has wallet nonces and trade nonces, expected one kind")
         if kinds <= {self._uses_trade_nonces}:
             return None
-        info = (await self.client.get_wallet(self.id, commitment="confirmed")).value
+        info = await self.client._read_signing_wallet(self.id)
         return self._copy_for_sequence(not self._uses_trade_nonces, info)
 
     def _is_own_sequence(self, wallet: int, nonce: int) -> bool:
@@ -132,7 +134,7 @@ class Wallet:
 
     async def set_sponsor(self, sponsor: Signer | int | str) -> None:
         """Makes a wallet pay each later fee. With its address instead of its key, use `prepare_draft`."""
-        info = (await self.client.get_wallet(self._register_signer(sponsor), commitment="confirmed")).value
+        info = await self.client._read_signing_wallet(self._register_signer(sponsor))
         self._sponsor = info.id, info.get_account(_FEE_ASSET).id
 
     def add_cosigner(self, cosigner: Signer | int | str) -> None:
@@ -181,7 +183,7 @@ class Wallet:
 
     async def prepare_revocation(self) -> tuple[Self, Instruction]:
         """Returns the wallet whose nonces the trade key cannot use, and the revoking instruction."""
-        info = (await self.client.get_wallet(self.id, commitment="confirmed")).value
+        info = await self.client._read_signing_wallet(self.id)
         if info.trade_key and info.is_trade_key_granted:
             return self, revoke_trade_key(info.trade_key)
         if info.trade_key and (await self.client.get_status()).rules_version >= 5:
@@ -264,12 +266,8 @@ class Wallet:
             # After a failure, the expired nonces are filled with `noop`s instead.
             with contextlib.suppress(MesaError, TimeoutError):
                 async with asyncio.timeout(timeout):
-                    state = await self.client.get_wallet(
-                        self.id, commitment="confirmed", min_context_slot=slot
-                    )
-                self._nonces.replace_state(
-                    previous_nonce, state.value.get_nonce(self._uses_trade_nonces), state.context.slot
-                )
+                    state = await self._read_nonce({"min_context_slot": slot})
+                self._nonces.replace_state(previous_nonce, state.value, state.context.slot)
 
     def track_transactions(
         self, transactions: Sequence[SignedTransaction], *, may_be_sent: bool = True
@@ -379,19 +377,27 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment, *, is_cancellation: bool
     ) -> list[Resolution]:
         nonces = [transaction.nonce for transaction in transactions]
+        # Validators refuse a `noop` that is far ahead, and each nonce of the gap would cost a fee.
+        gaps = (nonce - self._nonces.first_unconsumed for nonce in nonces)
+        is_far_ahead = min((gap for gap in gaps if gap >= 0), default=0) > MAX_BATCH_TRANSACTIONS
+        if is_far_ahead and (resolutions := await self._prove_without_noops(transactions, commitment)):
+            return resolutions
         try:
             slot = await self._consume_nonces(nonces, transactions if is_cancellation else [], commitment)
         except OutcomeUnknownError as error:
+            is_expired = max(item.expiry_slot for item in transactions) <= self.client._extrapolate_slot(0)
+            if is_expired and (resolutions := await self._prove_without_noops(transactions, commitment)):
+                return resolutions
             # The caller does not know the id of a `noop`.
             unconsumed = (item for item in transactions if item.nonce >= self._nonces.first_unconsumed)
             raise OutcomeUnknownError(
                 transactions, next(unconsumed, transactions[0]).id, error.last_status
             ) from None
         except RpcError as error:
-            if not error.is_retryable:
-                with contextlib.suppress(MesaError):
-                    if resolutions := await self._prove_without_noops(transactions, commitment):
-                        return resolutions
+            if not error.is_retryable and (
+                resolutions := await self._prove_without_noops(transactions, commitment)
+            ):
+                return resolutions
             raise
         receipts = await self._read_nonce_receipts(nonces, slot, commitment)
         return [Resolution(item.id, receipt) for item, receipt in zip(transactions, receipts, strict=True)]
@@ -400,16 +406,19 @@ class Wallet:
         self, transactions: Sequence[SignedTransaction], commitment: Commitment
     ) -> list[Resolution] | None:
         """Proves from the wallet's nonce how `transactions` ended, unless one can still apply."""
-        proven = await self.client.get_verified_nonce(
-            self.id, self._fee_account, self._uses_trade_nonces, commitment=commitment
-        )
-        chain_nonce, slot = proven.value, proven.context.slot
-        self._nonces.observe_state(chain_nonce, slot)
-        if any(item.nonce >= chain_nonce and item.expiry_slot > slot for item in transactions):
-            return None
-        nonces = [item.nonce for item in transactions if item.nonce < chain_nonce]
-        receipts = dict(zip(nonces, await self._read_nonce_receipts(nonces, slot, commitment), strict=True))
-        return [Resolution(item.id, receipts.get(item.nonce)) for item in transactions]
+        with contextlib.suppress(MesaError):
+            proven = await self.client.get_verified_nonce(
+                self.id, self._fee_account, self._uses_trade_nonces, commitment=commitment
+            )
+            chain_nonce, slot = proven.value, proven.context.slot
+            self._nonces.observe_state(chain_nonce, slot)
+            if all(item.nonce < chain_nonce or item.expiry_slot <= slot for item in transactions):
+                nonces = [item.nonce for item in transactions if item.nonce < chain_nonce]
+                receipts = dict(
+                    zip(nonces, await self._read_nonce_receipts(nonces, slot, commitment), strict=True)
+                )
+                return [Resolution(item.id, receipts.get(item.nonce)) for item in transactions]
+        return None
 
     def _check_sender(self, transaction: SignedTransaction) -> None:
         if transaction.wallet != self.id:
@@ -433,24 +442,34 @@ class Wallet:
         """Returns a slot at which `nonces` are consumed. Its `noop`s release no cancelled transaction."""
         deadline = time.monotonic() + self.client.endpoints.options.outcome_timeout
         options: ReadOptions = {}
+        # The highest nonce that a node has reported as consumed by a `noop` of the previous round.
+        reported_nonce = -1
         while True:
             for transaction in cancelled:
                 self._nonces.cancel_transaction(transaction)
             expiry_slot = await self._estimate_expiry_slot()
-            state = await self._refresh_nonce(options)
+            has_false_report = reported_nonce >= 0
+            try:
+                state = await self._refresh_nonce(options)
+                has_false_report = reported_nonce >= state.value
+            finally:
+                if has_false_report:
+                    self.client.endpoints.avoid_reporter()
             if not (unconsumed := sorted({nonce for nonce in nonces if nonce >= state.value})):
                 return state.context.slot
             noops = await self._sign_noops(functools.partial(self._nonces.select_consumable, unconsumed))
             tracker = self.track_transactions(noops, may_be_sent=False)
-            min_slot = previous_slot = options.get("min_context_slot", 0)
+            reported_nonce = -1
             min_fees = self.client.list_min_fees(expiry_slot)
-            for outcome in await tracker._run_submission(commitment, checks_superseded=False):
+            outcomes = await tracker._run_submission(commitment, checks_superseded=False)
+            for transaction, outcome in zip(noops, outcomes, strict=True):
                 # After a fee change, the next round signs the new fee.
                 if isinstance(outcome, Refused) and min_fees == self.client.list_min_fees(expiry_slot):
                     raise RpcError(outcome.error)
                 if isinstance(outcome, Executed):
-                    min_slot = options["min_context_slot"] = max(min_slot, outcome.slot)
-            if min_slot > previous_slot:
+                    options["min_context_slot"] = max(options.get("min_context_slot", 0), outcome.slot)
+                    reported_nonce = max(reported_nonce, transaction.nonce)
+            if reported_nonce >= 0 and not has_false_report:
                 continue
             if time.monotonic() >= deadline:
                 first_noop, _ = self._build_body(unconsumed[0], expiry_slot, _NOOP, omits_remote_signers=True)
@@ -468,12 +487,22 @@ class Wallet:
             for nonce in nonces
         ]
 
+    async def _read_nonce(self, options: ReadOptions) -> Response[int]:
+        """A trade sequence that the node does not show has its first nonce, so no node can overstate it."""
+
+        def verify_nonce(proof: AccountProof | StateProof) -> int:
+            if not self._uses_trade_nonces:
+                return verify_owner_proof(self.id, proof)
+            return verify_trade_sequence_proof(self.id, proof) if proof.trade_sequence else FIRST_TRADE_NONCE
+
+        return await self.client._read_state(
+            self._fee_account, {**options, "commitment": "confirmed"}, verify_nonce
+        )
+
     async def _refresh_nonce(self, options: ReadOptions | None = None) -> Response[int]:
-        options = {**(options or {}), "commitment": "confirmed"}
-        state = await self.client.get_wallet(self.id, **options)
-        nonce = state.value.get_nonce(self._uses_trade_nonces)
-        self._nonces.observe_state(nonce, state.context.slot)
-        return Response(state.context, nonce)
+        state = await self._read_nonce(options or {})
+        self._nonces.observe_state(state.value, state.context.slot)
+        return state
 
     async def _fill_gaps(self, endpoint_index: int, gaps: list[tuple[int, int]]) -> None:
         """Sends `noop`s from the lowest missing nonce in this wallet's sequence."""

@@ -160,8 +160,8 @@ impl ResolvedHold<'_> {
     async fn prove_amount(&self, client: &Client) -> anyhow::Result<u64> {
         let HoldInfo { from, to, hold_id, amount, .. } = self.hold;
         let options = ReadOptions::CONFIRMED.with_min_slot(self.slot);
-        let (client, options) = client.find_nonce_chain(self.from, hold_id, options).await?;
-        let receipt = client.get_verified_nonce_receipt(self.from, hold_id, options).await;
+        let (source, source_options) = client.find_nonce_chain(self.from, hold_id, options).await?;
+        let receipt = source.get_verified_nonce_receipt(self.from, hold_id, source_options).await;
         let receipt =
             receipt.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
         // A recovery moves the expiry slot.
@@ -173,6 +173,14 @@ impl ResolvedHold<'_> {
             receipt.value.events.iter().any(is_placement),
             "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt; pass --amount if the hold was extended or partly captured"
         );
+        // No proof shows that the hold is unchanged since its placement.
+        let confirm_amount = async |connection: mesa_client::Connection| {
+            let state = connection.read(&mesa_api::methods::GetHold { from, hold_id }, options).await?.value;
+            Ok(state.hold.is_some_and(|hold| hold.amount == amount))
+        };
+        let subject = format!("that hold {hold_id} has {amount} minor units");
+        let result = client.confirm_by_stake(&subject, confirm_amount).await;
+        result.with_context(|| format!("cannot confirm the amount of hold {hold_id}; pass --amount"))?;
         Ok(amount)
     }
 }

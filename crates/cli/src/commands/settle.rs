@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use mesa_api::ReadOptions;
-use mesa_api::methods::GetWallet;
 use mesa_client::{Client, Draft};
-use mesa_types::{AssetId, Envelope, Instruction, Leg, Reference, ShortList, TransactionBody};
+use mesa_types::{AssetId, Envelope, Instruction, Leg, Reference, SequenceId, ShortList, TransactionBody};
 
 use super::draft;
 use crate::output::OutputFormat;
@@ -114,12 +113,14 @@ async fn build_draft(
         None => wallet,
     };
     let expiry_slot = client.estimate_slot_after(arguments.expires_in).await?;
+    let (sequence, fee_asset) = (SequenceId { wallet, is_trade: false }, catalog.get_asset(AssetId::FEE)?);
+    let account = find_account(client, wallet, fee_asset).await?.id;
     let envelope = Envelope {
         wallet,
-        nonce: client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.nonce,
+        nonce: client.get_verified_nonce(sequence, account, ReadOptions::CONFIRMED).await?.value,
         expiry_slot,
         fee: client.get_min_fee(expiry_slot),
-        fee_account: find_account(client, fee_payer, catalog.get_asset(AssetId::FEE)?).await?.id,
+        fee_account: find_verified_account(client, fee_payer, fee_asset).await?.id,
     };
     let mut cosigners = BTreeSet::from_iter(payers);
     for cosigner in &arguments.cosigner {

@@ -74,12 +74,6 @@ impl NodeSearches {
             return Ok(searches);
         }
         let required_count = search.client.count_required_validators().await?;
-        // The only node has served `search`. An archive has no stake.
-        if (addresses.len(), required_count) == (1, 1)
-            && search.client.identify_node(search.client).await?.is_some()
-        {
-            return Ok(searches);
-        }
         let (known_keys, mut asked_addresses) =
             (HashSet::from_iter(payments.iter().map(build_key)), HashSet::new());
         // A node that is listed twice could report two ids.
@@ -111,7 +105,7 @@ impl NodeSearches {
     }
 }
 
-/// Returns the id of the node at `address`, if it is a validator with stake, and its proven payments, which are empty
+/// Returns the id of the node at `address`, if a validator with stake has signed its responses, and its proven payments, which are empty
 /// if `known_keys` has them all. Returns `None` if the node cannot serve `search`.
 async fn search_node(
     search: &Search<'_>,
@@ -122,7 +116,7 @@ async fn search_node(
     if unavailable_addresses.borrow().contains(address) {
         return Ok(None);
     }
-    let Ok((client, validator, options)) = connect_node(search, address).await else {
+    let Ok((client, options)) = connect_node(search, address).await else {
         unavailable_addresses.borrow_mut().insert(address.to_owned());
         return Ok(None);
     };
@@ -138,29 +132,26 @@ async fn search_node(
     if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
         return Ok(None);
     }
-    let search = Search { client: &client, first_height, options, ..*search };
-    let Ok(payments) = search.search_history(false, |_| Ok(())).await else { return Ok(None) };
-    if payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
-        return Ok(Some((validator, Vec::new())));
-    }
-    let payments = search.search_history(true, |_| Ok(())).await.with_context(|| {
-        format!(
-            "{address} lists another payment, but does not prove it; if that repeats, remove it from --rpc"
-        )
-    })?;
+    let node_search = Search { client: &client, first_height, options, ..*search };
+    let Ok(payments) = node_search.search_history(false, |_| Ok(())).await else { return Ok(None) };
+    let payments = match payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
+        true => Vec::new(),
+        false => node_search.search_history(true, |_| Ok(())).await.with_context(|| {
+            format!(
+                "{address} lists another payment, but does not prove it; if that repeats, remove it from --rpc"
+            )
+        })?,
+    };
+    // A node that is not identified can still reveal a payment.
+    let validator = search.client.identify_node(&client).await.unwrap_or(None);
     Ok(Some((validator, payments)))
 }
 
 /// Returns a client of the node at `address` alone, and the options for a current state.
-async fn connect_node(
-    search: &Search<'_>,
-    address: &str,
-) -> anyhow::Result<(Client, Option<ValidatorId>, ReadOptions)> {
+async fn connect_node(search: &Search<'_>, address: &str) -> anyhow::Result<(Client, ReadOptions)> {
     let client = search.client.connect_node(address, NODE_RETRY_TIMEOUT).await?;
     // The quorum round excludes the state of a halted or lagging node.
     let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
     let options = search.options.with_min_slot(search.options.min_context_slot.unwrap_or_default().max(slot));
-    // A node that is not identified can still reveal a payment.
-    let validator = search.client.identify_node(&client).await.unwrap_or(None);
-    Ok((client, validator, options))
+    Ok((client, options))
 }

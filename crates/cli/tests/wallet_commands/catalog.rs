@@ -104,6 +104,9 @@ fn forged_account_changes_no_asset() {
     proxy.alter_values("getWallet", |wallet| {
         if wallet["id"] == 1 {
             (wallet["accounts"][0]["id"], wallet["accounts"][2]["id"]) = (json!(5), json!(3));
+        } else {
+            // So do Bob's in EUR and in ACME, which list the hold.
+            (wallet["accounts"][1]["id"], wallet["accounts"][2]["id"]) = (json!(8), json!(7));
         }
     });
     for command in [

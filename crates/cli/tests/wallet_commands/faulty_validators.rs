@@ -1,15 +1,16 @@
 //! One validator of four lies, and the commands and the library act only on what a proof or the others confirm.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use mesa_api::{Commitment, ErrorCode, ReadOptions, RpcError};
-use mesa_client::{Client, ClientOptions, Outcome, Wallet};
+use mesa_client::{Client, ClientOptions, Outcome, Resolution, SignedTransaction, Wallet};
 use mesa_testnet::TestNetwork;
-use mesa_types::{AccountId, Code, Instruction, Leg, Slot, WalletId};
+use mesa_types::{AccountId, AssetId, Code, Envelope, Instruction, Leg, Slot, TransactionBody, WalletId};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::proxy::{Faults, Proxy};
+use crate::proxy::{Faults, Proxy, Signing};
 use crate::shell::Shell;
 
 const ALICE_EUR: AccountId = AccountId(4);
@@ -132,7 +133,9 @@ fn validators_confirm_each_field_of_a_hidden_batch() {
     let id = serde_json::from_value(network.shell.run_json(command)["id"].take()).unwrap();
     Runtime::new().unwrap().block_on(async {
         let client = network.connect_client().await;
-        client.add_access_key(&network.shell.cluster.get_directory().read_wallet("bob").unwrap().key, None);
+        client
+            .add_access_key(&network.shell.cluster.get_directory().read_wallet("bob").unwrap().key, None)
+            .unwrap();
         let method = mesa_api::methods::GetTransaction { id };
         let record = client.read(&method, ReadOptions::FINALIZED).await.unwrap().value.unwrap();
         assert!(record.transaction.0.is_empty());
@@ -189,4 +192,254 @@ fn failure_has_its_proven_code() {
         matches!(&outcome, Ok(Outcome::Executed(record)) if record.receipt.code == Code::InsufficientFunds),
         "{outcome:?}"
     );
+}
+
+#[test]
+fn stake_counts_in_the_latest_set_of_any_listed_node() {
+    let mut network = FaultyNetwork::start_public();
+    let shell = &network.shell;
+    shell.run_text("admin propose-change change.json --delay 30m --stake 0=100 --stake 1=100");
+    for index in 0..4 {
+        let key = format!("mesa-data/validator-{index}/key.json");
+        shell.run_text(&format!(
+            "admin approve-change change.json {index}.json --validator-key {key} --allow-dominant-stake"
+        ));
+    }
+    shell.run_text("admin submit-approvals 0.json 1.json 2.json 3.json --key carol");
+    let second_proxy = Proxy::start(&network.addresses[1], None);
+    network.addresses[1] = second_proxy.address.clone();
+    let hide_sets = |_: &str, request: &mut Value| {
+        let result = json!({"context": {"slot": 0, "height": 0, "commitment": "confirmed"}, "value": []});
+        (request["method"] == "getSetProofs")
+            .then(|| json!({"jsonrpc": "2.0", "id": request["id"], "result": result}))
+    };
+    for proxy in [&network.proxy, &second_proxy] {
+        proxy.set_faults(Faults {
+            intercept_request: Some(hide_sets),
+            response_alteration: Some(("getAccountProof", withhold_proof)),
+            alteration: Some(("getBalance", |account| account["balance"] = "1".into())),
+            ..Faults::default()
+        });
+    }
+    Runtime::new().unwrap().block_on(async {
+        for address in &network.addresses[2..] {
+            let client = Client::connect(&[address], ClientOptions::default()).await.unwrap();
+            while client.refresh_sets().await.unwrap().get_set().number == 0 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        let client = network.connect_client().await;
+        let account = client.get_verified_balance(BOB_EUR, ReadOptions::CONFIRMED).await.unwrap().value;
+        assert_eq!(account.balance, 100_000_000);
+        assert_eq!(client.count_required_validators().await, Ok(3));
+    });
+}
+
+#[test]
+fn relay_does_not_count_as_the_validator_that_it_asks() {
+    let network = FaultyNetwork::start_public();
+    network.send_settlement("--leg bob,alice,50,EUR --leg alice,carol,50,EUR");
+    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
+    let relay = Proxy::start(&network.addresses[1], None);
+    let addresses = [&network.proxy.address, &relay.address];
+    for signing in [Signing::Relayed, Signing::Removed] {
+        let alteration = Some(("getHistory", (|page| page["items"] = json!([])) as crate::proxy::Alteration));
+        network.proxy.set_faults(Faults { alteration, ..Faults::default() });
+        relay.set_faults(Faults { alteration, signing, ..Faults::default() });
+        let command = format!("payout rows.csv --key alice --rpc {},{}", addresses[0], addresses[1]);
+        network.shell.assert_failure(&command, "1 of the listed validators confirm it, expected 2");
+        Runtime::new().unwrap().block_on(async {
+            let client = Client::connect(&addresses, ClientOptions::default()).await.unwrap();
+            let method = mesa_api::methods::GetHistory {
+                account: ALICE_EUR,
+                min_height: None,
+                max_height: None,
+                oldest_first: true,
+                cursor: None,
+                limit: None,
+            };
+            let is_empty = async |connection: mesa_client::Connection| {
+                Ok(connection.read(&method, ReadOptions::FINALIZED).await?.value.items.is_empty())
+            };
+            let error = client.confirm_by_stake("that the history is empty", is_empty).await.unwrap_err();
+            assert!(error.to_string().contains("1 of the listed validators confirm it"), "{error}");
+        });
+    }
+    assert_eq!(network.shell.read_balance("carol", "EUR"), "1000050.00");
+}
+
+#[test]
+fn validator_of_a_release_without_signed_responses_counts() {
+    let network = FaultyNetwork::start(mesa_node::Access::Private);
+    network.proxy.set_faults(Faults { signing: Signing::UnsignedRelease, ..Faults::default() });
+    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
+    let command = format!("payout rows.csv --key alice --rpc {}", network.addresses[..2].join(","));
+    assert_eq!(network.shell.run_json(&command)["paid"], 1);
+}
+
+#[test]
+fn drafts_take_the_proven_nonce() {
+    let network = FaultyNetwork::start_public();
+    network.proxy.alter_values("getWallet", |wallet| wallet["nonce"] = 1.into());
+    for command in [
+        "transfer --key alice --to bob --amount 5 --draft transfer.json",
+        "settle create deal.json --leg alice,bob,5,EUR",
+    ] {
+        network.shell.run_text(&network.add_addresses(command));
+    }
+    network.shell.run_text("settle sign deal.json --key alice --yes");
+    network.shell.run_text("wallet skip-nonce --key alice");
+    for command in ["draft submit transfer.json", "settle submit deal.json"] {
+        network.shell.assert_failure(command, "superseded");
+    }
+}
+
+#[test]
+fn capture_of_a_whole_hold_needs_its_confirmed_amount() {
+    let network = FaultyNetwork::start_public();
+    network.shell.run_text("hold place --key alice --to bob --asset EUR --amount 100 --expires-in 48h");
+    network.shell.run_text("hold extend --key alice --to bob --id 0 --add 800");
+    network.shell.run_text("hold place --key alice --to bob --asset EUR --amount 100 --expires-in 48h");
+    network.proxy.alter_values("getHolds", |page| {
+        page["items"].as_array_mut().unwrap().iter_mut().for_each(|hold| hold["amount"] = "10000".into())
+    });
+    let command = network.add_addresses("hold capture --key bob --from alice");
+    network.shell.assert_failure(&format!("{command} --id 0"), "pass --amount");
+    network.shell.run_text(&format!("{command} --id 2"));
+    assert_eq!(network.shell.read_balance("bob", "EUR"), "1000100.00");
+}
+
+#[test]
+fn wallet_opens_with_a_proven_nonce_key_and_fee_account() {
+    let network = FaultyNetwork::start_public();
+    let alterations: [crate::proxy::Alteration; 4] = [
+        |wallet| wallet["nonce"] = 1_000_000.into(),
+        |wallet| wallet["accounts"][0]["id"] = 0.into(),
+        |wallet| wallet["accounts"] = json!([]),
+        |wallet| wallet["key"] = "11".repeat(32).into(),
+    ];
+    for (nonce, alteration) in (0..).zip(alterations) {
+        network.proxy.alter_values("getWallet", alteration);
+        Runtime::new().unwrap().block_on(async {
+            let mut wallet = network.open_wallet().await.copy_with_chain_nonce().await.unwrap();
+            let transactions = wallet.sign_instructions([build_transfer(5)]).await.unwrap();
+            let Envelope { nonce: actual, fee_account, .. } = transactions[0].envelope;
+            assert_eq!((actual, fee_account), (nonce, AccountId(3)));
+            wallet.submit_transactions(&transactions, Commitment::Finalized).await.unwrap();
+            let key = network.shell.cluster.get_directory().read_wallet("bob").unwrap().key;
+            wallet.set_sponsor(WalletId(2), Some(key)).await.unwrap();
+            let sponsored = wallet.sign_instructions([build_transfer(5)]).await.unwrap();
+            assert_eq!(sponsored[0].envelope.fee_account, AccountId(6));
+        });
+    }
+}
+
+#[test]
+fn expired_transaction_with_a_far_nonce_resolves_without_a_noop() {
+    let network = FaultyNetwork::start_public();
+    Runtime::new().unwrap().block_on(async {
+        let wallet = network.open_wallet().await;
+        let (client, key) =
+            (wallet.get_client(), network.shell.cluster.get_directory().read_wallet("alice").unwrap().key);
+        let (chain_id, expiry_slot) =
+            (client.get_genesis().chain_id, client.read_bounded_slot().await.unwrap());
+        let envelope = Envelope {
+            wallet: WalletId(1),
+            nonce: 1_000_000,
+            expiry_slot,
+            fee: 1,
+            fee_account: AccountId(3),
+        };
+        let body = TransactionBody::new(envelope, Default::default(), build_transfer(5));
+        let (_, bytes) = body.encode_signed(&chain_id, |_, id| key.authorize_transaction(id));
+        let stored = SignedTransaction::decode(&chain_id, bytes.into()).unwrap();
+        let resolution = wallet.resolve_transaction(&stored, Commitment::Finalized).await.unwrap();
+        assert!(matches!(resolution, Resolution::Expired(_)), "{resolution:?}");
+        let outcome = wallet.execute_instruction(build_transfer(5), Commitment::Finalized).await.unwrap();
+        assert_eq!(outcome.get_applied().unwrap().nonce, Some(0));
+    });
+}
+
+#[test]
+fn verified_reads_ask_other_nodes_after_a_denial() {
+    let network = FaultyNetwork::start_public();
+    let id = network.shell.run_json("transfer --key alice --to bob --amount 5")["id"].take();
+    let id = serde_json::from_value(id).unwrap();
+    let deny_proofs = |_: &str, request: &mut Value| {
+        let mut response = json!({"id": request["id"]});
+        replace_with_error(&mut response, ErrorCode::NotFound);
+        request["method"].as_str().unwrap().ends_with("Proof").then_some(response)
+    };
+    network.proxy.set_faults(Faults { intercept_request: Some(deny_proofs), ..Faults::default() });
+    Runtime::new().unwrap().block_on(async {
+        let client = network.connect_client().await;
+        assert_eq!(client.get_verified_receipt(id, ReadOptions::FINALIZED).await.unwrap().value.id, id);
+        assert_ne!(client.get_active_address(), network.proxy.address);
+        let account = network.connect_client().await.get_verified_account(WalletId(2), AssetId(1)).await;
+        assert_eq!(account.unwrap().id, BOB_EUR);
+        network.connect_client().await.verify_owners(&[(BOB_EUR, WalletId(2), AssetId(1))]).await.unwrap();
+    });
+}
+
+#[test]
+fn resolution_leaves_a_node_that_forges_outcomes() {
+    static CHAIN_ID: OnceLock<mesa_types::ChainId> = OnceLock::new();
+    static SLOT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(1);
+    let network = FaultyNetwork::start_public();
+    let forge_outcome = |_: &str, request: &mut Value| {
+        if request["method"] != "submitAndWait" {
+            return None;
+        }
+        let bytes: mesa_api::encoding::Base64 =
+            serde_json::from_value(request["params"]["transactions"][0].clone()).unwrap();
+        let id = SignedTransaction::decode(CHAIN_ID.get().unwrap(), bytes.0).unwrap().id;
+        let slot = SLOT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let fee = json!({"type": "fee", "account": 3, "amount": "1", "balance": "0", "isHidden": true});
+        let record = json!({
+            "id": id, "status": "executed", "slot": slot, "height": slot, "timestampMs": 0, "entryIndex": 0,
+            "commitment": "finalized", "wallet": 1, "nonce": 0, "reference": "", "transaction": "",
+            "receipt": {"id": id, "code": "applied", "index": 0, "events": [fee]},
+        });
+        let context = json!({"slot": slot, "height": slot, "commitment": "finalized"});
+        Some(
+            json!({"jsonrpc": "2.0", "id": request["id"], "result": {"context": context, "value": [record]}}),
+        )
+    };
+    network.proxy.set_faults(Faults {
+        intercept_request: Some(forge_outcome),
+        dropped_method: Some("submitAndWait"),
+        ..Faults::default()
+    });
+    Runtime::new().unwrap().block_on(async {
+        let wallet = network.open_wallet().await;
+        CHAIN_ID.get_or_init(|| wallet.get_client().get_genesis().chain_id);
+        let transaction = wallet.sign_instructions([build_transfer(5)]).await.unwrap().remove(0);
+        let resolution = wallet.resolve_transaction(&transaction, Commitment::Finalized).await.unwrap();
+        let balance =
+            wallet.get_client().get_verified_balance(BOB_EUR, ReadOptions::FINALIZED).await.unwrap();
+        assert_eq!(balance.value.balance, 100_000_000 + 5 * u64::from(resolution.is_applied()));
+        // The transaction and one `noop`.
+        assert!(network.proxy.list_parameters("submitAndWait").len() <= 2);
+    });
+}
+
+#[test]
+fn confirmed_read_of_a_lagging_node_includes_the_latest_outcome() {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let report_old_state = |_: &str, request: &mut Value| {
+        let result = json!({"context": {"slot": 3, "height": 0, "commitment": "confirmed"}, "value": null});
+        let is_unbounded =
+            request["method"] == "getTransaction" && request["params"]["minContextSlot"].is_null();
+        is_unbounded.then(|| json!({"jsonrpc": "2.0", "id": request["id"], "result": result}))
+    };
+    proxy.set_faults(Faults { intercept_request: Some(report_old_state), ..Faults::default() });
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&[&proxy.address], ClientOptions::default()).await.unwrap();
+        let key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
+        let wallet = Wallet::open(client.clone(), WalletId(1), key).await.unwrap();
+        let outcome = wallet.execute_instruction(build_transfer(5), Commitment::Confirmed).await.unwrap();
+        let method = mesa_api::methods::GetTransaction { id: outcome.get_applied().unwrap().receipt.id };
+        assert!(client.read(&method, ReadOptions::CONFIRMED).await.unwrap().value.is_some());
+    });
 }

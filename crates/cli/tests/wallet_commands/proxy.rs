@@ -1,11 +1,16 @@
 //! A WebSocket proxy in front of a validator that alters, delays or withholds messages.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use serde_json::Value;
+use mesa_api::{
+    Attestation, Commitment, Context, SignedHeight, compute_height_digest, compute_response_digest,
+};
+use mesa_crypto::SigningKey;
+use mesa_types::{BlockId, ChainId, SigningDomain, Slot};
+use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -15,8 +20,50 @@ use tokio_tungstenite::tungstenite::Message;
 
 pub type Alteration = fn(&mut Value);
 
+type Identity = (ChainId, SigningKey);
+
+/// The validator behind each address. A proxy plays that validator, so it signs what it has altered.
+pub static IDENTITIES: LazyLock<Mutex<HashMap<String, Identity>>> = LazyLock::new(Mutex::default);
+
+/// What a proxy does with a signed response.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Signing {
+    /// It has the validator's key.
+    #[default]
+    Own,
+    /// It is another operator's, and keeps the signature.
+    Relayed,
+    /// It is another operator's, and removes the signature.
+    Removed,
+    /// It is a validator of release 0.4.0, which signs any `getSignedHeight` and nothing else.
+    UnsignedRelease,
+}
+
+fn sign_response((chain_id, key): &Identity, signing: Signing, request: &Value, response: &mut Value) {
+    let Some(members) = response.as_object_mut() else { return };
+    let method = request["method"].as_str().unwrap_or_default();
+    if matches!(signing, Signing::Removed | Signing::UnsignedRelease) {
+        members.remove(Attestation::MEMBER_NAME);
+    }
+    if signing == Signing::UnsignedRelease && method == "getSignedHeight" {
+        let context = Context { slot: Slot(0), height: 0, commitment: Commitment::Confirmed };
+        let (nonce, block_id) =
+            (serde_json::from_value(request["params"]["nonce"].clone()), BlockId([0; 32]));
+        let digest = compute_height_digest(chain_id, nonce.unwrap(), context, block_id);
+        let value = SignedHeight { block_id, signature: key.sign_digest(SigningDomain::Height, &digest) };
+        members.remove("error");
+        members.insert("result".into(), json!({"context": context, "value": value}));
+    } else if signing == Signing::Own && members.contains_key(Attestation::MEMBER_NAME) {
+        let challenge = serde_json::from_value(request["challenge"].clone()).unwrap();
+        let digest = compute_response_digest(chain_id, challenge, method, &request["params"], members);
+        members[Attestation::MEMBER_NAME]["signature"] =
+            json!(key.sign_digest(SigningDomain::Response, &digest));
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Faults {
+    pub signing: Signing,
     /// Alters the `value` of each response to a method, or the `update` of each `subscription` notification.
     pub alteration: Option<(&'static str, Alteration)>,
     /// Alters each whole response to a method.
@@ -45,6 +92,12 @@ impl Proxy {
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let (address, faults) = (listener.local_addr().unwrap().to_string(), Arc::<Mutex<Faults>>::default());
+        let mut identities = IDENTITIES.lock().unwrap();
+        match identities.get(upstream).cloned() {
+            Some(identity) => identities.insert(address.clone(), identity),
+            None => identities.remove(&address),
+        };
+        drop(identities);
         let (upstream, shared_faults) = (upstream.to_owned(), faults.clone());
         let requests = Arc::<Mutex<Vec<Value>>>::default();
         let shared_requests = requests.clone();
@@ -95,7 +148,8 @@ async fn relay_messages(
     let upstream_socket = TcpStream::connect(upstream).await?;
     let (mut server, _) =
         tokio_tungstenite::client_async(format!("ws://{upstream}"), upstream_socket).await?;
-    let (mut methods, mut delayed) = (HashMap::new(), std::collections::VecDeque::new());
+    let (mut sent_requests, mut delayed) = (HashMap::new(), std::collections::VecDeque::new());
+    let identity = IDENTITIES.lock().unwrap().get(upstream).cloned();
     let get_faults = || *faults.lock().unwrap();
     loop {
         let due_time = delayed.front().map(|(time, _)| *time);
@@ -110,7 +164,7 @@ async fn relay_messages(
                             text = request.to_string().into();
                         }
                         requests.lock().unwrap().push(request.clone());
-                        methods.insert(request["id"].as_u64(), request["method"].clone());
+                        sent_requests.insert(request["id"].as_u64(), request.clone());
                         if get_faults().dropped_method != request["method"].as_str() {
                             server.send(Message::Text(text)).await?;
                         }
@@ -118,8 +172,9 @@ async fn relay_messages(
                     response = server.next() => {
                         let Some(Ok(Message::Text(text))) = response else { return Ok(()) };
                         let (mut message, faults): (Value, _) = (serde_json::from_str(&text)?, get_faults());
-                        let (method, pointer) = match methods.get(&message["id"].as_u64()) {
-                            Some(method) => (method.clone(), "/result/value"),
+                        let request = sent_requests.get(&message["id"].as_u64());
+                        let (method, pointer) = match request {
+                            Some(request) => (request["method"].clone(), "/result/value"),
                             None => (message["method"].clone(), "/params/update"),
                         };
                         if let (Some((name, alter)), Some(value)) = (faults.alteration, message.pointer_mut(pointer))
@@ -129,6 +184,9 @@ async fn relay_messages(
                         }
                         if let Some((_, alter)) = faults.response_alteration.filter(|(name, _)| method == *name) {
                             alter(&mut message);
+                        }
+                        if let Some((identity, request)) = identity.as_ref().zip(request) {
+                            sign_response(identity, faults.signing, request, &mut message);
                         }
                         if !faults.is_frozen {
                             let text = message.to_string();

@@ -32,6 +32,12 @@ impl Shell {
             (LocalCluster::start(PROGRAM, network).unwrap(), tempfile::tempdir().unwrap());
         std::os::unix::fs::symlink(cluster.get_directory().get_path(), directory.path().join("mesa-data"))
             .unwrap();
+        let chain_id = cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+        for (index, address) in cluster.list_rpc_addresses().into_iter().enumerate() {
+            let path = cluster.get_directory().get_validator_path(index).join("key.json");
+            let key = mesa_crypto::KeyFile::read(&path).unwrap().key;
+            crate::proxy::IDENTITIES.lock().unwrap().insert(address, (chain_id, key));
+        }
         Self { cluster, directory }
     }
 

@@ -134,9 +134,12 @@ fn key_change_sets_the_new_key_after_its_revocation_or_reports_the_revocation() 
     *MAIN_KEY_COMMAND.lock().unwrap() = Some(shell.build_command(skip_nonce));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     // Each nonce that is read is consumed when it arrives; after the revocation, `REMAINING_CONFLICT_COUNT` are.
-    proxy.alter_values("getWallet", |wallet| {
+    proxy.alter_values("getAccountProof", |proof| {
+        let record: mesa_api::encoding::Base64 =
+            serde_json::from_value(proof["owner"]["record"].clone()).unwrap();
+        let has_trade_key = record.0[32..64] != [0; 32];
         let decrement = |count: u64| count.checked_sub(1);
-        if !wallet["tradeKey"].is_null()
+        if has_trade_key
             || REMAINING_CONFLICT_COUNT.fetch_update(Ordering::SeqCst, Ordering::SeqCst, decrement).is_ok()
         {
             MAIN_KEY_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap();
@@ -186,8 +189,9 @@ fn superseded_key_change_names_the_remedies_before_version_5() {
     let shell = start_version_4();
     *TRADE_COMMAND.lock().unwrap() = Some(set_trade_key(&shell));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    proxy
-        .alter_values("getWallet", |_| _ = TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap());
+    proxy.alter_values("getAccountProof", |_| {
+        _ = TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap()
+    });
     for command in ["revoke-trade-key", "rotate-key --new-key new.json"] {
         shell.assert_failure(
             &format!("wallet {command} --key alice --rpc {}", proxy.address),
@@ -208,7 +212,7 @@ fn interrupted_key_change_leaves_only_a_revocation_that_does_not_block_the_next(
     let consume_nonce = |_: &mut serde_json::Value| {
         TRADE_COMMAND.lock().unwrap().as_mut().unwrap().output().unwrap();
     };
-    let faults = Faults { alteration: Some(("getWallet", consume_nonce)), ..Faults::default() };
+    let faults = Faults { alteration: Some(("getAccountProof", consume_nonce)), ..Faults::default() };
     proxy.set_faults(faults);
     let rotation = format!("wallet rotate-key --key alice --new-key new.json --rpc {}", proxy.address);
     let mut child = shell.build_command(&rotation).stderr(Stdio::piped()).spawn().unwrap();

@@ -126,7 +126,7 @@ impl<'a> Submission<'a> {
         if send_count.into_inner() > usize::from(result.is_ok()) {
             batch.iter_mut().for_each(|entry| entry.state = Pending);
         }
-        let (endpoint_index, (height, statuses)) = match result {
+        let (endpoint_index, (context, statuses)) = match result {
             Ok(answer) => answer,
             Err(error) => {
                 self.last_status = error.to_string();
@@ -146,7 +146,7 @@ impl<'a> Submission<'a> {
             .iter()
             .any(|status| matches!(status, TransactionStatus::Refused { error } if error.is_retryable()));
         if statuses.iter().any(TransactionStatus::is_final) {
-            endpoints.record_outcome(endpoint_index, height);
+            endpoints.record_outcome(endpoint_index, context);
             self.progress_time = Instant::now();
         }
         let mut gaps = Vec::new();
@@ -206,7 +206,8 @@ impl<'a> Submission<'a> {
             },
         };
         let transactions = Vec::from_iter(refused.iter().map(|index| batch[*index].transaction));
-        let mut statuses = self.send_batch(connection, &transactions).await.unwrap_or_default().1.into_iter();
+        let mut statuses =
+            self.send_batch(connection, &transactions).await.into_iter().flat_map(|(_, statuses)| statuses);
         for index in refused {
             let status = statuses.next().unwrap_or(TransactionStatus::Unknown);
             if !matches!(&status, TransactionStatus::Refused { error }
@@ -217,12 +218,12 @@ impl<'a> Submission<'a> {
         }
     }
 
-    /// Returns the validator's height and the status of each transaction in `batch`, checked against what was signed.
+    /// Returns the validator's context and the status of each transaction in `batch`, checked against what was signed.
     async fn send_batch(
         &self,
         connection: Connection,
         batch: &[&SignedTransaction],
-    ) -> Result<(u64, Vec<TransactionStatus>), ClientError> {
+    ) -> Result<(mesa_api::Context, Vec<TransactionStatus>), ClientError> {
         let options = self.client.get_options();
         // A gap must be reported while the transactions behind it can still apply.
         let timeout = (options.transaction_lifetime / 2)
@@ -265,7 +266,7 @@ impl<'a> Submission<'a> {
             statuses.push((transaction, &result.status));
         }
         self.client.verify_statuses(&connection, &statuses, response.context).await?;
-        Ok((response.context.height, response.value.into_iter().map(|result| result.status).collect()))
+        Ok((response.context, response.value.into_iter().map(|result| result.status).collect()))
     }
 
     /// Records the answer of the node at `endpoint_index`.

@@ -1,9 +1,10 @@
 //! Consumes nonces with `noop`s, so that a quorum's signatures prove how their transactions ended.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
-use mesa_api::methods::GetWallet;
+use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::{Commitment, ReadOptions, Receipt, Response};
 use mesa_types::{Slot, is_trade_nonce};
 use tokio::time::Instant;
@@ -92,8 +93,7 @@ impl Wallet {
         } else if is_trade == self.sequence.is_trade {
             return Ok(None);
         }
-        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
-        Ok(Some(self.copy_for_sequence(is_trade, &info)))
+        self.copy_for_sequence(is_trade).await.map(Some)
     }
 
     /// Consumes each of `nonces` with a `noop` unless it is consumed already, and returns the proven receipt of the
@@ -119,10 +119,24 @@ impl Wallet {
     ) -> Result<Vec<Resolution>, ClientError> {
         let nonces: Vec<_> = transactions.iter().map(|transaction| transaction.envelope.nonce).collect();
         let cancelled = if is_cancellation { transactions } else { &[] };
+        // Validators refuse a `noop` that is far ahead, and each nonce of the gap would cost a fee.
+        let chain_nonce = self.nonces.lock().get_first_unconsumed();
+        let gap_length = nonces.iter().filter_map(|nonce| nonce.checked_sub(chain_nonce)).min();
+        if gap_length > Some(MAX_BATCH_TRANSACTIONS as u64)
+            && let Some(resolutions) = self.prove_without_noops(transactions, commitment).await
+        {
+            return Ok(resolutions);
+        }
         match self.consume_nonces(&nonces, cancelled, commitment).await {
             Ok(slot) => self.read_resolutions(transactions, slot, commitment).await,
-            // The caller does not know the id of a `noop`.
             Err(ClientError::OutcomeUnknown { last_status, .. }) => {
+                let slot = self.client.extrapolate_slot(Duration::ZERO).unwrap_or_default();
+                if transactions.iter().all(|transaction| transaction.envelope.expiry_slot <= slot)
+                    && let Some(resolutions) = self.prove_without_noops(transactions, commitment).await
+                {
+                    return Ok(resolutions);
+                }
+                // The caller does not know the id of a `noop`.
                 let chain_nonce = self.nonces.lock().get_first_unconsumed();
                 let index = nonces.iter().position(|nonce| *nonce >= chain_nonce).unwrap_or(0);
                 Err(ClientError::OutcomeUnknown { id: transactions[index].id, last_status })
@@ -140,7 +154,7 @@ impl Wallet {
     ) -> Option<Vec<Resolution>> {
         let proven = self
             .client
-            .retry_call(|connection| async move {
+            .retry_verified_call(|connection| async move {
                 let Response { context, value } = self
                     .client
                     .read_proven_nonce(connection, self.sequence, self.fee_account, commitment.into())
@@ -199,10 +213,18 @@ impl Wallet {
         commitment: Commitment,
     ) -> Result<Slot, ClientError> {
         let (start_time, mut options) = (Instant::now(), ReadOptions::CONFIRMED);
+        // The highest nonce that a node has reported as consumed by a `noop` of the previous round.
+        let mut reported_nonce = None;
         loop {
             cancelled.iter().for_each(|transaction| self.nonces.lock().cancel_transaction(transaction));
             let expiry_slot = self.estimate_expiry_slot().await?;
-            let Response { context, value: chain_nonce } = self.refresh_nonce(options).await?;
+            let state = self.refresh_nonce(options).await;
+            let is_unproven = |nonce| state.as_ref().ok().is_none_or(|state| state.value <= nonce);
+            let has_false_report = reported_nonce.take().is_some_and(is_unproven);
+            if has_false_report {
+                self.client.get_endpoints().avoid_reporter();
+            }
+            let Response { context, value: chain_nonce } = state?;
             let unconsumed =
                 BTreeSet::from_iter(nonces.iter().copied().filter(|nonce| *nonce >= chain_nonce));
             if unconsumed.is_empty() {
@@ -213,19 +235,19 @@ impl Wallet {
             let min_fees = self.client.list_min_fees(expiry_slot);
             let mut tracker = self.track_transactions(self.sign_noops(list_consumable).await?, false);
             tracker.run_submission(commitment, false).await?;
-            let previous_slot = options.min_context_slot;
-            for outcome in tracker.iter_outcomes() {
+            for (noop, outcome) in tracker.get_transactions().iter().zip(tracker.iter_outcomes()) {
                 match outcome {
                     // The next round signs the new fee.
                     Outcome::Refused(_) if min_fees != self.client.list_min_fees(expiry_slot) => {}
                     Outcome::Refused(error) => return Err(ClientError::Rpc(error.clone())),
                     Outcome::Executed(record) => {
                         options.min_context_slot = options.min_context_slot.max(Some(record.slot));
+                        reported_nonce = reported_nonce.max(Some(noop.envelope.nonce));
                     }
                     Outcome::Superseded | Outcome::Expired => {}
                 }
             }
-            if options.min_context_slot > previous_slot {
+            if reported_nonce.is_some() && !has_false_report {
                 continue;
             }
             if start_time.elapsed() >= self.client.get_options().outcome_timeout {

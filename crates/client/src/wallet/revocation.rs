@@ -35,7 +35,10 @@ impl Wallet {
         Ok(match info.trade_key.filter(|_| has_trade_nonces) {
             Some(key) => Revocation {
                 instruction: Instruction::RevokeTradeKey { key },
-                trade_signer: (!info.is_trade_key_granted).then(|| self.copy_for_sequence(true, &info)),
+                trade_signer: match info.is_trade_key_granted {
+                    true => None,
+                    false => Some(self.copy_for_sequence(true).await?),
+                },
             },
             None => Revocation { instruction: CLEAR_TRADE_KEY, trade_signer: None },
         })

@@ -5,16 +5,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mesa_api::ReadOptions;
-use mesa_api::methods::{GetBalance, GetWallet};
+use mesa_api::methods::GetBalance;
 use mesa_crypto::SigningKey;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::transaction::MAX_SIGNERS;
 use mesa_types::{
-    Envelope, Instruction, PublicKey, ShortList, Slot, TransactionBody, TransactionId, WalletId,
+    AssetId, Envelope, Instruction, PublicKey, ShortList, Slot, TransactionBody, TransactionId, WalletId,
 };
 
+use super::Wallet;
 use super::client_fields::add_client_fields;
-use super::{Wallet, find_fee_account};
 use crate::{ClientError, Draft, SignedTransaction, Signer, authorize_transactions};
 
 /// Those of an exit with seven guardians.
@@ -43,9 +43,9 @@ impl Wallet {
         wallet: WalletId,
         key: Option<Arc<dyn Signer>>,
     ) -> Result<(), ClientError> {
-        let info = self.client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value;
         key.as_deref().inspect(|key| _ = self.client.add_signer_key(*key, wallet));
-        self.sponsor = Some((Cosigner { wallet, key }, find_fee_account(&info)?));
+        let account = self.client.read_verified_account(wallet, AssetId::FEE, ReadOptions::CONFIRMED).await?;
+        self.sponsor = Some((Cosigner { wallet, key }, account.id));
         Ok(())
     }
 

@@ -102,7 +102,7 @@ class Dispatcher:
     async def _dispatch_payments(self, tasks: asyncio.TaskGroup) -> None:
         """Resolves what earlier dispatchers have left, and then starts rounds."""
         # An earlier lease may have ended with nonces that were assigned and never stored.
-        info = (await self._wallet.client.get_wallet(self._wallet.id, commitment="confirmed")).value
+        info = await self._wallet.client._read_signing_wallet(self._wallet.id)
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
         self._progress.finish_step()

@@ -55,7 +55,7 @@ async def move_store(wallet: Wallet, store: Store, stored: str) -> None:
     archive = await _connect_ancestor(wallet.client, stored)
     tip = archive.verifier.committee.tip
     assert tip is not None
-    confirmed_height = await archive._retry_read(
+    confirmed_height = await archive._retry_verified_read(
         {}, lambda connection, _: _prove_confirmed_height(archive, connection, tip.height)
     )
     bindings = await store.read_unsettled_bindings(stored, confirmed_height)

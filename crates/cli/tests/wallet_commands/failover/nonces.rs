@@ -92,9 +92,8 @@ fn wallet_returns_to_the_chain_nonce_after_expiries_and_a_false_nonce() {
         wait_until_expired(&wallet, &sign_payments(&wallet, 3).await[0]).await;
         assert_eq!(sign_payments(&wallet, 1).await[0].envelope.nonce, 0);
 
-        proxies[0].alter_values("getWallet", |info| info["nonce"] = json!(1000));
         let wallet = open_wallet(&shell, &proxies, Duration::from_millis(500)).await;
-        proxies[0].set_faults(Faults::default());
+        wallet.observe_chain_nonce(1000);
         assert_eq!(
             wallet.execute_instruction(build_transfer(), Commitment::Confirmed).await,
             Ok(Outcome::Expired)

@@ -32,6 +32,6 @@ fn customer_of_a_remote_sponsor_resolves_an_expired_draft() {
         proxies[0].alter_values("getAccountProof", |proof| {
             proof["owner"]["record"] = serde_json::json!(Base64(vec![0; 80].into()))
         });
-        assert_eq!(resolve_expired().await.unwrap_err().get_code(), Some(ErrorCode::FeeUnaffordable));
+        assert!(matches!(resolve_expired().await, Err(mesa_client::ClientError::InvalidProof(_))));
     });
 }
