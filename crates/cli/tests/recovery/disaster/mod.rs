@@ -187,7 +187,11 @@ fn a_running_validator_retires_nothing_through_another_configuration() {
 fn a_gateway_does_not_count_the_successors_validators_as_a_quorum_of_its_own_chain() {
     let mut network = PaymentCluster::start(build_tuning());
     let data_path = network.cluster.add_gateway(None).unwrap().get_config().data_directory.clone();
-    network.cluster.start_stopped().unwrap();
+    // The cluster would start it with an access key, whose tokens name the chain and so prevent the connection.
+    let mut command = std::process::Command::new(PROGRAM);
+    let config_path = network.cluster.get_directory().get_gateway_path(0).join("config.toml");
+    command.args(["gateway", "--config"]).arg(config_path).env("RUST_LOG", "error");
+    let mut gateway = mesa_testnet::spawn_child(command).unwrap();
     network.cluster.wait_until_gateway_status(0, |status| status.finalized_height > 0).unwrap();
     network.cluster.kill_together(0..4).unwrap();
     let report = network.write_successor("next", &network.format_sources(0..4)).unwrap();
@@ -196,8 +200,10 @@ fn a_gateway_does_not_count_the_successors_validators_as_a_quorum_of_its_own_cha
         .cluster
         .wait_until_status(0, |status| status.finalized_height > report.predecessor.height)
         .unwrap();
-    (0..8).for_each(|_| successor.wait_for_blocks(0, 100));
+    // The gateway compares its last block with the validators' after a stall of 2 s, and then ever more rarely.
+    (0..10).for_each(|_| successor.wait_for_blocks(0, 100));
     let status = network.cluster.wait_until_gateway_status(0, |_| true).unwrap();
+    gateway.kill().and_then(|()| gateway.wait()).unwrap();
     assert_eq!(status.node.halt_reason, None);
     assert!(!data_path.join("abandoned-chain").exists());
 }
