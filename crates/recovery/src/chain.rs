@@ -80,6 +80,8 @@ struct Selection {
     losses: Vec<String>,
     confirmed: Position,
     certified_slot: Slot,
+    /// Whether the sources leave open that a confirmed block is not on the chain.
+    may_lack_blocks: bool,
     disputed_transactions: Vec<String>,
 }
 
@@ -146,8 +148,9 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             }
             result => result?,
         };
-        let Selection { tip, mut snapshots, losses, confirmed, certified_slot, disputed_transactions } =
-            selection;
+        let Selection {
+            tip, mut snapshots, losses, confirmed, certified_slot, disputed_transactions, ..
+        } = selection;
         let (tip_id, tip) = (tip.block_id, index.headers.get(tip.block_id)?);
         let (tip_height, tip_slot) = tip.map_or((0, Slot::GENESIS), |tip| (tip.height, tip.slot));
         let base = snapshots.pop().with_context(|| format!("no usable snapshot precedes block {tip_id}"))?;
@@ -352,12 +355,9 @@ impl<'a> Search<'a> {
     /// Selects the tip and links its chain.
     fn select_chain(&self, sets: &Sets) -> Result<Selection> {
         let (index, candidates) = (self.replayer.index, self.list_snapshots()?);
-        let mut selection = self.link_chain(self.select_tip(&candidates)?, candidates)?;
-        let Selection { confirmed, certified_slot, .. } = selection;
-        let signing_sets = &sets.sets[self.verifier.get_set(confirmed.slot).number as usize..];
-        if self.request.tip_id.is_some()
-            || excludes_conflict(&self.sources, &self.verifier, signing_sets, certified_slot)
-        {
+        let mut selection = self.link_chain(self.select_tip(&candidates)?, candidates, sets)?;
+        let confirmed = selection.confirmed;
+        if !selection.may_lack_blocks {
             return Ok(selection);
         }
         let transactions = describe_transactions(index, confirmed.height)?;
@@ -367,14 +367,14 @@ impl<'a> Search<'a> {
                 unchecked_block: selection.tip.unchecked_block,
                 ..Tip::from_certified_block(confirmed.block_id)
             };
-            let shorter = self.link_chain(tip, selection.snapshots)?;
+            let shorter = self.link_chain(tip, selection.snapshots, sets)?;
             selection = Selection { losses: selection.losses, ..shorter };
         }
         Ok(Selection { disputed_transactions: transactions, ..selection })
     }
 
     /// Links the chain of `tip`, and compares the sources with it.
-    fn link_chain(&self, tip: Tip, candidates: Vec<SnapshotFile>) -> Result<Selection> {
+    fn link_chain(&self, tip: Tip, candidates: Vec<SnapshotFile>, sets: &Sets) -> Result<Selection> {
         let index = self.replayer.index;
         index.chain.clear()?;
         let lowest = index.link_chain(tip.block_id)?.filter(|lowest| lowest.height > 1);
@@ -403,7 +403,13 @@ impl<'a> Search<'a> {
                 forks.collect::<Result<Vec<_>>>()?.join("\n  ")
             );
         }
-        losses.extend(comparison.list_incomplete_sources());
+        let confirmed = find_last_confirmed_block(index)?;
+        let certified_slot = comparison.find_last_certified_slot()?.max(confirmed.slot);
+        let signing_sets = &sets.sets[self.verifier.get_set(confirmed.slot).number as usize..];
+        // Step 3 has one validator's log, and leaves this question to step 2.
+        let may_lack_blocks = self.request.tip_id.is_none()
+            && !excludes_conflict(&self.sources, &self.verifier, signing_sets, certified_slot);
+        losses.extend(comparison.list_incomplete_sources(may_lack_blocks.then_some(confirmed.height)));
         // Step 3 finds the transactions of known blocks in `find_omitted_height`.
         losses.extend(comparison.list_lost_acks(tip.first_uncertified_slot, self.request.tip_id.is_some())?);
         // Only earlier releases could abandon confirmed blocks without a new chain id.
@@ -432,8 +438,14 @@ impl<'a> Search<'a> {
         for snapshot in candidates {
             snapshots.extend(index.is_on_chain(snapshot.header.block_id)?.then_some(snapshot));
         }
-        let confirmed = find_last_confirmed_block(index)?;
-        let certified_slot = comparison.find_last_certified_slot()?.max(confirmed.slot);
-        Ok(Selection { tip, snapshots, losses, confirmed, certified_slot, disputed_transactions: Vec::new() })
+        Ok(Selection {
+            tip,
+            snapshots,
+            losses,
+            confirmed,
+            certified_slot,
+            may_lack_blocks,
+            disputed_transactions: Vec::new(),
+        })
     }
 }

@@ -94,7 +94,8 @@ impl Comparison<'_> {
     }
 
     /// Describes each source that may have had later blocks than it shows, unless a complete source continues it.
-    pub fn list_incomplete_sources(&self) -> Vec<String> {
+    /// If any block above `complete_height` may be missing, a truncated log must also have ended at or below it.
+    pub fn list_incomplete_sources(&self, complete_height: Option<u64>) -> Vec<String> {
         let complete_sources = self.sources.iter().filter(|source| source.incompleteness.is_none());
         // Step 3 has only the chain to compare with, so a block above it answers nothing.
         let complete_slot =
@@ -102,8 +103,12 @@ impl Comparison<'_> {
         let describe_source = |source: &Source| {
             let reason = source.incompleteness.as_ref()?;
             let slot = source.get_last_slot();
-            let expected_slot = if source.is_truncated { get_next_slot(slot) } else { slot };
-            (complete_slot < Some(expected_slot))
+            let expected_slot =
+                if source.max_lost_block_count.is_some() { get_next_slot(slot) } else { slot };
+            let max_height =
+                source.max_lost_block_count.map(|count| source.last_height.saturating_add(count));
+            (complete_slot < Some(expected_slot)
+                || (complete_height.is_some() && max_height > complete_height))
                 .then(|| format!("{} may lack the latest blocks: {reason}", source.path.display()))
         };
         self.sources.iter().filter_map(describe_source).collect()

@@ -50,8 +50,10 @@ pub(crate) struct Source {
     pub conflict: Option<String>,
     /// Why its log may lack the latest blocks that its node had.
     pub incompleteness: Option<String>,
-    /// Whether it is known to have had later records than the readable ones.
-    pub is_truncated: bool,
+    /// The height of its highest header.
+    pub last_height: u64,
+    /// If its log had later records than the readable ones, the most blocks that those can have held.
+    pub max_lost_block_count: Option<u64>,
     pub is_validator: bool,
     pub owner: Option<ValidatorId>,
     pub evidence: RecentEvidence,
@@ -127,9 +129,9 @@ impl Scanner<'_> {
             }
             SalvagedItem::Proposal { bytes, end } => self.add_proposal_bytes(bytes, end)?,
             SalvagedItem::Owner(validator) => self.source.owner = Some(validator),
-            SalvagedItem::TruncatedLog => {
+            SalvagedItem::TruncatedLog { max_block_count } => {
                 self.source.incompleteness = Some("its last synced records are unreadable".into());
-                self.source.is_truncated = true;
+                self.source.max_lost_block_count = Some(max_block_count);
             }
             SalvagedItem::IncompleteLog(reason) => self.source.incompleteness = Some(reason),
             SalvagedItem::SafetyState(bytes) => {
@@ -168,6 +170,7 @@ impl Scanner<'_> {
     fn add_header(&mut self, header: &BlockHeader) -> Result<()> {
         let height = has_entries(header).then_some(header.height);
         self.source.last_payload_height = self.source.last_payload_height.max(height);
+        self.source.last_height = self.source.last_height.max(header.height);
         self.index.add_header(header)
     }
 

@@ -34,6 +34,11 @@ pub enum DirectoryOwner {
 }
 
 impl DirectoryOwner {
+    /// Returns the validator that the owner file `file_name` names.
+    pub(crate) fn parse_validator(file_name: &str) -> Option<ValidatorId> {
+        file_name.strip_prefix(OWNER_PREFIX)?.strip_prefix("validator-")?.parse().ok().map(ValidatorId)
+    }
+
     fn format_name(self) -> String {
         match self {
             Self::Validator(validator) => format!("validator-{validator}"),

@@ -46,8 +46,8 @@ pub enum SalvagedItem<'a> {
     SafetyState(Bytes),
     /// The validator that owns the log.
     Owner(ValidatorId),
-    /// The log ends before its watermark, so it has lost its latest records.
-    TruncatedLog,
+    /// The log ends before its watermark, so it has lost its latest records. They had at most `max_block_count` blocks.
+    TruncatedLog { max_block_count: u64 },
     /// Why the log may lack its latest records. A later `SafetyState` ends that.
     IncompleteLog(String),
     /// A confirmation in the log or the history.

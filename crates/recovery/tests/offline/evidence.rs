@@ -72,7 +72,13 @@ fn an_older_source_does_not_answer_for_a_truncated_log() {
         let older = network.write_source(&chain[..block_count]);
         network.assert_loses(&[&truncated, &older], &chain[..10], "last synced records are unreadable");
     }
-    network.assert_recovers(&[&truncated, &network.write_source(&chain)], &chain);
+    // This source ends within the lost records.
+    let later = network.bind_owner(network.write_source(&chain[..15]), 0);
+    network.assert_loses(&[&truncated, &later], &chain[..15], "last synced records are unreadable");
+    let complete = network.bind_owner(network.write_source(&chain), 1);
+    network.assert_recovers(&[&truncated, &later, &complete], &chain);
+    let longer_chain = network.extend_chain(&chain, 100);
+    network.assert_recovers(&[&truncated, &network.write_source(&longer_chain)], &longer_chain);
 
     let options = network.build_options(&[&network.write_source(&chain[..10])]);
     assert_tip(&options, &chain[..10]);

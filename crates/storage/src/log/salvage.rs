@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use mesa_types::{ChainId, ValidatorId};
+use mesa_types::ChainId;
 
 use super::compacted::CompactedSegment;
 use super::format::{
@@ -12,6 +12,7 @@ use super::format::{
 };
 use super::packing::unpack_records;
 use super::{LogRecord, StoredSafetyState, WATERMARK_FILE};
+use crate::DirectoryOwner;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, list_names};
@@ -19,6 +20,8 @@ use crate::salvage::{SalvagedItem, Visitor, skip_damage};
 
 /// Bounds the bytes that are checksummed for a frame that is not a proposal's.
 const MAX_SMALL_RECORD_BYTES: usize = 1 << 20;
+/// A proposal's record has its prefix and a block header.
+const MIN_PROPOSAL_BYTES: u64 = PROPOSAL_PREFIX_BYTES as u64 + 121;
 /// A group has 256 KiB and one further record.
 const MAX_GROUP_BYTES: usize = 2 * super::MAX_RECORD_BYTES;
 
@@ -42,13 +45,17 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
             length: salvage_segment(&read_file(&path)?.into(), &path, visit)?,
         };
     }
-    if skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))? > Some(end) {
-        visit(SalvagedItem::TruncatedLog)?;
+    let watermark = skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))?;
+    if let Some(Watermark { sequence, length }) = watermark.filter(|watermark| *watermark > end) {
+        // The last readable record can end anywhere in its sector.
+        let max_block_count = match sequence == end.sequence {
+            true => (length - end.length + SECTOR_BYTES as u64) / MIN_PROPOSAL_BYTES,
+            false => u64::MAX,
+        };
+        visit(SalvagedItem::TruncatedLog { max_block_count })?;
     }
     for name in skip_damage(list_names(log_path))?.unwrap_or_default() {
-        if let Some(id) = name.strip_prefix("owner-validator-").and_then(|id| id.parse().ok()) {
-            visit(SalvagedItem::Owner(ValidatorId(id)))?;
-        }
+        DirectoryOwner::parse_validator(&name).map(SalvagedItem::Owner).map_or(Ok(()), &mut *visit)?;
     }
     Ok(())
 }
