@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_start_on_a_full_disk_authenticates_to_a_private_archive`.
+**Tests.** `a_start_on_a_full_disk_authenticates_to_a_private_archive`, `a_start_on_a_full_disk_prunes_although_the_history_lacks_the_block_of_the_snapshot`.

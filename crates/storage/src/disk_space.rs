@@ -158,14 +158,18 @@ impl ChainStore {
     /// background threads run and `log` gets a record.
     pub fn free_full_disk(&self, log: &mut BlockLog) -> Result<Option<StorageError>> {
         let Shared { directory, history, stop, .. } = &*self.shared;
+        let mut pruning_shortage = None;
         if directory.is_nearly_full()? {
-            self.prune_history()?;
-            self.prune_sealed_blocks()?;
+            match self.prune_history().and_then(|()| self.prune_sealed_blocks()) {
+                // A pruning writes its records first. The next call repeats it, once a few bytes are free.
+                Err(error) if error.is_out_of_space() => pruning_shortage = Some(error),
+                result => result?,
+            }
         }
         // Only then do the expired records of one segment matter.
         if DiskSpace::measure(directory.get_path())?.available_bytes < SEGMENT_BYTES {
             log.trim_first_segment(history.find_pruned_log_height(self.shared.get_history_height())?, stop)?;
         }
-        directory.find_shortage_for(history.discarded_bytes)
+        Ok(directory.find_shortage_for(history.discarded_bytes)?.or(pruning_shortage))
     }
 }

@@ -95,7 +95,11 @@ impl ArchiveWatch {
                 }
                 has_progressed |= reader.verified != previous;
             }
-            store.prune_history()?;
+            match store.prune_history() {
+                // `ChainStore::free_full_disk` reports the shortage, and the caller repeats both.
+                Err(error) if error.is_out_of_space() => break,
+                result => result?,
+            }
         }
         Ok(())
     }

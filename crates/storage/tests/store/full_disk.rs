@@ -184,3 +184,24 @@ fn a_start_waits_for_the_space_of_the_blocks_that_it_replays() {
     disk.set_free_bytes(16 << 20);
     assert_eq!(node.store.free_full_disk(&mut node.log), Ok(None));
 }
+
+#[test]
+fn a_start_repeats_a_pruning_whose_records_did_not_fit() {
+    let model = ChainModel::new(110, 6);
+    let config = StoreConfig {
+        history_retention_blocks: Some(40),
+        prunes_only_archived: true,
+        ..build_snapshot_config()
+    };
+    let mut node = crate::history_store::SteppedNode::start(&model, 0, config);
+    node.finalize_to(&model, 100);
+    let (store, disk) = (&node.stepped.store, &node.disk);
+    store.flush().unwrap();
+    set_archived_height(store, 100);
+    disk.set_capacity(Some(disk.count_used_bytes()));
+    disk.schedule_fault(DiskFault::NoSpace, 0);
+    assert!(store.free_full_disk(&mut node.log).unwrap().is_some());
+    disk.clear_fault();
+    assert_eq!(store.free_full_disk(&mut node.log), Ok(None));
+    assert!(store.list_history_gaps()[0].end > 40);
+}

@@ -247,16 +247,42 @@ fn a_new_archive_takes_pruned_blocks_but_no_abandoned_ones_from_a_halted_archive
 
 #[test]
 fn a_start_on_a_full_disk_prunes_the_blocks_that_an_archive_serves() {
-    check_start_on_full_disk(false);
+    check_start_on_full_disk(FullDiskCase::PublicArchive);
 }
 
 #[test]
 fn a_start_on_a_full_disk_authenticates_to_a_private_archive() {
-    check_start_on_full_disk(true);
+    check_start_on_full_disk(FullDiskCase::PrivateArchive);
+}
+
+#[test]
+fn a_start_on_a_full_disk_prunes_although_the_history_lacks_the_block_of_the_snapshot() {
+    check_start_on_full_disk(FullDiskCase::SkippedBlocks);
+}
+
+#[derive(PartialEq)]
+enum FullDiskCase {
+    PublicArchive,
+    PrivateArchive,
+    /// The history ends below the snapshot, as after a state sync.
+    SkippedBlocks,
+}
+
+/// Removes the volume that has the block of the newest snapshot, and the later ones.
+fn remove_volumes_from_snapshot(data_path: &Path) {
+    let snapshot_path = list_files(&data_path.join("snapshots"), "snapshot").pop().unwrap();
+    let snapshot_height = mesa_storage::SnapshotHeader::read(&snapshot_path).unwrap().height;
+    let names = std::fs::read_dir(data_path.join("history")).unwrap().map(|entry| entry.unwrap().file_name());
+    let heights =
+        std::collections::BTreeSet::from_iter(names.filter_map(|name| name.to_str()?.parse::<u64>().ok()));
+    for height in heights.range(heights.range(..=snapshot_height).last().unwrap()..) {
+        std::fs::remove_dir_all(data_path.join(format!("history/{height:016}"))).unwrap();
+    }
 }
 
 /// A file size limit stands in for the full disk, so the first write of the log fails.
-fn check_start_on_full_disk(is_private: bool) {
+fn check_start_on_full_disk(case: FullDiskCase) {
+    let is_private = case == FullDiskCase::PrivateArchive;
     // The first listed archive never runs, so the expired blocks accumulate.
     let (absent_archive, mut archive) = (Archive::new(), Archive::new());
     let archive_addresses = vec![absent_archive.get_address()];
@@ -284,13 +310,16 @@ fn check_start_on_full_disk(is_private: bool) {
     let chain_id = network.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
     mesa_storage::BlockLog::open(&mesa_storage::DataDirectory::open(&data_path, chain_id).unwrap(), 0)
         .unwrap();
+    if case == FullDiskCase::SkippedBlocks {
+        remove_volumes_from_snapshot(&data_path);
+    }
     let run_on_full_disk = || {
         let mut command = Command::new("sh");
         command.args(["-c", r#"trap '' XFSZ; ulimit -f 8; exec "$0" validator --config "$1""#, PROGRAM]);
         command.arg(&config_path).stderr(std::process::Stdio::piped());
         let output = spawn_child(command).unwrap().wait_with_output().unwrap();
         let log = String::from_utf8(output.stderr).unwrap();
-        assert!(log.contains("too large"), "{log}");
+        assert!(log.contains("too large") && !log.contains("needs an access token"), "{log}");
         println!("{log}");
     };
     run_on_full_disk();
@@ -315,6 +344,10 @@ fn check_start_on_full_disk(is_private: bool) {
         read_first_stored_height(&data_path) > 1,
         "the validator exited before it pruned archived blocks"
     );
+    // No peer has the skipped blocks, so the validator would stay `repairing`.
+    if case == FullDiskCase::SkippedBlocks {
+        return;
+    }
     network.cluster.start_stopped().unwrap();
     network.cluster.wait_until_ready().unwrap();
     network.confirm_payments(0);
