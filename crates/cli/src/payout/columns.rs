@@ -4,7 +4,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 
 use super::ignored::contains_text;
-use super::sheet::{SheetOptions, iter_records};
+use super::records::iter_records;
+use super::sheet::SheetOptions;
 
 pub const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows. The rows above it are titles.

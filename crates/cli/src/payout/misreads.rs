@@ -4,8 +4,9 @@ use anyhow::{bail, ensure};
 use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
 
-use super::cell::{DecimalSeparator, parse_cell_amount};
+use super::cell::{DecimalSeparator, is_unit_of, parse_cell_amount};
 use super::columns::{Columns, DELIMITERS, Role};
+use super::records::RawRecord;
 use super::sheet::{SheetOptions, parse_wallet_cell};
 
 fn is_symbol(cell: &str, options: &SheetOptions<'_>) -> bool {
@@ -21,19 +22,42 @@ pub fn resembles_payment(cells: &[&str], columns: &Columns, options: &SheetOptio
             || columns.asset.is_some_and(|index| is_symbol(get_cell(index), options)))
 }
 
-/// Refuses a cell of several lines that contains another row, as stray quotation marks cause.
+/// Whether the `cells` of a line have a wallet, and an amount without other words than a unit.
+fn has_wallet_and_amount(cells: &[String], columns: &Columns, options: &SheetOptions<'_>) -> bool {
+    let amount = &cells[columns.amount];
+    let word = amount.trim_matches(|character: char| !character.is_alphabetic());
+    !matches!(parse_wallet_cell(&cells[columns.wallet]), Err(AddressError::Prefix(_)))
+        && amount.contains(char::is_numeric)
+        && (word.is_empty() || options.catalog.assets.iter().any(|asset| is_unit_of(word, asset)))
+}
+
+/// Refuses a record of several lines that contains another row, or joins two, as stray quotation marks cause.
 pub fn check_hidden_rows(
-    record: &StringRecord,
+    record: &RawRecord<'_>,
     columns: &Columns,
     options: &SheetOptions<'_>,
 ) -> anyhow::Result<()> {
-    for line in record.iter().flat_map(|cell| cell.lines().skip(1)) {
+    if !record.is_multiline() {
+        return Ok(());
+    }
+    for line in record.iter_quoted_lines() {
         let cells: Vec<_> = line.split(char::from(columns.delimiter)).collect();
         ensure!(
             !resembles_payment(&cells, columns, options),
             "a quoted cell is not closed, so it would hide the row {line:?}"
         );
     }
+    let (mut long_line_count, mut payment_count) = (0, 0);
+    for cells in record.iter_line_cells().filter(|cells| cells.len() > columns.wallet.max(columns.amount)) {
+        long_line_count += 1;
+        payment_count += usize::from(has_wallet_and_amount(&cells, columns, options));
+    }
+    // The amount may then be that of another row, even if one of the two rows is invalid.
+    let is_split = record.count_lines_before(columns.wallet) != record.count_lines_before(columns.amount);
+    ensure!(
+        long_line_count < 2 || payment_count < if is_split { 1 } else { 2 },
+        "a quoted cell is not closed on this line, so it would join two rows; remove its quotation marks or its line break"
+    );
     Ok(())
 }
 

@@ -16,6 +16,7 @@ mod misreads;
 pub mod node_searches;
 pub mod own_transactions;
 mod payment_ids;
+mod records;
 mod references;
 pub mod results;
 pub mod rounds;

@@ -17,6 +17,7 @@ use super::misreads::{
     resembles_payment,
 };
 use super::payment_ids::{append_payment_id, find_repeated_ids};
+use super::records::{RawRecord, iter_raw_records};
 use super::totals::{RowShape, find_total_rows};
 use crate::wallet::arguments::parse_reference;
 use crate::wallet::catalog::Catalog;
@@ -57,21 +58,6 @@ pub struct SheetOptions<'a> {
     pub may_have_comments: bool,
     /// The lines that resemble a total row, and are payments.
     pub not_total_lines: &'a [u64],
-}
-
-/// Yields each record with the line on which it starts. `text` has `\n` line endings.
-pub(super) fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
-    let mut builder = csv::ReaderBuilder::new();
-    let reader = builder.delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    reader.into_records().map(|record| {
-        let mut record = record.expect("a flexible reader accepts any UTF-8");
-        let position = record.position().expect("a reader sets positions");
-        let blank_line_count =
-            text.as_bytes()[position.byte() as usize..].iter().take_while(|byte| **byte == b'\n').count();
-        let line = position.line() + blank_line_count as u64;
-        record.trim();
-        (line, record)
-    })
 }
 
 pub(super) fn parse_wallet_cell(cell: &str) -> Result<WalletName, AddressError> {
@@ -206,12 +192,12 @@ struct Sheet {
 impl Sheet {
     fn add_record(
         &mut self,
-        line: u64,
-        record: &StringRecord,
+        raw_record: RawRecord<'_>,
         columns: &Columns,
         options: &SheetOptions<'_>,
     ) -> anyhow::Result<()> {
-        check_hidden_rows(record, columns, options)?;
+        check_hidden_rows(&raw_record, columns, options)?;
+        let (line, ref record) = raw_record.into_trimmed();
         // A report repeats the header on each page.
         if *record == columns.titles {
             return Ok(());
@@ -273,12 +259,13 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
         "the file has no asset column; add one or set --asset"
     );
     let (has_unpaired_quote, mut sheet) = (text.matches('"').count() % 2 == 1, Sheet::default());
-    for (line, record) in iter_records(&text, columns.delimiter) {
-        if has_unpaired_quote && record.as_slice().contains('\n') {
+    for record in iter_raw_records(&text, columns.delimiter) {
+        let line = record.line;
+        if has_unpaired_quote && record.is_multiline() {
             sheet
                 .errors
                 .push((line, "a quoted cell is not closed, so it would hide the following rows".into()));
-        } else if let Err(error) = sheet.add_record(line, &record, &columns, options) {
+        } else if let Err(error) = sheet.add_record(record, &columns, options) {
             sheet.errors.push((line, format!("{error:#}")));
         }
     }

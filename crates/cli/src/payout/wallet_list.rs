@@ -5,9 +5,20 @@ use mesa_api::WalletName;
 use mesa_types::WalletId;
 
 use super::columns::{DELIMITERS, MAX_TITLE_ROWS, Role, classify_title, find_column};
-use super::sheet::{iter_records, parse_wallet_cell};
+use super::records::{RawRecord, iter_raw_records, iter_records};
+use super::sheet::parse_wallet_cell;
 use super::totals::is_total_label;
 use crate::wallet::catalog::Catalog;
+
+/// Whether a line inside a cell of `record`, or two of its lines, have a wallet in `column`.
+fn hides_row(record: &RawRecord<'_>, delimiter: u8, column: usize) -> bool {
+    let is_wallet = |cell: &str| parse_wallet_cell(cell.trim()).is_ok();
+    let is_row = |cells: &Vec<String>| cells.get(column).is_some_and(|cell| is_wallet(cell));
+    record
+        .iter_quoted_lines()
+        .any(|line| line.split(char::from(delimiter)).nth(column).is_some_and(is_wallet))
+        || record.is_multiline() && record.iter_line_cells().filter(is_row).count() >= 2
+}
 
 /// Parses the wallet column of `text`. Without a header, each line is one wallet.
 pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<WalletId>> {
@@ -22,7 +33,16 @@ pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<Wa
     let (delimiter, header_line, column, column_count) =
         headers.next().transpose()?.unwrap_or((b',', 0, 0, 1));
     let (mut wallets, mut address_count) = (Vec::new(), 0);
-    for (line, record) in iter_records(&text, delimiter).filter(|(_, record)| !record.as_slice().is_empty()) {
+    for record in iter_raw_records(&text, delimiter) {
+        ensure!(
+            !hides_row(&record, delimiter, column),
+            "line {}: a quoted cell is not closed, so it would hide the following rows",
+            record.line
+        );
+        let (line, record) = record.into_trimmed();
+        if record.as_slice().is_empty() {
+            continue;
+        }
         let wallet = parse_wallet_cell(record.get(column).unwrap_or_default());
         if line <= header_line {
             ensure!(wallet.is_err(), "line {line}: a wallet is above the header on line {header_line}");
@@ -32,13 +52,6 @@ pub fn parse_wallet_list(text: &str, catalog: &Catalog) -> anyhow::Result<Vec<Wa
             record.iter().skip(column_count).all(str::is_empty),
             "line {line}: the row has {} cells, expected {column_count}; name each column, and one of them wallet",
             record.len()
-        );
-        let is_row = |text: &str| {
-            text.split(char::from(delimiter)).nth(column).is_some_and(|cell| parse_wallet_cell(cell).is_ok())
-        };
-        ensure!(
-            !record.iter().flat_map(|cell| cell.lines().skip(1)).any(is_row),
-            "line {line}: a quoted cell is not closed, so it would hide the following rows"
         );
         if let Ok(WalletName::Id(WalletId(id))) = wallet {
             let (number, row_count) = (id as usize, wallets.len());
@@ -81,6 +94,9 @@ mod tests {
             ("wallet\n1,250", "line 2: the row has 2 cells"),
             ("2\nwallet\n3", "above the header"),
             ("wallet,name\n2,\"Bob\n3,Carol", "not closed"),
+            ("department,wallet\n\",2\n\",3", "line 2: a quoted cell is not closed"),
+            ("wallet,name\n2,\"\n3,\"", "line 2: a quoted cell is not closed"),
+            ("\"Customers\nBob,2\"\nname,wallet\nCarol,3", "line 1: a quoted cell is not closed"),
             ("name,wallet\nBob,7\nCarol,9\nTotal,2", "line 4: the row may be a total"),
             ("wallet\n2\nTotal", "line 3: wallet is \"Total\""),
         ] {

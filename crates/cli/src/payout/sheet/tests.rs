@@ -309,3 +309,35 @@ fn shifted_or_joined_payment_is_never_an_ignorable_line() {
         assert_eq!(rows, Ok(vec![(2, 2, 500, String::new())]), "{line}");
     }
 }
+
+#[test]
+fn stray_quotation_marks_neither_join_nor_drop_rows() {
+    for delimiter in [",", ";", "\t", "|"] {
+        for text in [
+            "wallet;department;amount\n2;\";120.00\n3;\";9500.00",
+            "wallet;department;amount\n2;\";\n3;\";9500.00",
+            "wallet;department;amount\n2;\";120.00\n#N/A;\";9500.00",
+            "name;wallet;amount\n\"Bob;2;USD 120\n\"Carol;3;$9500",
+            "name;wallet;department;amount\n\"Lee; Ann\";2;\";120.00\nCarol;3;\";9500.00",
+            "wallet;amount;reference\n2;120.00;\"\n3;950.00;\"",
+            "wallet;amount;reference\n2;120.00;\"\n3;950.00;Bonus\n",
+        ] {
+            let error = parse_with_asset(&text.replace(';', delimiter), Some(0)).expect_err(text);
+            assert!(error.contains("line 2: a quoted cell is not closed"), "{text:?}: {error}");
+        }
+    }
+}
+
+#[test]
+fn postal_addresses_of_several_lines_are_accepted() {
+    for text in [
+        "wallet,address,amount,asset\n2,\"1 Main St, Apt 4\nParis, France\",10,USD",
+        "wallet,address,amount\n2,\"Acme\n12, rue Neuve\",10.00",
+        "address,wallet,amount\n\"1 Main St\nSpringfield\",2,10.00",
+        "wallet,amount,address\n2,10.00,\"Acme\nSpringfield, IL, 62701\n\"",
+        "\u{feff}\n\nwallet,amount,address\n2,10.00,\"Müller\nStraße 5\"\n\n",
+    ] {
+        let rows = parse_with_ignored(text, Some(0), &["\u{feff}".into()]).expect(text);
+        assert!(matches!(rows[..], [(_, 2, 1000, _)]), "{text:?}: {rows:?}");
+    }
+}
