@@ -31,7 +31,7 @@ Dates such as `05/01/2027`, of which one reading is in the future, and serial nu
 The hosts file refused eight header words. It now accepts addresses, qualified names and plain names with a digit. Legs, descriptions, change files, drafts and configurations already had closed grammars.
 
 **One list of bad values remains: the labels of total rows.** A payee's name is free text, so it has no list of good values. Sums alone would accept an outdated total, and `--expect-total` and `--expect-rows` are the exact check.
-At first a sum with its own address and an unknown label, such as `Razem`, was paid, so that the payments 10, 20, 30 needed no option. The two files cannot be told apart, and a refusal costs less than a wrong payment. So a first or last row with the sum of the others is now refused if its words differ from its neighbor's, and so are two or more subtotals. One sum in the middle is still paid, because salaries of 1,000, 1,000 and 2,000 begin ordinary files. For the same reason, `DO NOT PAY` in a name or a reference is not noticed.
+At first a sum with its own address and an unknown label, such as `Razem`, was paid, so that the payments 10, 20, 30 needed no option. The two files cannot be told apart, and a refusal costs less than a wrong payment. So a first or last row with the sum of the others is now refused if its words differ from its neighbor's, and so are two or more subtotals. One sum of round amounts in the middle is still paid, because salaries of 1,000, 1,000 and 2,000 begin ordinary files. For the same reason, `DO NOT PAY` in a name or a reference is not noticed.
 
 ## Answers
 

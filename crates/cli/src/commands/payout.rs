@@ -11,16 +11,17 @@ use mesa_types::batch::BATCH_RULES_VERSION;
 
 use crate::output::OutputFormat;
 use crate::payout::accounts::{Accounts, check_funds};
-use crate::payout::duplicates::{Choices, Plan, describe_conflicts, select_action};
+use crate::payout::duplicates::{Choices, MatchedRows, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_chains::EarlierChains;
 use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
 use crate::payout::file_arguments::FileArguments;
-use crate::payout::later_payments::{Checkpoint, LaterPayments};
+use crate::payout::later_payments::{Checkpoint, LaterPayments, check_earlier_run};
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
+use crate::payout::payment_ids::check_identifiers;
 use crate::payout::results::{
     Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary, has_unresolved_row,
-    start_progress_bar, write_results,
+    is_refusal, start_progress_bar, write_results,
 };
 use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
@@ -116,7 +117,21 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary, &mut totals).await;
         summary.set_totals(&payout.sender.catalog, &totals);
         if !journal.get_state().has_begun() {
+            // Another machine may have begun during the search.
+            let may_write = payout.check_result_file(journal.get_state(), &result_path).is_ok();
             journal.mark_reported(&payout.sender.state);
+            if let Some(MatchedRows { payments, .. }) =
+                result.as_ref().err().and_then(anyhow::Error::downcast_ref).filter(|_| may_write)
+            {
+                let unpaid_rows = UnpaidRows::Matched(payments.clone());
+                write_results(
+                    &payout.rows,
+                    &payout.sender.catalog,
+                    &HashMap::new(),
+                    &result_path,
+                    &unpaid_rows,
+                )?;
+            }
             return result;
         }
         let unpaid_rows = payout.search_unpaid_rows(journal.get_state()).await.map_or(
@@ -188,11 +203,12 @@ impl<'a> Payout<'a> {
         Ok(journal)
     }
 
-    /// Refuses a result file that a run with another journal wrote.
+    /// Refuses a result file that a run with another journal wrote, unless that run has signed nothing.
     fn check_result_file(&self, journal_state: &JournalState, result_path: &Path) -> anyhow::Result<()> {
         ensure!(
             journal_state.has_begun()
                 || !result_path.exists()
+                || is_refusal(result_path)?
                 || self.arguments.id.is_some() && !has_unresolved_row(result_path)?,
             "{} exists, but the state directory has no journal of this file for wallet {}, so rows may be paid already; \
              use the path, --id, --key and --state-dir of that run, or remove the result file to check the rows against the ledger",
@@ -252,7 +268,7 @@ impl<'a> Payout<'a> {
         let (rows, accounts) = self.read_unsent_rows(journal_state).await?;
         let (mut transfers, mut errors) = (Vec::new(), Vec::new());
         for row in rows {
-            match self.build_transfer(&accounts, row) {
+            match check_identifiers(&row.1).and_then(|()| self.build_transfer(&accounts, row)) {
                 Ok(transfer) => transfers.push(transfer),
                 Err(error) => errors.push((row.0, error.to_string())),
             }
@@ -331,7 +347,17 @@ impl<'a> Payout<'a> {
     ) -> Search<'s> {
         let (sender, since_ms) = (&self.sender, self.arguments.since);
         let (client, node_cache) = (sender.get_client(), &self.node_cache);
-        Search { sender, client, node_cache, transfers, journal_state, first_height, since_ms, options }
+        Search {
+            sender,
+            client,
+            node_cache,
+            transfers,
+            journal_state,
+            first_height,
+            since_ms,
+            earlier_holds: None,
+            options,
+        }
     }
 
     /// Searches the ledger, and refuses the `transfers` that may be paid. Also returns the state before that.
@@ -360,6 +386,7 @@ impl<'a> Payout<'a> {
         let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
         let earlier =
             EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
+        let search = earlier.continue_search(search);
         let prove_payments = async {
             check_node_count(search.client).await?;
             earlier
@@ -424,7 +451,7 @@ impl<'a> Payout<'a> {
         let first_height = self.select_first_height(&cutoffs, options).await?;
         let search = self.build_search(&transfers, journal_state, first_height, options);
         let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
-        let payments = earlier.list_with(search.list_unproven_payments().await?);
+        let payments = earlier.list_with(earlier.continue_search(search).list_unproven_payments().await?);
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
         Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }
@@ -441,6 +468,7 @@ impl<'a> Payout<'a> {
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_state()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
+        check_earlier_run(&self.sender, &self.node_cache, &self.rows, journal).await?;
         let (Plan { transfers, skipped, decisions }, _, checkpoint) =
             self.plan_transfers(journal.get_state(), choices).await?;
         // Another machine may have begun during the search.

@@ -3,28 +3,25 @@
 //! A row that matches an earlier payment of the payer, or another row of the file, is sent only if the user confirmed
 //! that row against that payment. A confirmation never covers a later row or a later payment.
 //!
-//! A row whose `payment_id` is in the ledger is never sent. It matches no payment with another id.
+//! A row whose `payment_id` is in the ledger is never sent. It matches no payment with an unrelated id.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetSlot;
 use mesa_client::SignedTransaction;
 use mesa_types::{Instruction, Transaction};
 
 use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
+use super::matching::MatchIndex;
 use super::payment_ids::split_payment_id;
-use super::references::PaymentIndex;
-use super::sheet::{MAX_REPORTED_ERRORS, Payment};
+use super::sheet::MAX_REPORTED_ERRORS;
 use crate::wallet::format::{escape_for_terminal, format_time};
 use crate::wallet::journal::{Action, Attempt, Cutoff, Decisions, FinalOutcome, JournalState, RowKey};
 use crate::wallet::sender::Sender;
 
 /// Returns the index of the latest of `payments` whose reference each of `transfers` matches.
-///
-/// A copy of a list may gain or lose its ids. So unless both sides have one, an id and the rest of its reference each
-/// count as a reference. A spreadsheet rewrites an id as it does a reference.
 fn match_references(
     transfers: &[Transfer<'_>],
     payments: &[EarlierPayment],
@@ -33,30 +30,13 @@ fn match_references(
     if payments.is_empty() {
         return vec![None; transfers.len()];
     }
-    let replace_reference = |payment: &Payment, text: &str| Payment { reference: text.into(), ..*payment };
-    let (mut references, mut ids) = (PaymentIndex::default(), PaymentIndex::default());
+    let mut match_index = MatchIndex::new(has_ids);
     for (index, earlier) in payments.iter().enumerate() {
         for payment in [&earlier.payment].into_iter().chain(&earlier.capture) {
-            let (target, texts) = match split_payment_id(&payment.reference) {
-                // A file without ids may have had a reference of this form.
-                Some((_, id)) if has_ids => (&mut ids, vec![id, &payment.reference]),
-                Some((reference, id)) => (&mut references, vec![reference, id, &payment.reference]),
-                None => (&mut references, vec![&*payment.reference]),
-            };
-            texts
-                .into_iter()
-                .for_each(|text| target.insert_payment(&replace_reference(payment, text), index));
+            match_index.insert_payment(payment, earlier.is_recent, index);
         }
     }
-    let find_match = |Transfer { row: RowKey { payment, .. }, .. }: &Transfer<'_>| {
-        let Some((reference, id)) = split_payment_id(&payment.reference).filter(|_| has_ids) else {
-            return references.find_match(payment);
-        };
-        let lookups = [(&references, reference), (&references, id), (&ids, id)];
-        let lookups = lookups.into_iter().chain(split_payment_id(reference).map(|_| (&ids, reference)));
-        lookups.filter_map(|(index, text)| index.find_match(&replace_reference(payment, text))).max()
-    };
-    transfers.iter().map(find_match).collect()
+    transfers.iter().map(|transfer| match_index.find_match(&transfer.row.payment)).collect()
 }
 
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
@@ -128,6 +108,16 @@ pub fn describe_conflicts(
     match_payments(transfers, payments).into_iter().enumerate().map(describe_conflict).collect()
 }
 
+/// Lists the lines of the `transfers` that match one of `payments`, in order, each with a description of it.
+pub fn list_conflicts(transfers: &[Transfer<'_>], payments: &[EarlierPayment]) -> Vec<(u64, String)> {
+    let conflicts =
+        transfers.iter().zip(describe_conflicts(transfers, &vec![None; transfers.len()], payments));
+    let mut conflicts =
+        Vec::from_iter(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))));
+    conflicts.sort();
+    conflicts
+}
+
 /// What the options of one run add to the decisions of the earlier runs.
 pub struct Choices<'a> {
     /// The rows that `--pay-again` confirms in this run.
@@ -135,6 +125,15 @@ pub struct Choices<'a> {
     used_lines: BTreeSet<u64>,
     has_confirmed_all: bool,
     skips_paid: bool,
+}
+
+/// The ledger shows rows as paid, so the run stops.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct MatchedRows {
+    message: String,
+    /// The payment that each line matches, even if the run would have counted that line as paid.
+    pub payments: HashMap<u64, String>,
 }
 
 /// What a run sends and journals.
@@ -275,7 +274,8 @@ impl<'a> Choices<'a> {
             (Plan { transfers: Vec::new(), skipped: Vec::new(), decisions }, Vec::new());
         let (mut envelopes, id_payments) = (HashMap::new(), index_payment_ids(payments));
         let mut has_overridable_conflict = false;
-        for (index, conflict) in describe_conflicts(transfers, &cutoffs, payments).into_iter().enumerate() {
+        let descriptions = describe_conflicts(transfers, &cutoffs, payments);
+        for (index, conflict) in descriptions.iter().enumerate() {
             let (transfer @ Transfer { line, row, .. }, cutoff) = (transfers[index], cutoffs[index]);
             if let Some(PaymentRecord { id, transaction, payment_index, slot, earlier_chain_id, .. }) =
                 skipped[index].and_then(|earlier| earlier.record.as_ref())
@@ -298,7 +298,7 @@ impl<'a> Choices<'a> {
                 Some(description) => {
                     has_overridable_conflict |=
                         row.payment_id.as_deref().is_none_or(|id| !id_payments.contains_key(id));
-                    conflicts.push((line, description));
+                    conflicts.push((line, description.clone()));
                 }
                 None => plan.transfers.push(transfer),
             }
@@ -315,13 +315,19 @@ impl<'a> Choices<'a> {
         } else {
             "No option pays a payment_id twice, so correct or remove these rows"
         };
-        ensure!(
-            conflicts.is_empty(),
-            "the ledger already shows {} of the {} unpaid rows as paid, so this run stopped:{}\n{remedy}{import_note}",
-            conflicts.len(),
-            transfers.len(),
-            format_conflicts(&conflicts)
-        );
+        if !conflicts.is_empty() {
+            let message = format!(
+                "the ledger already shows {} of the {} unpaid rows as paid, so this run stopped:{}\n{remedy}{import_note}",
+                conflicts.len(),
+                transfers.len(),
+                format_conflicts(&conflicts)
+            );
+            let payments = transfers
+                .iter()
+                .zip(descriptions)
+                .filter_map(|(transfer, text)| Some((transfer.line, text?)));
+            bail!(MatchedRows { message, payments: payments.collect() });
+        }
         plan.decisions.repeated_rows = self.check_repeated_rows(rows, &plan.transfers, journal_state)?;
         // A batch pays from one account, and the journal stores it once for consecutive rows.
         plan.transfers.sort_by_key(|transfer| (transfer.leg.from, &transfer.row.payment));
@@ -345,8 +351,9 @@ impl<'a> Choices<'a> {
         indexes.sort_by_cached_key(|index| {
             (is_new(&rows[*index].1), rows[*index].1.payment.reference.is_empty())
         });
+        let has_ids = rows.iter().any(|(_, row)| row.payment_id.is_some());
         let (mut row_index, mut repeated_rows, mut conflicts) =
-            (PaymentIndex::default(), HashSet::new(), Vec::new());
+            (MatchIndex::new(has_ids), HashSet::new(), Vec::new());
         for index in indexes {
             let (line, row) = &rows[index];
             if let Some((other_line, other_row)) =
@@ -358,7 +365,8 @@ impl<'a> Choices<'a> {
                 repeated_rows
                     .extend([row, other_row].into_iter().filter(|row| unsent_rows.contains(row)).cloned());
             }
-            row_index.insert_payment(&row.payment, index);
+            // A row beside its own placeholder would need a copy of the list, whose other ids repeat.
+            row_index.insert_payment(&row.payment, false, index);
         }
         conflicts.sort();
         ensure!(
@@ -436,12 +444,13 @@ pub async fn select_action(sender: &Sender, journal_state: &JournalState) -> any
         journal_state,
         first_height,
         since_ms: None,
+        earlier_holds: None,
         options,
     };
     let mut payments =
         search.list_proven_payments().await.context("cannot search the ledger for later payments")?;
     payments.retain(|earlier| !earlier.is_before(Cutoff::Height(first_height)));
-    let has_match = match_payments(&transfers, &payments).iter().any(Option::is_some);
+    let has_match = !list_conflicts(&transfers, &payments).is_empty();
     Ok(if has_match { Action::Cancel } else { Action::Resend })
 }
 
@@ -450,6 +459,7 @@ mod tests {
     use mesa_types::{AccountId, AssetId, Leg, WalletId};
 
     use super::*;
+    use crate::payout::sheet::Payment;
 
     #[test]
     fn confirmed_payment_of_an_earlier_chain_hides_no_inherited_hold() {

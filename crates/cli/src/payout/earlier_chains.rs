@@ -1,5 +1,7 @@
 //! Extends a payout's search for earlier payments to the chains that disaster recoveries have ended.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, ensure};
 use mesa_api::ReadOptions;
 use mesa_api::methods::FindHeight;
@@ -7,9 +9,10 @@ use mesa_client::Client;
 use mesa_types::Slot;
 
 use super::earlier_payments::{
-    COPY_PERIOD_MS, EarlierPayment, NodeCache, PaymentRecord, Search, find_first_height, verify_since_height,
+    COPY_PERIOD_MS, EarlierPayment, HoldHistory, NodeCache, Search, find_first_height, verify_since_height,
 };
 use super::own_transactions::{NonceBounds, OwnTransactions};
+use super::payment_ids::split_payment_id;
 use crate::wallet::account_history::MAX_LAG_BLOCKS;
 use crate::wallet::journal::Cutoff;
 
@@ -18,6 +21,7 @@ use crate::wallet::journal::Cutoff;
 pub struct EarlierChains {
     /// Oldest first.
     payments: Vec<EarlierPayment>,
+    holds: HoldHistory,
     /// The payer's lower nonces were consumed on those chains.
     pub next_nonce: u64,
     /// Whether an archive was searched. No validator confirms that it omitted nothing.
@@ -33,14 +37,15 @@ impl EarlierChains {
     ) -> anyhow::Result<Self> {
         let (mut result, payer) = (Self::default(), search.sender.wallet.get_id());
         let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+        let row_ids = HashSet::<_>::from_iter(
+            search.transfers.iter().filter_map(|transfer| transfer.row.payment_id.as_deref()),
+        );
         for (client, first_height) in list_chains(search, cutoffs).await?.iter().rev() {
             let Some(wallet) = client.get_verified_final_wallet(payer).await?.value else { continue };
-            let mut transfers = search.transfers.to_vec();
-            transfers.retain(|transfer| transfer.leg.from <= wallet.last_account);
             let search = Search {
                 client,
                 node_cache: &NodeCache::default(),
-                transfers: &transfers,
+                earlier_holds: Some(&result.holds),
                 first_height: *first_height,
                 options: ReadOptions::FINALIZED,
                 ..*search
@@ -53,30 +58,38 @@ impl EarlierChains {
                 is_exact: false,
             };
             let mut own_transactions = OwnTransactions::new(&search, bounds);
-            let mut payments =
-                search.search_history(true, |record| own_transactions.insert_record(record)).await?;
+            let (mut payments, captured_amounts) = search
+                .search_accounts(wallet.last_account, true, |record| own_transactions.insert_record(record))
+                .await?;
             own_transactions.verify_nonces().await?;
-            // The next chain has inherited the live holds.
-            payments.retain(|payment| !payment.is_live_hold);
+            result.holds.captured_amounts = captured_amounts;
             payments.sort_by_key(|payment| payment.height);
-            result.payments.extend(payments.into_iter().map(|payment| {
-                EarlierPayment {
-                    is_recent: payment
-                        .record
-                        .as_ref()
-                        .is_some_and(|record| now_ms.saturating_sub(record.timestamp_ms) < COPY_PERIOD_MS),
-                    earlier_position: Some((get_generation(client), payment.height)),
-                    height: 0,
-                    record: payment.record.map(|record| PaymentRecord {
-                        earlier_chain_id: Some(client.get_genesis().chain_id),
-                        ..record
-                    }),
-                    ..payment
+            for mut earlier in payments {
+                if let Some(record) =
+                    earlier.record.as_mut().filter(|record| record.earlier_chain_id.is_none())
+                {
+                    earlier.is_recent = now_ms.saturating_sub(record.timestamp_ms) < COPY_PERIOD_MS;
+                    record.earlier_chain_id = Some(client.get_genesis().chain_id);
                 }
-            }));
+                earlier.earlier_position =
+                    Some((get_generation(client), std::mem::take(&mut earlier.height)));
+                if !earlier.is_live_hold {
+                    result.payments.push(earlier);
+                } else if split_payment_id(&earlier.payment.reference)
+                    .is_some_and(|(_, id)| row_ids.contains(id))
+                {
+                    // The next chain has inherited it, and shows whether it is released.
+                    result.holds.id_holds.extend(earlier.nonce.map(|hold_id| (hold_id, earlier)));
+                }
+            }
             (result.next_nonce, result.has_used_archive) = (wallet.nonce, true);
         }
         Ok(result)
+    }
+
+    /// Returns `search`, of the current chain, with what the earlier chains show of its holds.
+    pub fn continue_search<'a>(&'a self, search: Search<'a>) -> Search<'a> {
+        Search { earlier_holds: Some(&self.holds), ..search }
     }
 
     /// Fails if the search depends on an archive, unless that `is_trusted`.

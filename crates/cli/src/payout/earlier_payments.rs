@@ -29,6 +29,7 @@ use crate::wallet::sender::Sender;
 /// How long a list is recognized without its references: over a long weekend, but not until a weekly payout.
 pub const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
 const CONCURRENT_PROOFS: usize = 16;
+const CONCURRENT_HOLD_LOOKUPS: usize = 64;
 
 /// A row with its accounts.
 #[derive(Clone, Copy)]
@@ -137,8 +138,20 @@ impl EarlierPayment {
     }
 }
 
-fn get_captured_hold_id(record: &TransactionRecord) -> Option<u64> {
-    match Transaction::decode(&record.transaction.0).ok()?.body.instruction {
+/// What a search knows of the payer's holds, by their ids. A hold outlives a recovery, but its records do not.
+#[derive(Clone, Default)]
+pub struct HoldHistory {
+    /// The sum of each one's captures.
+    pub captured_amounts: HashMap<u64, u64>,
+    /// The live holds of earlier chains that have a row's `payment_id`.
+    pub id_holds: HashMap<u64, EarlierPayment>,
+}
+
+fn get_captured_hold_id(posting: &Posting<'_>) -> Option<u64> {
+    if posting.kind != "capture_hold" || posting.amount > 0 {
+        return None;
+    }
+    match Transaction::decode(&posting.record.transaction.0).ok()?.body.instruction {
         Instruction::CaptureHold { hold_id, .. }
         | Instruction::CaptureHoldPart { hold_id, .. }
         | Instruction::CaptureHoldWithReference { hold_id, .. } => Some(hold_id),
@@ -236,6 +249,8 @@ pub struct Search<'a> {
     pub first_height: u64,
     /// The time of `--since`.
     pub since_ms: Option<u64>,
+    /// What the earlier chains show of the holds that this one has inherited.
+    pub earlier_holds: Option<&'a HoldHistory>,
     /// The oldest state at which the search may end.
     pub options: ReadOptions,
 }
@@ -285,6 +300,58 @@ impl Search<'_> {
         Ok(record)
     }
 
+    /// Returns those of `hold_ids` whose reference has the id of one of `id_rows`, each with that row.
+    async fn find_id_holds<'r>(
+        &self,
+        hold_ids: impl Iterator<Item = u64>,
+        id_rows: &HashMap<&str, &'r Payment>,
+    ) -> anyhow::Result<HashMap<u64, &'r Payment>> {
+        if id_rows.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let find_row = async |hold_id| {
+            let record = self.read_hold_record(hold_id, false).await?;
+            let row = record.and_then(|record| id_rows.get(split_payment_id(&record.reference)?.1).copied());
+            anyhow::Ok(row.map(|row| (hold_id, row)))
+        };
+        let lookups = futures_util::stream::iter(BTreeSet::from_iter(hold_ids)).map(find_row);
+        let rows: Vec<_> = lookups.buffer_unordered(CONCURRENT_HOLD_LOOKUPS).try_collect().await?;
+        Ok(rows.into_iter().flatten().collect())
+    }
+
+    /// Builds a payment for each amount with which one of the live `holds` matches one of `rows`: its funds, or those
+    /// plus its `captured_amounts`. With the id of one of `id_rows`, it matches with any amount.
+    async fn build_live_holds(
+        &self,
+        holds: &[HoldInfo],
+        captured_amounts: &HashMap<u64, u64>,
+        rows: &HashMap<(AccountId, u64), &Payment>,
+        id_rows: &HashMap<&str, &Payment>,
+        needs_proof: bool,
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
+        let id_holds = self.find_id_holds(holds.iter().map(|hold| hold.hold_id), id_rows).await?;
+        let mut payments = Vec::new();
+        for hold in holds {
+            let total = captured_amounts.get(&hold.hold_id).map(|amount| amount.saturating_add(hold.amount));
+            let amounts = total.into_iter().chain([hold.amount]);
+            let equal_rows = Vec::from_iter(amounts.filter_map(|amount| rows.get(&(hold.to, amount))));
+            let id_row = id_holds.get(&hold.hold_id).filter(|_| equal_rows.is_empty());
+            for row in equal_rows.into_iter().chain(id_row) {
+                let payment = match self.read_hold_record(hold.hold_id, needs_proof).await? {
+                    Some(record) => EarlierPayment::new(&record, row, self.sender.wallet.get_id(), true),
+                    None => EarlierPayment::from_pruned_hold(hold, row),
+                };
+                payments.push(EarlierPayment { has_other_terms: id_row.is_some(), ..payment });
+            }
+            payments.extend(self.find_inherited_id_hold(hold.hold_id));
+        }
+        Ok(payments)
+    }
+
+    fn find_inherited_id_hold(&self, hold_id: u64) -> Option<EarlierPayment> {
+        self.earlier_holds?.id_holds.get(&hold_id).cloned()
+    }
+
     /// Builds the payment of a capture with its hold's reference, because the recipient chooses that of `record`.
     async fn build_capture(
         &self,
@@ -324,10 +391,14 @@ impl Search<'_> {
         own_transactions.verify_nonces().await?;
         let node_searches = NodeSearches::run_searches(self, &payments).await?;
         for (hold, record) in own_transactions.into_holds() {
-            // The list of holds has no proof.
-            payments.retain(|payment| !payment.is_live_hold || payment.nonce != record.nonce);
-            if !self.is_released(&hold, bounds.slot).await {
-                let row = rows[&(hold.to, hold.amount)];
+            let (row, is_released) =
+                (rows[&(hold.to, hold.amount)], self.is_released(&hold, bounds.slot).await);
+            // The list of holds has no proof. A changed hold also matches with its later amounts.
+            payments.retain(|earlier| {
+                let is_replaced = is_released || earlier.payment.amount == row.amount;
+                !(earlier.is_live_hold && earlier.nonce == record.nonce && is_replaced)
+            });
+            if !is_released {
                 payments.push(EarlierPayment::new(&record, row, self.sender.wallet.get_id(), true));
             }
         }
@@ -390,8 +461,19 @@ impl Search<'_> {
     pub async fn search_history(
         &self,
         verifies_records: bool,
-        mut visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
+        visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
     ) -> anyhow::Result<Vec<EarlierPayment>> {
+        Ok(self.search_accounts(AccountId(u32::MAX), verifies_records, visit_record).await?.0)
+    }
+
+    /// Like [`Self::search_history`], on a chain on which the payer has no account above `last_account`. Also returns the
+    /// sum of each hold's captures.
+    pub async fn search_accounts(
+        &self,
+        last_account: AccountId,
+        verifies_records: bool,
+        mut visit_record: impl FnMut(&TransactionRecord) -> anyhow::Result<()>,
+    ) -> anyhow::Result<(Vec<EarlierPayment>, HashMap<u64, u64>)> {
         let (client, payer) = (self.client, self.sender.wallet.get_id());
         let rows = self.index_rows();
         // A settlement or a batch pays several rows with one id.
@@ -414,38 +496,40 @@ impl Search<'_> {
             let wallet = client.read(&GetWallet { wallet: payer }, self.options).await?.value;
             accounts.extend(wallet.accounts.iter().map(|account| account.id));
         }
+        accounts.retain(|account| *account <= last_account);
+        let mut captured_amounts =
+            self.earlier_holds.map(|holds| holds.captured_amounts.clone()).unwrap_or_default();
+        // Those that the lists of live holds already reflect.
+        let mut listed_captures = captured_amounts.clone();
         for account in accounts {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
-            let (holds, slot) = read_account_holds(client, account, self.options).await?;
+            let (mut holds, slot) = read_account_holds(client, account, self.options).await?;
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
-            let held = latest.value.held;
-            for hold in holds.iter().filter(|hold| hold.from == account && hold.amount <= held) {
-                let Some(row) = rows.get(&(hold.to, hold.amount)) else { continue };
-                payments.push(match self.read_hold_record(hold.hold_id, verifies_records).await? {
-                    Some(record) => EarlierPayment::new(&record, row, payer, true),
-                    None => EarlierPayment::from_pruned_hold(hold, row),
-                });
-            }
+            holds.retain(|hold| hold.from == account && hold.amount <= latest.value.held);
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });
             let opening_balance = match self.first_height {
                 1 => history.read_opening_balance(1).await?,
                 // What precedes the period may be pruned.
                 height => history.read_closing_balance(height).await?,
             };
-            let mut captured_amounts = HashMap::<u64, u64>::new();
             let collect_payments = async |postings: Vec<Posting<'_>>| {
                 if verifies_records {
                     let records = list_provable_records(&postings, asset);
                     verify_records(client, &records).await?;
                     records.into_iter().try_for_each(&mut visit_record)?;
                 }
-                for Posting { record, kind, reference, payment_index, other_account, amount, .. } in postings
-                {
+                let id_holds =
+                    self.find_id_holds(postings.iter().filter_map(get_captured_hold_id), &id_rows).await?;
+                for posting in postings {
+                    let hold_id = get_captured_hold_id(&posting);
+                    let Posting { record, kind, reference, payment_index, other_account, amount, .. } =
+                        posting;
                     let Ok(amount) = u64::try_from(-amount) else { continue };
-                    let hold_id = (kind == "capture_hold").then(|| get_captured_hold_id(record)).flatten();
                     if let Some((hold_id, recipient)) = hold_id.zip(other_account) {
                         let total = captured_amounts.entry(hold_id).or_default();
                         *total = total.saturating_add(amount);
+                        listed_captures.extend((record.slot <= slot).then_some((hold_id, *total)));
+                        payments.extend(self.find_inherited_id_hold(hold_id));
                         if let Some(row) = rows.get(&(recipient, *total)).filter(|_| *total > amount) {
                             let payment = self.build_capture(record, row, hold_id, verifies_records).await?;
                             payments.push(EarlierPayment { is_capture_total: true, ..payment });
@@ -462,10 +546,11 @@ impl Search<'_> {
                         Some(recipient) => rows.get(&(recipient, amount)),
                         None => record.receipt.events.iter().find_map(find_credited_row),
                     };
-                    let find_id_row = || {
-                        id_rows
+                    let find_id_row = || match hold_id {
+                        Some(hold_id) => id_holds.get(&hold_id),
+                        None => id_rows
                             .get(split_payment_id(&reference)?.1)
-                            .filter(|_| matches!(kind, "transfer" | "settle"))
+                            .filter(|_| matches!(kind, "transfer" | "settle")),
                     };
                     let has_other_terms = row.is_none();
                     let Some(row) = row.or_else(find_id_row) else { continue };
@@ -484,10 +569,10 @@ impl Search<'_> {
                         Some(hold_id) => self.build_capture(record, row, hold_id, verifies_records).await?,
                         None => EarlierPayment {
                             payment: Payment { reference, ..**row },
-                            has_other_terms,
                             ..EarlierPayment::new(record, row, payer, false)
                         },
                     };
+                    payment.has_other_terms = has_other_terms;
                     payment.record.iter_mut().for_each(|record| record.payment_index = payment_index);
                     payments.push(payment);
                 }
@@ -495,7 +580,10 @@ impl Search<'_> {
             };
             let heights = self.first_height..history.get_end_height();
             history.visit_postings(heights, opening_balance, collect_payments).await?;
+            payments.extend(
+                self.build_live_holds(&holds, &listed_captures, &rows, &id_rows, verifies_records).await?,
+            );
         }
-        Ok(payments)
+        Ok((payments, captured_amounts))
     }
 }

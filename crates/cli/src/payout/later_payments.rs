@@ -1,26 +1,125 @@
-//! Continues a payout's search through the blocks that follow it, once another payer has used the wallet.
+//! Continues a payout's search through the blocks that follow it.
 
-use anyhow::{Context, ensure};
-use mesa_api::{ReadOptions, TransactionRecord};
-use mesa_types::Slot;
+use std::collections::HashMap;
 
-use super::duplicates::{describe_conflicts, format_conflicts};
+use anyhow::{Context, bail, ensure};
+use mesa_api::{ErrorCode, ReadOptions, TransactionRecord};
+use mesa_types::{Instruction, Slot};
+
+use super::duplicates::{format_conflicts, list_conflicts};
 use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
+use super::node_searches::{NodeSearches, UnconfirmedSearch};
 use super::own_transactions::{NonceBounds, RunningPayout};
 use super::results::find_last_paid_slot;
-use crate::wallet::journal::JournalState;
+use crate::wallet::journal::{FinalOutcome, Journal, JournalState, Record, RowKey};
 use crate::wallet::sender::Sender;
 
 const SEARCH_ERROR: &str = "cannot search the payments of another payer";
 
-/// Lists the lines of the `transfers` that match one of `payments`, in order, each with a description of it.
-fn list_conflicts(transfers: &[Transfer<'_>], payments: &[EarlierPayment]) -> Vec<(u64, String)> {
-    let conflicts =
-        transfers.iter().zip(describe_conflicts(transfers, &vec![None; transfers.len()], payments));
-    let mut conflicts =
-        Vec::from_iter(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))));
-    conflicts.sort();
-    conflicts
+/// Lists the payments from the first height of `search` on that any of the asked nodes shows.
+async fn list_new_payments(search: &Search<'_>) -> anyhow::Result<Vec<EarlierPayment>> {
+    let mut payments = search.list_unproven_payments().await.context(SEARCH_ERROR)?;
+    if search.client.list_addresses().len() > 1 {
+        match NodeSearches::run_searches(search, &payments).await {
+            // A run whose rows are all confirmed needs no stake.
+            Err(error) if error.is::<UnconfirmedSearch>() => {}
+            searches => searches.context(SEARCH_ERROR)?.extend_payments(&mut payments),
+        }
+    }
+    payments.retain(|payment| payment.height >= search.first_height);
+    payments.sort_by_key(|payment| payment.height);
+    Ok(payments)
+}
+
+/// Fails if one of `payments` matches one of the `unpaid` rows.
+fn check_unpaid_rows(unpaid: &[Transfer<'_>], payments: &[EarlierPayment]) -> anyhow::Result<()> {
+    let conflicts = list_conflicts(unpaid, payments);
+    ensure!(
+        conflicts.is_empty(),
+        "another payer's payments during this run match {} of the {} unpaid rows:{}",
+        conflicts.len(),
+        unpaid.len(),
+        format_conflicts(&conflicts)
+    );
+    Ok(())
+}
+
+/// Reports the rows that `run_name` has `paid` and that match one of `payments`, and then fails.
+fn check_paid_rows(
+    paid: &[Transfer<'_>],
+    payments: &[EarlierPayment],
+    run_name: &str,
+    journal: &mut Journal,
+) -> anyhow::Result<()> {
+    let conflicts = list_conflicts(paid, payments);
+    if conflicts.is_empty() {
+        return Ok(());
+    }
+    // No later run repeats this report once the record is durable, so it is complete and comes first.
+    for (line, payment) in &conflicts {
+        eprintln!("May be paid twice: line {line}: {payment}");
+    }
+    journal.append_record(Record::Decisions(journal.get_state().decisions.clone()))?;
+    bail!(
+        "{} rows that {run_name} paid may be paid twice, because another payer made a matching payment meanwhile:{}",
+        conflicts.len(),
+        format_conflicts(&conflicts)
+    )
+}
+
+/// Fails once if another payer has also paid one of the `rows` that an unfinished run paid, before that run's last
+/// payment. Every transaction of `journal` must have its ending.
+pub async fn check_earlier_run(
+    sender: &Sender,
+    node_cache: &NodeCache,
+    rows: &[(u64, RowKey)],
+    journal: &mut Journal,
+) -> anyhow::Result<()> {
+    let journal_state = journal.get_state();
+    let Some((first_height, slot)) =
+        journal_state.decisions.end_height.zip(find_last_paid_slot(journal_state))
+    else {
+        return Ok(());
+    };
+    let lines = HashMap::<_, _>::from_iter(rows.iter().map(|(line, row)| (row, *line)));
+    let attempts = journal_state.list_instructions(|_, _| true)?;
+    let paid = Vec::from_iter(attempts[journal_state.checked_attempt_count..].iter().filter_map(
+        |(attempt, instruction)| match (&attempt.ending, instruction) {
+            (Some(FinalOutcome::Applied { .. }), Instruction::Transfer { leg, .. }) => {
+                let (row, line) = lines.get_key_value(attempt.row.as_ref()?)?;
+                Some(Transfer { line: *line, row, leg: *leg })
+            }
+            _ => None,
+        },
+    ));
+    if paid.is_empty() {
+        return Ok(());
+    }
+    let (client, options) = (sender.get_client(), ReadOptions::CONFIRMED.with_min_slot(slot));
+    let error = client.read_header(first_height, options).await.err();
+    if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
+        eprintln!(
+            "Warning: the listed nodes have pruned height {first_height}, so the {} rows that the previous run paid \
+             were not compared with other payers' payments",
+            paid.len()
+        );
+        return Ok(());
+    }
+    let search = Search {
+        sender,
+        client,
+        node_cache,
+        transfers: &paid,
+        journal_state,
+        first_height,
+        since_ms: None,
+        earlier_holds: None,
+        options,
+    };
+    let mut payments = list_new_payments(&search).await?;
+    // A later payment was not in flight with the row. It may be next month's.
+    payments.retain(|payment| payment.record.as_ref().is_some_and(|record| record.slot <= slot));
+    check_paid_rows(&paid, &payments, "an earlier run", journal)
 }
 
 /// A state of the payer at which a search ends.
@@ -63,11 +162,13 @@ pub struct LaterPayments<'a> {
     checkpoint: Checkpoint,
     /// Those before `checkpoint`, oldest first.
     payments: Vec<EarlierPayment>,
+    /// [`Self::check_new_blocks`] has covered the blocks below this height.
+    checked_height: u64,
 }
 
 impl<'a> LaterPayments<'a> {
     pub fn new(sender: &'a Sender, node_cache: &'a NodeCache, checkpoint: Checkpoint) -> Self {
-        Self { sender, node_cache, checkpoint, payments: Vec::new() }
+        Self { sender, node_cache, checkpoint, payments: Vec::new(), checked_height: checkpoint.end_height }
     }
 
     /// Searches up to an unreserved state, and returns its nonce. Fails if a payment matches one of `transfers`.
@@ -99,26 +200,31 @@ impl<'a> LaterPayments<'a> {
         }
     }
 
-    /// Fails if another payer has also paid one of the `paid` rows of a round. Only payouts respect a reservation.
-    pub async fn check_paid_rows(
-        &self,
+    /// Fails if a payment since the last call matches one of the rows that the last round has `paid`, or an `unpaid` one.
+    /// Only payouts respect a reservation, and a payee's settlement or capture consumes no nonce of the payer.
+    pub async fn check_new_blocks(
+        &mut self,
         paid: &[Transfer<'_>],
-        journal_state: &JournalState,
+        unpaid: &[Transfer<'_>],
+        journal: &mut Journal,
     ) -> anyhow::Result<()> {
-        let Some(slot) = find_last_paid_slot(journal_state).filter(|_| !paid.is_empty()) else {
-            return Ok(());
-        };
-        let search = self.build_search(paid, journal_state, slot);
-        let mut payments = search.list_unproven_payments().await.context(SEARCH_ERROR)?;
-        payments.retain(|payment| payment.height >= search.first_height);
-        let conflicts = list_conflicts(paid, &payments);
-        ensure!(
-            conflicts.is_empty(),
-            "{} rows that this run paid may be paid twice, because another payer made a matching payment meanwhile:{}",
-            conflicts.len(),
-            format_conflicts(&conflicts)
-        );
-        Ok(())
+        let transfers = [paid, unpaid].concat();
+        let Some(account) = transfers.first().map(|transfer| transfer.leg.from) else { return Ok(()) };
+        let slot = find_last_paid_slot(journal.get_state()).unwrap_or_default();
+        let search = self.build_search(&transfers, journal.get_state(), slot);
+        // Its height is proven, so that a validator cannot make the next search skip a block.
+        let end =
+            search.client.get_verified_balance(account, search.options).await.context(SEARCH_ERROR)?.context;
+        let first_height = self.checked_height;
+        let payments = list_new_payments(&Search {
+            first_height,
+            options: search.options.with_min_slot(end.slot),
+            ..search
+        })
+        .await?;
+        self.checked_height = end.height + 1;
+        check_paid_rows(paid, &payments, "this run", journal)?;
+        check_unpaid_rows(unpaid, &payments)
     }
 
     /// Builds the search from the checkpoint to at least `end_slot`.
@@ -131,7 +237,17 @@ impl<'a> LaterPayments<'a> {
         let Self { sender, node_cache, checkpoint: start, .. } = *self;
         let (client, first_height) = (sender.get_client(), start.end_height);
         let options = ReadOptions::CONFIRMED.with_min_slot(end_slot.max(start.slot));
-        Search { sender, client, node_cache, transfers, journal_state, first_height, since_ms: None, options }
+        Search {
+            sender,
+            client,
+            node_cache,
+            transfers,
+            journal_state,
+            first_height,
+            since_ms: None,
+            earlier_holds: None,
+            options,
+        }
     }
 
     /// Returns the payments since the first search, of which none matches one of `transfers`.
@@ -147,14 +263,7 @@ impl<'a> LaterPayments<'a> {
         let found = search.list_all_payments(bounds).await.context(SEARCH_ERROR)?;
         let later = found.into_iter().filter(|payment| payment.height >= search.first_height);
         let payments = Vec::from_iter(self.payments.iter().cloned().chain(later));
-        let conflicts = list_conflicts(transfers, &payments);
-        ensure!(
-            conflicts.is_empty(),
-            "another payer's payments during this run match {} of the {} unpaid rows:{}",
-            conflicts.len(),
-            transfers.len(),
-            format_conflicts(&conflicts)
-        );
+        check_unpaid_rows(transfers, &payments)?;
         Ok(payments)
     }
 }

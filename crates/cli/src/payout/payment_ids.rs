@@ -4,8 +4,10 @@ use std::collections::HashMap;
 
 use anyhow::{Context, ensure};
 
+use super::references::check_notation;
 use super::sheet::Row;
 use crate::wallet::arguments::parse_reference;
+use crate::wallet::journal::RowKey;
 
 const ID_PREFIX: &str = "id=";
 
@@ -26,6 +28,21 @@ pub fn append_payment_id(reference: &str, payment_id: &str) -> anyhow::Result<St
 pub fn split_payment_id(text: &str) -> Option<(&str, &str)> {
     let (reference, last_word) = text.rsplit_once(' ').unwrap_or(("", text));
     Some((reference, last_word.strip_prefix(ID_PREFIX)?))
+}
+
+/// Refuses a `row` whose reference or id has lost its value. It is no check of the file, because a row that an earlier
+/// release has sent must remain in it.
+pub fn check_identifiers(row: &RowKey) -> anyhow::Result<()> {
+    let text = &row.payment.reference;
+    let Some((reference, id)) = split_payment_id(text).filter(|_| row.payment_id.is_some()) else {
+        return check_notation("reference", text);
+    };
+    // Such as `#REF!`, `#NAME?`, `#N/A` and `####`, but not the order number `#1001`.
+    let is_error_value = id.strip_prefix('#').is_some_and(|name| {
+        name.ends_with(['!', '?']) || name.contains(['/', '#']) && !name.contains(char::is_numeric)
+    });
+    ensure!(!is_error_value, "payment_id {id:?} is a spreadsheet's error value; fill in the row's id");
+    check_notation("reference", reference).and(check_notation("payment_id", id))
 }
 
 /// Returns an error for each of `rows` that has the id of an earlier one.

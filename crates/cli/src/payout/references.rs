@@ -10,6 +10,8 @@ use super::sheet::Payment;
 
 /// A spreadsheet replaces further digits of a number with zeros.
 const MAX_NUMBER_DIGITS: usize = 15;
+/// Programs print a double with up to this many digits.
+const MAX_DOUBLE_DIGITS: usize = 17;
 /// The day counts since 1899-12-30 by which a spreadsheet stores the dates from 2000 to 2099.
 const DATE_SERIALS: std::ops::Range<i64> = 36_526..73_051;
 const MONTH_NAMES: &str =
@@ -78,12 +80,29 @@ fn list_text_readings(text: &str) -> Vec<Reading> {
     readings
 }
 
+/// Lists what remains of `digits` in a program that keeps 15 of them, or stores them as a double.
+fn list_roundings(digits: &str) -> Vec<String> {
+    let pad = |prefix: u64| format!("{prefix}{}", "0".repeat(digits.len() - MAX_NUMBER_DIGITS));
+    let prefix: u64 = digits[..MAX_NUMBER_DIGITS].parse().expect("15 digits fit");
+    let carry = u64::from(digits.as_bytes()[MAX_NUMBER_DIGITS] >= b'5');
+    let double: f64 = digits.parse().expect("digits are a number");
+    let mut roundings = vec![pad(prefix), pad(prefix + carry), double.to_string(), format!("{double:.0}")];
+    for precision in MAX_NUMBER_DIGITS - 1..MAX_DOUBLE_DIGITS.min(digits.len()) {
+        let scientific = format!("{double:.precision$e}");
+        let mantissa = scientific.split('e').next().unwrap_or_default().replace('.', "");
+        roundings.push(format!("{mantissa:0<0$}", digits.len()));
+    }
+    roundings
+}
+
 fn list_number_readings(text: &str) -> Vec<Reading> {
     let digits = text.trim_start_matches(['+', '0']);
     if digits.len() > MAX_NUMBER_DIGITS && digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        let truncated = format!("{:0<1$}", &digits[..MAX_NUMBER_DIGITS], digits.len());
-        let format = (truncated != digits).then(String::new);
-        return vec![(Key::Number(digits.into()), None), (Key::Number(truncated), format)];
+        let build_reading = |rounded: String| {
+            let format = (rounded != digits).then(String::new);
+            (Key::Number(rounded), format)
+        };
+        return list_roundings(digits).into_iter().chain([digits.into()]).map(build_reading).collect();
     }
     let is_grouped = text.split(['.', ',', ' ']).skip(1).all(|group| group.len() == 3);
     let spellings = [Some(text.replace(',', ".")), is_grouped.then(|| text.replace(['.', ',', ' '], ""))];
@@ -137,10 +156,22 @@ fn list_date_readings(text: &str) -> Vec<Reading> {
 }
 
 fn list_readings(reference: &str) -> Vec<Reading> {
-    // Exports put an apostrophe before a formula or a number.
+    // Exports put an apostrophe before a formula or a number, or write it as the formula `="0071"`.
     let text = reference.replace('\'', "");
     let text = text.trim();
+    let text = text.strip_prefix("=\"").and_then(|text| text.strip_suffix('"')).unwrap_or(text);
     [list_text_readings(text), list_number_readings(text), list_date_readings(text)].concat()
+}
+
+/// Refuses the `cell` of the column `name` if a program has rounded it to scientific notation.
+pub fn check_notation(name: &str, cell: &str) -> anyhow::Result<()> {
+    // `12E3` is also a hexadecimal id.
+    let has_exponent = cell.contains(['e', 'E']) && cell.trim_start_matches('+').contains(['+', '.', ',']);
+    anyhow::ensure!(
+        !has_exponent || cell.replace(',', ".").parse::<f64>().is_err(),
+        "{name} {cell:?} is in scientific notation, which has lost digits; format the cell as text"
+    );
+    Ok(())
 }
 
 /// The latest item of each format.
@@ -191,10 +222,14 @@ mod tests {
     #[test]
     fn rewritten_references_match_in_both_directions() {
         for spellings in [
-            &["0071", "71", "71.0", "71,00", "'0071", "+71"][..],
+            &["0071", "71", "71.0", "71,00", "'0071", "+71", "=\"0071\""][..],
             &["1234567", "1,234,567", "1 234 567"],
             &["12E3", "12000"],
             &["1234567890123456789", "1234567890123450000"],
+            &["1134567890123456789", "1134567890123456800", "1.1345678901234568e+18"],
+            &["1134567890123456789", "1134567890123456768"],
+            &["1134567890123456789", "1134567890123460000"],
+            &["1134567890123456789", "1134567890123457000"],
             &["001234567890123456789", "1234567890123456789"],
             &["Gebühr 7", "Geb?hr 7", "GebÃ¼hr 7", "Geb\u{fffd}hr 7"],
             &["Gebühr März", "Gebuhr Marz", "Gebühr Marz", "GEBUHR MARZ"],
@@ -247,6 +282,7 @@ mod tests {
             ("1.11", "11.1"),
             ("0071", "0710"),
             ("202701000000000001", "202701000000000002"),
+            ("1134567890123456789", "1134567890123456790"),
             ("", "INV-7"),
         ] {
             assert!(!is_match(paid, row), "{paid:?} and {row:?}");

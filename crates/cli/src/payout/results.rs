@@ -29,6 +29,10 @@ pub struct Summary {
     pub result_file: Option<String>,
 }
 
+/// The detail of a row that no run has signed, and the start of that of a row which matches an earlier payment.
+const UNSENT_DETAIL: &str = "not sent";
+const MATCH_DETAIL: &str = "the ledger shows it as";
+
 /// The amounts and the fees of some rows, in minor units.
 #[derive(Default)]
 pub struct Totals {
@@ -101,7 +105,7 @@ impl UnpaidRows {
     fn find_doubt(&self, line: u64) -> Option<String> {
         match self {
             Self::Unknown(cause) => Some((*cause).into()),
-            Self::Matched(payments) => Some(format!("the ledger shows it as {}", payments.get(&line)?)),
+            Self::Matched(payments) => Some(format!("{MATCH_DETAIL} {}", payments.get(&line)?)),
         }
     }
 }
@@ -135,6 +139,28 @@ pub fn has_unresolved_row(path: &Path) -> anyhow::Result<bool> {
     Ok(!reader.byte_records().all(|record| record.is_ok_and(|record| &record[index] != b"unresolved")))
 }
 
+/// Whether the result file at `path` is that of a payout which stopped at matching rows before it signed any.
+pub fn is_refusal(path: &Path) -> anyhow::Result<bool> {
+    #[derive(serde::Deserialize)]
+    struct Row {
+        detail: String,
+        transaction_id: String,
+    }
+    let mut has_match = false;
+    for row in csv::Reader::from_path(path)?.deserialize() {
+        match row {
+            Ok(Row { detail, transaction_id })
+                if transaction_id.is_empty()
+                    && (detail == UNSENT_DETAIL || detail.starts_with(MATCH_DETAIL)) =>
+            {
+                has_match |= detail != UNSENT_DETAIL
+            }
+            _ => return Ok(false),
+        }
+    }
+    Ok(has_match)
+}
+
 /// Writes the result file, with one line for each of `rows`.
 pub fn write_results(
     rows: &[(u64, RowKey)],
@@ -156,7 +182,7 @@ pub fn write_results(
                 ("unpaid", cause.as_str(), None)
             }
             Some(_) => ("unresolved", "", None),
-            None => ("unpaid", "not sent", None),
+            None => ("unpaid", UNSENT_DETAIL, None),
         };
         let (amount, reference) = (
             format_amount(row.payment.amount, asset.decimals),

@@ -123,6 +123,7 @@ impl Rounds<'_> {
     ) -> anyhow::Result<()> {
         let (mut row_limit, mut noop_count, mut stalled_count) = (MIN_ROUND_ROWS, 0, 0);
         let (sender, mut wallet_copy, mut previous_contention) = (self.sender, None, Contention::None);
+        self.later_payments.check_new_blocks(&[], &unpaid, self.journal).await?;
         while !unpaid.is_empty() {
             if previous_contention != Contention::None {
                 ensure!(
@@ -148,12 +149,17 @@ impl Rounds<'_> {
             let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
             let first_attempt = self.journal.get_state().attempts.len();
             let result = self.pay_round(wallet, &unpaid, row_count, noop_count, next_nonce).await;
-            let paid = self.remove_paid(&mut unpaid, first_attempt);
+            let (paid, duration) = (self.remove_paid(&mut unpaid, first_attempt), start_time.elapsed());
+            // A double payment may be why the round has failed. If a row has no outcome, the next run checks the round.
+            let check_result = match self.journal.get_state().list_unresolved().is_empty() {
+                true => self.later_payments.check_new_blocks(&paid, &unpaid, self.journal).await,
+                false => Ok(()),
+            };
             let contention;
-            (contention, next_nonce) = result?;
-            if contention != Contention::None {
-                self.later_payments.check_paid_rows(&paid, self.journal.get_state()).await?;
-            }
+            (contention, next_nonce) = match (result, check_result) {
+                (Err(error), Err(check_error)) => return Err(check_error.context(format!("{error:#}"))),
+                (result, check_result) => check_result.and(result)?,
+            };
             stalled_count = if paid.is_empty() { stalled_count + 1 } else { 0 };
             noop_count = match (previous_contention, contention) {
                 // After one payment of another payer, a second attempt costs no fee.
@@ -162,7 +168,7 @@ impl Rounds<'_> {
                 (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
             };
             previous_contention = contention;
-            let affordable_count = row_count as f64 * ROUND_DURATION.div_duration_f64(start_time.elapsed());
+            let affordable_count = row_count as f64 * ROUND_DURATION.div_duration_f64(duration);
             row_limit = (affordable_count as usize).clamp(MIN_ROUND_ROWS, MAX_ROUND_ROWS);
         }
         self.progress.finish_and_clear();

@@ -104,12 +104,6 @@ fn parse_payment(
     check_extra_cells(record, columns, asset, options)?;
     check_conditions(record, columns, asset, options)?;
     let (reference, payment_id) = (get_cell(columns.reference), get_cell(columns.payment_id));
-    for (name, cell) in [("reference", reference), ("payment_id", payment_id)] {
-        ensure!(
-            !cell.contains("E+") || cell.replace(',', ".").parse::<f64>().is_err(),
-            "{name} {cell:?} is in scientific notation, which has lost digits; format the cell as text"
-        );
-    }
     parse_reference(reference).map_err(anyhow::Error::msg)?;
     let reference = match columns.payment_id {
         Some(_) => append_payment_id(reference, payment_id)?,

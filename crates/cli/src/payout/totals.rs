@@ -14,6 +14,9 @@ const TOTAL_LABELS: &str = "total totals subtotal summe gesamt gesamtsumme gesam
 /// The labels that are also given names or common words of a reference.
 const AMBIGUOUS_LABELS: &str = "sum count trailer somme suma soma";
 
+/// A single sum of at least this many times the greatest common divisor of its terms is no coincidence.
+const MIN_SUBTOTAL_MULTIPLE: u128 = 20;
+
 fn split_words(cell: &str) -> Vec<String> {
     let words = cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
     words.map(str::to_lowercase).collect()
@@ -135,8 +138,13 @@ fn ends_with_sum(rows: &[&RowShape], preceding_sum: u128) -> bool {
     matches!(rows, [_, .., neighbor, last] if last.amount == preceding_sum && last.text_hash != neighbor.text_hash)
 }
 
+fn compute_gcd(first: u128, second: u128) -> u128 {
+    if second == 0 { first } else { compute_gcd(second, first % second) }
+}
+
 /// Lists the lines of `rows`, which have one asset, that may be totals under any label: a last row with the sum of
-/// the others, and the subtotals of the first groups. A single sum before further rows is taken as a coincidence.
+/// the others, and the subtotals of the first groups. A single sum of round amounts before further rows, such as
+/// 1,000, 1,000 and 2,000, is taken as a coincidence.
 fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     let (mut lines, mut group_start, mut group_sum) = (Vec::new(), 0, 0);
     for (index, row) in rows.iter().enumerate() {
@@ -147,8 +155,12 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
             group_sum += row.amount;
         }
     }
-    if lines.len() == 1 {
-        lines.clear();
+    if let [_] = lines[..] {
+        let (sum, terms) = rows[..group_start].split_last().expect("the group ends with its sum");
+        let divisor = terms.iter().fold(0, |divisor, row| compute_gcd(divisor, row.amount));
+        if sum.amount < MIN_SUBTOTAL_MULTIPLE * divisor {
+            lines.clear();
+        }
     }
     if let [others @ .., last] = rows
         && ends_with_sum(rows, others.iter().map(|row| row.amount).sum())
@@ -255,6 +267,8 @@ mod tests {
         for (rows, expected) in [
             ("A,7,10;B,8,20;Razem,9,30", &[4][..]),
             ("Razem,9,30;A,7,10;B,8,20", &[2]),
+            ("A,7,11;B,8,21;Razem,9,32;C,6,7", &[4]),
+            ("C,6,7;Razem,9,32;A,7,11;B,8,21", &[3]),
             ("A,7,10;B,8,20;C,6,30;D,5,1;Yhteensä,9,61", &[6]),
             ("A,7,10;B,8,20;Toplam,9,30;C,6,1;D,5,3;Toplam,9,4;E,4,2", &[4, 7]),
             ("Toplam,9,30;A,7,10;B,8,20;Toplam,9,4;C,6,1;D,5,3", &[2, 5]),

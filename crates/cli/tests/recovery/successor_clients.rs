@@ -599,3 +599,40 @@ fn an_archive_ends_at_the_block_that_the_successor_names() {
     // A request for a slot after the last block would time out.
     assert!(report.contains(", 0 requests unanswered"), "{report}");
 }
+
+#[test]
+fn payout_matches_ids_and_holds_across_a_recovery() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let capture = "hold capture --key wallets/bob.json --from 1";
+    for reference in ["ORDER", "id=HELD"] {
+        shell.run_json(&format!(
+            "hold place --to 2 --asset EUR --amount 100 --expires-in 1h --reference {reference}"
+        ));
+    }
+    shell.run_json(&format!("{capture} --id 0 --amount 40 --keep-remainder"));
+    shell.run_json(&format_transfer(7, "id=PAID"));
+    first.wait_for_blocks(0, CONFIRMATION_DISTANCE);
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&archive.address]);
+    for arguments in [
+        &format!("{capture} --id 0 --amount 60"),
+        &format!("{capture} --id 1 --amount 70"),
+        "asset create GBP --decimals 2 --key wallets/operator.json",
+        "wallet open-account GBP",
+        "wallet open-account GBP --key wallets/bob.json",
+        "asset mint --asset GBP --amount 500 --to 1 --key wallets/operator.json",
+    ] {
+        shell.run_json(arguments);
+    }
+    for (text, expected) in [
+        ("reference\n2,100,EUR,ORDER", "already shows 1 of the 1"),
+        ("payment_id\n2,85,GBP,PAID", "which has its payment_id and other terms"),
+        ("payment_id\n2,85,EUR,HELD", "which has its payment_id and other terms"),
+    ] {
+        std::fs::write(shell.directory.join("pay.csv"), format!("wallet,amount,asset,{text}\n")).unwrap();
+        shell.assert_failure("payout pay.csv --trust-old-archive", expected);
+    }
+}

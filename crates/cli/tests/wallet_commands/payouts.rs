@@ -2,6 +2,8 @@
 
 mod checks;
 mod duplicates;
+mod holds;
+mod later_payments;
 mod model;
 mod omissions;
 mod other_payers;

@@ -78,7 +78,6 @@ fn rows_that_would_be_dropped_merged_shifted_or_redenominated_are_refused() {
         ("wallet,amount,reference,note\n2,1,250.50,January", "cells 1,250.50 may be one amount"),
         ("wallet,amount,reference\n2,12,50", "cells 12,50 may be one amount"),
         ("wallet,amount,asset,reference\n2,12,0,USD", "cells 12,0 may be one amount"),
-        ("wallet,amount,reference\n2,5.00,1.23457E+15", "scientific notation"),
         ("name,wallet,amount,reference\n2,10,123", "has 3 cells, expected 4"),
         ("wallet,amount,Currency Code\n2,5,EUR", "asset is EUR, expected USD"),
         ("wallet,amount,Währung\n2,5,CHF", "column \"Währung\" is unknown"),

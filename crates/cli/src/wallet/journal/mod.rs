@@ -68,6 +68,8 @@ pub struct JournalState {
     version_2_rows: Vec<RowKey>,
     /// In the order of signing.
     pub attempts: Vec<Attempt>,
+    /// The length of `attempts` at the last [`Record::Decisions`]. Their double payments have been reported.
+    pub checked_attempt_count: usize,
     /// The latest attempts of each transaction.
     attempt_indexes: HashMap<TransactionId, Range<usize>>,
     /// The length of the complete lines.
@@ -104,6 +106,7 @@ impl JournalState {
                 (self.version_2_rows, self.has_passed_checks) = (confirmed_rows, true)
             }
             Record::Decisions(decisions) => {
+                self.checked_attempt_count = self.attempts.len();
                 self.replaced_decisions.push(std::mem::replace(&mut self.decisions, decisions));
                 (self.version_2_rows, self.has_passed_checks) = (Vec::new(), true)
             }

@@ -77,9 +77,31 @@ fn invalid_ids_are_refused_by_line() {
         ("", "line 3: payment_id is empty"),
         ("A 2", "expected no space"),
         ("1.2E+17", "payment_id \"1.2E+17\" is in scientific notation"),
+        ("1.13457e+18", "payment_id \"1.13457e+18\" is in scientific notation"),
+        ("#N/A", "line 3: payment_id \"#N/A\" is a spreadsheet's error value"),
+        ("#DIV/0!", "error value"),
         (&"x".repeat(57), "line 3: with its payment_id, the reference is"),
     ] {
         let command = build_command(&shell, &["A-1,2,1,EUR,rent", &format!("{payment_id},2,20,EUR,rent")]);
-        shell.assert_failure(&command, expected);
+        shell.assert_failure(&format!("{command} --no-comments"), expected);
     }
+    write_list(&shell, "pay.csv", &["2,5.00,EUR,1.23457E+15"]);
+    shell.assert_failure("payout pay.csv --key alice", "reference \"1.23457E+15\" is in scientific notation");
+    let command = build_command(&shell, &["#1001,2,1,EUR,", "12E3,2,20,EUR,"]);
+    assert_eq!(shell.run_json(&format!("{command} --no-comments"))["paid"], 2);
+}
+
+#[test]
+fn rewritten_or_replaced_id_matches_its_payment_and_its_row() {
+    let shell = Shell::start(1);
+    let ids = [("=\"0071\"", "0071"), ("1134567890123456789", "1134567890123456800"), ("NULL", "PAY-7")];
+    for (amount, (first, second)) in (1..).zip(ids) {
+        shell.run_text(&build_command(&shell, &[&format!("{first},2,{amount},EUR,rent")]));
+        let command = build_command(&shell, &[&format!("{second},2,{amount},EUR,rent")]);
+        shell.assert_failure(&command, "line 2: paid at");
+    }
+    let command = build_command(&shell, &["0801,2,10,EUR,", "801,2,10,EUR,"]);
+    shell.assert_failure(&command, "line 3: matches line 2");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000006.00");
+    assert_eq!(shell.run_json(&format!("{command} --pay-again=3"))["paid"], 2);
 }

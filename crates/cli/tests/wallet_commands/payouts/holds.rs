@@ -1,0 +1,44 @@
+//! A hold matches a row by its id and by each amount that it has had.
+
+use super::write_list;
+use crate::shell::Shell;
+
+const PAY: &str = "payout pay.csv --key alice";
+
+fn place_hold(shell: &Shell, amount: u32, reference: &str) {
+    shell.run_text(&format!(
+        "hold place --key alice --to bob --amount {amount} --asset EUR --reference {reference} --expires-in 1h"
+    ));
+}
+
+#[test]
+fn id_of_a_live_or_captured_hold_is_not_paid_with_another_amount() {
+    let shell = Shell::start(1);
+    for reference in ["id=captured", "id=live", "id=voided"] {
+        place_hold(&shell, 80, reference);
+    }
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 74.20");
+    shell.run_text("hold void --key bob --from alice --id 2");
+    for row in ["2,80,EUR,captured", "3,5,USD,captured", "2,81,EUR,live"] {
+        shell.write_file("pay.csv", format!("to,amount,asset,payment_id\n{row}\n"));
+        shell.assert_failure(&format!("{PAY} --pay-again"), "which has its payment_id and other terms");
+    }
+    shell.write_file("pay.csv", "to,amount,asset,payment_id\n2,81,EUR,voided\n2,1,EUR,new\n");
+    assert_eq!(shell.run_json(PAY)["paid"], 2);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000156.20");
+}
+
+#[test]
+fn extended_hold_matches_with_its_funds_and_its_captures() {
+    let shell = Shell::start(1);
+    place_hold(&shell, 100, "hotel");
+    shell.run_text("hold extend --key alice --to bob --id 0 --add 15");
+    write_list(&shell, "pay.csv", &["2,115,EUR,hotel", "2,100,EUR,other"]);
+    shell.assert_failure(PAY, "line 2: held for capture");
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 40 --keep-remainder");
+    for amount in [115, 100, 75] {
+        write_list(&shell, "pay.csv", &[&format!("2,{amount},EUR,hotel")]);
+        shell.assert_failure(PAY, "line 2: held for capture");
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000040.00");
+}

@@ -1,0 +1,20 @@
+# A payout paid a single subtotal, and other rows that were not meant as payments
+
+**Found** in the manual's limits, and reproduced by a model tester of the commands: 11.00, 21.00, `Razem` 32.00 with an address, and a further row.
+
+**Cause.** One sum in the middle of a file counted as a coincidence, because salaries of 1,000, 1,000 and 2,000 begin ordinary files.
+
+**Fix.** Only round amounts coincide often. The row now needs `--not-total` if it is at least 20 times the greatest common divisor of its terms.
+
+**Test.** `total_row_with_an_unknown_label_and_its_own_address_is_refused`.
+
+## What has no fix
+
+In each case, the same input is also a correct payout, so any refusal would hit it too.
+
+| Input | The correct payout that equals it |
+| --- | --- |
+| An outdated total with an address and an unknown label, or one subtotal of round amounts | A payment to a payee of that name. `--expect-total` and `--expect-rows` supply what the file lacks |
+| `DO NOT PAY` in a name or a reference | Those cells are free text in any language. A list of phrases would be incomplete, and a `status` column states this |
+| A copy with new references, over five days after its payment | A weekly payout. Payment ids tell the two apart |
+| A copy with a `--since` after its payment | The user has excluded those blocks, which may be pruned. Other payouts' journals were not used instead, because they cover only one machine |
