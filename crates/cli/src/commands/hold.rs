@@ -186,9 +186,18 @@ impl ResolvedHold<'_> {
 }
 
 /// Omits the hold's reference if the network cannot carry or prove it, because a hold expires.
-async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow::Result<Instruction> {
+async fn build_capture(
+    client: &Client,
+    hold: &HoldInfo,
+    amount: u64,
+    keeps_remainder: bool,
+) -> anyhow::Result<Instruction> {
     let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
-    match client.build_capture(hold, amount).await {
+    let result = match keeps_remainder {
+        true => client.build_partial_capture(hold, amount).await,
+        false => client.build_capture(hold, amount).await,
+    };
+    match result {
         Ok(instruction) if instruction.get_min_rules_version() <= rules_version => return Ok(instruction),
         Ok(_) => {}
         Err(error)
@@ -199,7 +208,11 @@ async fn build_capture(client: &Client, hold: &HoldInfo, amount: u64) -> anyhow:
         }
         Err(error) => return Err(error.into()),
     }
-    Ok(Instruction::CaptureHold { from: hold.from, to: hold.to, hold_id: hold.hold_id, amount })
+    let HoldInfo { from, to, hold_id, .. } = *hold;
+    Ok(match keeps_remainder {
+        true => Instruction::CaptureHoldPart { from, to, hold_id, amount, reference: Default::default() },
+        false => Instruction::CaptureHold { from, to, hold_id, amount },
+    })
 }
 
 async fn open_payer(
@@ -259,10 +272,8 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                     Some(text) => parse_positive_amount(&text, found.asset)?,
                     None => found.prove_amount(sender.get_client()).await?,
                 };
-                let instruction = match keep_remainder {
-                    true => sender.get_client().build_partial_capture(&found.hold, amount).await?,
-                    false => build_capture(sender.get_client(), &found.hold, amount).await?,
-                };
+                let instruction =
+                    build_capture(sender.get_client(), &found.hold, amount, keep_remainder).await?;
                 sender.execute_instruction(instruction, output).await
             }
             Command::Void { hold, signer } => {

@@ -50,3 +50,22 @@ fn validator_cannot_hide_a_live_hold_from_a_payout() {
     shell.run_text(&command);
     assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
 }
+
+#[test]
+fn partial_capture_needs_no_history() {
+    let (shell, proxy) = start_with_hold();
+    proxy.set_faults(Faults {
+        response_alteration: Some(("getTransactionByNonce", |response| {
+            let name = "history_unavailable";
+            response.as_object_mut().unwrap().remove("result");
+            response["error"] = json!({ "code": 2005, "message": name, "data": { "name": name } });
+        })),
+        ..Faults::default()
+    });
+    shell.run_text(&format!(
+        "hold capture --key bob --from alice --id 0 --amount 5 --keep-remainder --rpc {}",
+        proxy.address
+    ));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+    assert_eq!(shell.run_json("hold list bob")[0]["amount"], "15.00");
+}
