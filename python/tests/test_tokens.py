@@ -107,6 +107,20 @@ async def test_payee_never_reads_a_failed_payment_as_applied(
                 receipt.list_payment_codes(count)
 
 
+@pytest.mark.parametrize("is_payee", [True, False])
+async def test_payee_or_stranger_submits_a_batch_with_a_failed_payment(
+    cluster: Cluster, client: Client, alice: Wallet, is_payee: bool
+) -> None:
+    accounts = await list_accounts(client)
+    payments = [Payment(accounts[BOB], 1, ""), Payment(accounts[CAROL], 10**12, "")]
+    transactions = await alice.sign_instructions([instructions.transfer_batch(accounts[ALICE], payments)])
+    async with await connect_client(cluster) as other_client:
+        other_client.add_access_key(cluster.read_key("bob") if is_payee else SigningKey.generate())
+        [outcome] = await other_client.submit_transactions(transactions)
+    assert isinstance(outcome, models.Executed)
+    assert outcome.receipt.list_payment_codes(2) == ["applied", "insufficient_funds"]
+
+
 @pytest.mark.parametrize("is_blocking", [False, True])
 async def test_sponsor_signs_with_only_its_own_key(
     cluster: Cluster, client: Client, alice: Wallet, is_blocking: bool

@@ -29,6 +29,19 @@ fn build_options(context: Context) -> ReadOptions {
     ReadOptions::from(context.commitment).with_min_slot(context.slot)
 }
 
+/// Returns the whole record of a `transaction` that the node has executed, so that its submission has no effect. The
+/// submitter of a draft may be no party, or only a payee of a batch.
+async fn read_by_submission(
+    connection: &Connection,
+    transaction: &mesa_api::encoding::Base64,
+) -> Result<Option<TransactionRecord>, ClientError> {
+    let result = connection.call(&Submit { transactions: vec![transaction.clone()] }).await?.value.pop();
+    Ok(match result.map(|result| result.status) {
+        Some(TransactionStatus::Executed(record)) => Some(*record),
+        _ => None,
+    })
+}
+
 async fn read_headers(
     connection: &Connection,
     heights: &Range<u64>,
@@ -195,22 +208,15 @@ impl Client {
     ) -> Result<(), ClientError> {
         let confirm_record = |connection: Connection, index: usize| async move {
             let TransactionRecord { receipt, transaction, .. } = records[index];
-            let other = match self
-                .read_checked(connection.clone(), &GetTransaction { id: receipt.id }, options)
-                .await
-            {
-                // The submitter of a draft may be no party. The node has executed it, so this has no effect.
+            let method = GetTransaction { id: receipt.id };
+            let other = match self.read_checked(connection.clone(), &method, options).await {
                 Err(error) if self.is_withheld(&error) => {
-                    let result = connection
-                        .call(&Submit { transactions: vec![transaction.clone()] })
-                        .await?
-                        .value
-                        .pop();
-                    if let Some(TransactionStatus::Executed(record)) = result.map(|result| result.status) {
-                        Some(*record)
-                    } else {
-                        None
-                    }
+                    read_by_submission(&connection, transaction).await?
+                }
+                Ok(Response { value: Some(other), .. })
+                    if other.transaction.0.is_empty() && !transaction.0.is_empty() =>
+                {
+                    read_by_submission(&connection, transaction).await?
                 }
                 response => response?.value,
             };

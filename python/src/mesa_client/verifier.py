@@ -13,6 +13,7 @@ from .models import (
     AccountProof,
     Commitment,
     Context,
+    Debit,
     ErrorObject,
     Executed,
     Expired,
@@ -66,6 +67,12 @@ def _matches_proven(receipt: Receipt, proven: Receipt) -> bool:
         and proven.code == (receipt.code if receipt.code in FINAL_CODE_NAMES.values() else "unknown")
         and all(isinstance(expected, UnknownEvent) or event == expected for event, expected in event_pairs)
     )
+
+
+def _is_part_of_batch(shown: Receipt, whole: Receipt) -> bool:
+    """Whether a private node may have omitted events of `whole`. No proven receipt has a hidden debit."""
+    has_hidden_debit = any(isinstance(event, Debit) and event.is_hidden for event in shown.events)
+    return has_hidden_debit and len(shown.events) < len(whole.events)
 
 
 class Verifier:
@@ -226,9 +233,15 @@ class Verifier:
         context: Context,
     ) -> None:
         if isinstance(status, Executed):
-            receipt = await self._read_receipt(connection, transaction.id, context)
+            try:
+                receipt = await self._read_receipt(connection, transaction.id, context)
+            except RpcError as error:
+                # A trusted private node shows the outcome to a submitter that is no party.
+                if error.name == "forbidden" and self._trusts_node:
+                    return
+                raise
             require(
-                _matches_proven(status.receipt, receipt),
+                _matches_proven(status.receipt, receipt) or _is_part_of_batch(receipt, status.receipt),
                 f"transaction {transaction.id} or one of its payments is reported as failed, "
                 "but its proven receipt differs",
             )

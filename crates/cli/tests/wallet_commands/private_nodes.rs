@@ -185,3 +185,23 @@ fn payee_reads_a_batch_with_a_failed_payment_as_partial() {
         assert_eq!(text.contains("payment 2 failed: insufficient_funds"), payee == "bob", "{text}");
     }
 }
+
+#[test]
+fn payee_submits_the_draft_of_a_batch() {
+    let shell = start_private_network(4);
+    // The commands trust a local cluster's own addresses, but not those of proxies.
+    let proxies =
+        Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| proxy.address.as_str())).join(",");
+    let batch = "transfer-batch --key alice --asset EUR --payment bob,10,INV-1 --payment carol";
+    shell.run_text(&format!("{batch},20,INV-2 --draft paid.json"));
+    for options in [format!("--rpc {addresses}"), "--trust-node".into()] {
+        shell.run_text(&format!("draft submit paid.json --access-key bob {options}"));
+    }
+    shell.run_text(&format!("{batch},9000000,INV-3 --draft partial.json"));
+    shell.assert_failure(
+        &format!("draft submit partial.json --access-key bob --rpc {addresses}"),
+        "index 1 with insufficient_funds",
+    );
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
+}

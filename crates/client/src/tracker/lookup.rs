@@ -20,6 +20,12 @@ fn has_failure(receipt: &Receipt) -> bool {
         || receipt.events.iter().any(|event| matches!(event, EventInfo::PaymentFailed { .. }))
 }
 
+/// Whether a private node may have omitted events of `whole` from `shown`. No proven receipt has a hidden debit.
+fn is_part_of_batch(shown: &Receipt, whole: &Receipt) -> bool {
+    shown.events.len() < whole.events.len()
+        && shown.events.iter().any(|event| matches!(event, EventInfo::Debit(debit) if debit.is_hidden))
+}
+
 impl Client {
     /// Returns the finalized outcome of each of `transactions`, or `None` if it can still apply.
     pub(super) async fn look_up_outcomes(
@@ -60,6 +66,10 @@ impl Client {
         let proven = match self.get_verified_receipt(id, options).await {
             // A private node shows another wallet's receipt only to whoever has the signed bytes.
             Err(error) if self.is_withheld(&error) => {
+                return self.confirm_records(&[record], options).await.map(build_response);
+            }
+            // It shows a payee only its own part of a batch, unless that submits the bytes.
+            Ok(shown) if is_part_of_batch(&shown.value, &record.receipt) => {
                 return self.confirm_records(&[record], options).await.map(build_response);
             }
             proven => proven?,
@@ -108,6 +118,9 @@ impl Client {
             TransactionStatus::Executed(record) if has_failure(&record.receipt) => {
                 let proven = match self.read_proven_receipt(connection, id, proof_options).await {
                     Err(error) if self.is_withheld(&error) => {
+                        return Box::pin(self.confirm_records(&[record], proof_options)).await;
+                    }
+                    Ok(shown) if is_part_of_batch(&shown.value, &record.receipt) => {
                         return Box::pin(self.confirm_records(&[record], proof_options)).await;
                     }
                     proven => proven?,
