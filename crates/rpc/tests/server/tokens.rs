@@ -99,6 +99,8 @@ async fn later_key_is_presented_after_a_cancelled_authentication() {
 async fn wallet_beyond_the_key_limit_opens_only_if_it_is_visible() {
     for (config, is_visible) in [(build_config(), true), (build_private_config(), false)] {
         let fixture = start_fixture(config).await;
+        // A wallet opens with a proof, which needs a block.
+        fixture.confirm_empty_blocks(1);
         let client = connect_trusting_client(&fixture.server.address).await;
         (1000..3048).for_each(|index| client.add_access_key(&derive_key(index), None).unwrap());
         assert!(matches!(client.add_access_key(&derive_key(PAYEE), None), Err(ClientError::InvalidInput(_))));
