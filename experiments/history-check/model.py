@@ -435,6 +435,15 @@ class Model:
             )
             cost += 1000 * (transaction.name == "place_order" and transaction.arguments[5] == FOK)
             cost += 4000 * (transaction.name == "atomic_batch")
+            if version >= 6:
+                cost += 10000 * (transaction.name == "place_order" and transaction.arguments[5] == FOK)
+                cost += 60000 * (
+                    transaction.name == "atomic_batch"
+                    and any(
+                        name in ("place_order", "place_expiring_order", "replace_quotes")
+                        for name, _ in list_instructions(transaction)
+                    )
+                )
             has_invalid_signature = version >= 2 and receipt.code == CODES["invalid_signature"]
             if transaction.name == "replace_quotes" and receipt.code == CODES["would_cross"]:
                 market = transaction.arguments[0]
@@ -683,7 +692,8 @@ class Model:
                 len(self.holds.indexes["source", source]) < account_limit,
                 "limit_exceeded",
             )
-        require_condition(hold_count < (2**28 if self.version >= 5 else MAX_HOLDS), "limit_exceeded")
+        max_hold_count = 2**24 if self.version >= 6 else 2**28 if self.version == 5 else MAX_HOLDS
+        require_condition(hold_count < max_hold_count, "limit_exceeded")
         self.check_hold_fee(source, expiry_slot - self.slot)
         self.accounts.add_to_fields(source, held=amount)
         hold = Hold(source, destination, self.nonce, amount, expiry_slot)
@@ -698,6 +708,8 @@ class Model:
             own_count += len(self.holds.indexes["source", account])
             account = self.accounts[account].previous_account
         units = own_count * lifetime >> (38 if self.version >= 5 else 32)
+        if self.version >= 6 and (live_count := self.holds.count_live_records()) >= 2**23:
+            units = max(units, 2 ** (min(live_count, 2**24) // 2**19 - 15))
         self.require_rule("hold_fee", self.transaction.fee >= self.min_fee * units, "limit_exceeded")
 
     def change_hold(self, index, added_amount, expiry_slot=0):
@@ -1133,7 +1145,7 @@ class Model:
             order = self.orders[market][key[-1]]
             if not does_cross(side, price, order.side, order.price):
                 return
-            self.require_rule("post_only_limit", rank < 256, "limit_exceeded")
+            self.require_rule("post_only_limit", rank < (16 if self.version >= 6 else 256), "limit_exceeded")
             require_condition(self.version >= 4 and self.is_order_stale(market, order), "would_cross")
             self.rule_counts["post_only_crosses_stale_order"] += 1
 

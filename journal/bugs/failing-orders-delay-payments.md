@@ -22,3 +22,9 @@ The last two rows were not in the reports.
 - **Rejected.** Raising the cost bounds alone fills each block with that work, and leaves the lane's other wallets behind the backlog. Bounding the work by an order's lots fails, because stale and own orders are removed without consuming any. Charging only wallets that have failed recently lets each new wallet through with its credit of 16,384 entries.
 - **Cost.** Orders that succeed count too. With the default target, a block has at most 200 `fok` orders or 34 atomic batches with orders, and one wallet half of that.
 - **Tests.** `crates/mempool/tests/mempool/discarded_work.rs`.
+
+Rules version 6 closes what packing cannot:
+
+- **A faulty leader** ignores the budget, so the same amounts are now part of an entry's cost. Its block then ends at `block_cost_limit`, after about 25 ms instead of 380. Correct leaders keep the bounds and the discard costs together below the maximum target.
+- **`post_only`** is the makers' ordinary order, so a discard cost would have capped them at 200 per block, behind any flood of `fok` orders. A leader cannot tell cheaply whether a market has stale orders. Instead the order reads at most 16, and fails with `limit_exceeded` beyond that. The end of the same block removes the stale orders, so a repetition succeeds. Before version 6 this case stays open.
+- **Tests.** `crates/differential/tests/rules/version_5.rs`.

@@ -54,6 +54,7 @@ impl Scenario {
                 Some(age) if age < block_count as u64 / 8 => 2,
                 Some(age) if age < block_count as u64 / 4 => 3,
                 Some(age) if age < block_count as u64 / 3 => 4,
+                Some(age) if age < block_count as u64 / 2 => 5,
                 Some(_) => LATEST_RULES_VERSION,
             };
             let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);

@@ -54,7 +54,9 @@ impl Entry {
     /// The caller verifies its signatures, and calls
     /// [`Self::reject_signature`] if one is invalid.
     pub fn new(id: TransactionId, transaction: Transaction<'_>, rules_version: u8) -> Self {
-        let static_cost = transaction.compute_static_cost() as u32;
+        let discard_cost =
+            if rules_version >= 6 { transaction.body.instruction.get_discard_cost() } else { 0 };
+        let static_cost = (transaction.compute_static_cost() + discard_cost) as u32;
         let Transaction { body, authorizations, .. } = transaction;
         let transaction = VerifiedTransaction {
             is_declared: body.declares_required_resources(),

@@ -13,7 +13,7 @@
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
 mod credit;
-mod discarded_cost;
+mod discard_budget;
 mod exchange;
 mod interface;
 mod maker_priority;

@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use mesa_consensus::window::{get_next_slot, is_last_slot};
 use mesa_types::{Block, BlockHeader, BlockId, Envelope, SequenceId, Slot, Transaction};
 
-use crate::discarded_cost::may_exceed_budget;
+use crate::discard_budget::may_exceed_budget;
 use crate::exchange::Exchange;
 use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
 use crate::pool::Pool;

@@ -10,7 +10,7 @@ use foldhash::quality::FixedState;
 use mesa_types::block::MAX_BLOCK_ENTRIES;
 use mesa_types::{Slot, Transaction, ValidatorId, WalletId};
 
-use crate::discarded_cost::DiscardBudget;
+use crate::discard_budget::DiscardBudget;
 use crate::exchange::wire::BatchId;
 use crate::pool::{MIN_ENTRY_BYTES, Pool, PooledBatch, PooledEntry};
 use crate::wallet_table::Validity;
@@ -26,6 +26,8 @@ pub(crate) struct PackingRequest {
     pub max_byte_count: usize,
     /// Packing stops when the cost bounds sum to this.
     pub cost_target: u64,
+    /// It also stops when they and the discard costs sum to this.
+    pub max_cost: u64,
 }
 
 /// Consecutive entries of one batch that are consecutive in the payload too.
@@ -146,7 +148,7 @@ impl<'a> Packer<'a> {
 
     /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance and the discard budget.
     fn append_entry(&mut self, (origin, batch, entry): Candidate<'a>) -> bool {
-        let &PackingRequest { slot, rules_version, max_byte_count, cost_target } = self.request;
+        let &PackingRequest { slot, rules_version, max_byte_count, cost_target, max_cost } = self.request;
         let bytes = batch.get_entry_bytes(entry);
         let Ok(transaction) = Transaction::decode(bytes) else { return false };
         if entry.nonce >= self.wallets.get_nonce_limit(entry.get_sequence())
@@ -165,13 +167,16 @@ impl<'a> Packer<'a> {
             self.is_full = true;
             return false;
         }
-        if !self.discard_budget.try_charge_entry(entry.wallet, &transaction.body.instruction) {
+        let discard_cost = transaction.body.instruction.get_discard_cost();
+        if !self.discard_budget.try_charge_cost(entry.wallet, discard_cost) {
             return false;
         }
         self.byte_count += entry.range.len();
         self.entry_count += 1;
         self.cost += transaction.compute_cost_bound();
-        self.is_full = self.cost >= cost_target || self.entry_count >= MAX_BLOCK_ENTRIES;
+        self.is_full = self.cost >= cost_target
+            || self.cost + self.discard_budget.get_spent_cost() >= max_cost
+            || self.entry_count >= MAX_BLOCK_ENTRIES;
         self.wallets.record_ordered(bytes, slot);
         match self.segments.last_mut() {
             Some(last)

@@ -12,7 +12,7 @@ use crate::{BlockId, ChainId, Hash, ReceiptList, Slot, StateDelta};
 /// The rules version of the genesis block, and the lowest one that a header can have.
 pub const FIRST_RULES_VERSION: u8 = 1;
 /// The rules version that the specification's main text describes.
-pub const LATEST_RULES_VERSION: u8 = 5;
+pub const LATEST_RULES_VERSION: u8 = 6;
 /// The highest rules version that this build acks and executes. A header with a higher one still decodes.
 pub const MAX_SUPPORTED_RULES_VERSION: u8 = LATEST_RULES_VERSION;
 /// The maximum payload length. A genesis may set a lower one.

@@ -15,9 +15,31 @@ const FILL_OR_KILL_COST: u64 = 1_000;
 const APPROVE_CHANGE_COST: u64 = 20_000;
 /// An atomic batch that fails has run and reverted instructions up to its event limit.
 const ATOMIC_BATCH_COST: u64 = 4_000;
+/// The discard costs are the slower executor's worst times at a transfer's time per unit
+/// (`crates/differential/examples/measure_failures.rs`). A fill-or-kill order reads 256 orders.
+const READ_DISCARD_COST: u64 = 10_000;
+/// An atomic batch removes and restores 512 orders.
+const REVERSAL_DISCARD_COST: u64 = 60_000;
+
+impl Instruction {
+    /// Returns the cost of the work on resting orders that a failure can discard. The rules charge it from version 6.
+    pub fn get_discard_cost(&self) -> u64 {
+        let can_remove_orders = |part: &Self| {
+            matches!(
+                part,
+                Self::PlaceOrder { .. } | Self::PlaceExpiringOrder { .. } | Self::ReplaceQuotes { .. }
+            )
+        };
+        match self {
+            Self::PlaceOrder { time_in_force: TimeInForce::Fok, .. } => READ_DISCARD_COST,
+            Self::AtomicBatch(parts) if parts.iter().any(can_remove_orders) => REVERSAL_DISCARD_COST,
+            _ => 0,
+        }
+    }
+}
 
 impl Transaction<'_> {
-    /// Computes the part of the cost that does not depend on execution.
+    /// Computes the part of the cost that does not depend on execution, without the discard cost.
     pub fn compute_static_cost(&self) -> u64 {
         let length = self.body_bytes.len() + size_of_val(self.authorizations);
         let surcharge = match self.body.instruction {
@@ -31,7 +53,7 @@ impl Transaction<'_> {
     }
 
     /// Computes the cost bound by which a leader packs blocks. From rules version 2, a block costs at most the sum
-    /// of its bounds plus [`EVENT_COST`] per order of an earlier block that it removes.
+    /// of its bounds and discard costs, plus [`EVENT_COST`] per order of an earlier block that it removes.
     pub fn compute_cost_bound(&self) -> u64 {
         const FEE_EVENT_COUNT: u64 = 1;
         self.compute_static_cost() + EVENT_COST * (FEE_EVENT_COUNT + count_max_events(&self.body.instruction))

@@ -1,10 +1,13 @@
 //! The limits on holds, markets and orders (specification, section 4).
 
 /// The maximum number of live holds.
-pub const MAX_LIVE_HOLDS: usize = 1 << 28;
+pub const MAX_LIVE_HOLDS: usize = 1 << 24;
+const MAX_LIVE_HOLDS_IN_VERSION_5: usize = 1 << 28;
 const MAX_LIVE_HOLDS_BEFORE_VERSION_5: usize = 1 << 22;
 /// The number of live holds from which the hold fee applies.
 const HOLD_FEE_THRESHOLD: usize = 1 << 18;
+/// From half of [`MAX_LIVE_HOLDS`], every wallet's hold fee doubles with each further this many holds.
+const TABLE_FEE_STEP: usize = 1 << 19;
 /// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 31 days at 10 ms.
 pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
 /// The maximum number of markets.
@@ -17,7 +20,8 @@ pub const MAX_SEAT_ORDERS: u16 = 20_000;
 /// Whether an account with `account_hold_count` live holds can place another while the ledger has `live_hold_count`.
 pub fn has_hold_capacity(rules_version: u8, live_hold_count: usize, account_hold_count: u32) -> bool {
     let account_limit = match rules_version {
-        5.. => return live_hold_count < MAX_LIVE_HOLDS,
+        6.. => return live_hold_count < MAX_LIVE_HOLDS,
+        5 => return live_hold_count < MAX_LIVE_HOLDS_IN_VERSION_5,
         ..=1 => u32::MAX,
         // The second half of the table is reserved for accounts with few holds.
         _ if live_hold_count < MAX_LIVE_HOLDS_BEFORE_VERSION_5 / 2 => 16_384,
@@ -37,7 +41,11 @@ pub fn count_hold_fee_units(
     if rules_version < 3 || live_hold_count < HOLD_FEE_THRESHOLD {
         return 0;
     }
-    (u64::from(wallet_hold_count) * lifetime_slots) >> if rules_version < 5 { 32 } else { 38 }
+    let wallet_factor =
+        (u64::from(wallet_hold_count) * lifetime_slots) >> if rules_version < 5 { 32 } else { 38 };
+    let excess_count =
+        live_hold_count.min(MAX_LIVE_HOLDS).checked_sub(MAX_LIVE_HOLDS / 2).filter(|_| rules_version >= 6);
+    wallet_factor.max(excess_count.map_or(0, |count| 2 << (count / TABLE_FEE_STEP)))
 }
 
 #[cfg(test)]
@@ -46,10 +54,29 @@ mod tests {
 
     /// A full table is too large for a test of the executors.
     #[test]
-    fn the_hold_table_has_2_to_the_28_records_from_version_5() {
-        for (rules_version, limit) in [(1, 1 << 22), (4, 1 << 22), (5, 1 << 28)] {
+    fn each_rules_version_limits_the_hold_table() {
+        for (rules_version, limit) in [(1, 1 << 22), (4, 1 << 22), (5, 1 << 28), (6, 1 << 24)] {
             assert!(has_hold_capacity(rules_version, limit - 1, 0));
             assert!(!has_hold_capacity(rules_version, limit, 0));
         }
+    }
+
+    #[test]
+    fn from_version_6_the_hold_fee_doubles_with_the_second_half_of_the_table() {
+        let cases = [
+            (8_388_607, 0),
+            (8_388_608, 2),
+            (8_912_895, 2),
+            (8_912_896, 4),
+            (16_777_215, 65_536),
+            (1 << 28, 131_072),
+        ];
+        for (live_hold_count, expected) in cases {
+            assert_eq!(
+                [5, 6].map(|version| count_hold_fee_units(version, live_hold_count, 1, 1)),
+                [0, expected]
+            );
+        }
+        assert_eq!(count_hold_fee_units(6, 1 << 23, 3 << 10, 1 << 28), 3);
     }
 }

@@ -15,3 +15,4 @@ mod trade_keys;
 mod validator_changes;
 mod version_1;
 mod version_3;
+mod version_5;

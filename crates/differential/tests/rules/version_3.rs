@@ -11,13 +11,13 @@ use crate::support::*;
 
 const TRADE_KEY_INDEX: usize = 8;
 
-fn build_bid(price: u64, time_in_force: TimeInForce) -> Instruction {
+pub fn build_bid(price: u64, time_in_force: TimeInForce) -> Instruction {
     build_placement(build_quote(9, Side::Buy, price, 1), time_in_force)
 }
 
 /// Starts a chain on which wallet 0 has `order_count` asks and a cancellation that is due in slot 10. Wallet 1 has a
 /// live ask at the next price, and wallet 2 an empty seat. The next block has `slot`.
-fn start_with_due_cancel(rules_version: u8, order_count: u16, slot: u64) -> ExecutorPair {
+pub fn start_with_due_cancel(rules_version: u8, order_count: u16, slot: u64) -> ExecutorPair {
     let mut pair = start_pair_under(rules_version, |tables| {
         add_seats(tables, &[order_count, 1, 0]);
         tables.markets[0].orders.last_mut().unwrap().price += 1;

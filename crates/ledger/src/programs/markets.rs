@@ -160,7 +160,7 @@ impl<'a> Context<'a> {
         let staleness = self.get_staleness();
         if time_in_force == TimeInForce::PostOnly && find_crossed_order(book, &quote).is_some() {
             require_condition(!self.is_before_version_4(), Code::WouldCross)?;
-            matching::check_only_stale_crossed(book, staleness, &quote)?;
+            matching::check_only_stale_crossed(book, staleness, &quote, self.rules_version)?;
         } else if time_in_force == TimeInForce::Fok {
             let can_fill = matching::can_fill_quote(book, staleness, self.get_sender(), &quote, self_trade);
             require_condition(can_fill, Code::NotFilled)?;

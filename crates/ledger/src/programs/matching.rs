@@ -11,8 +11,10 @@ use crate::book::Book;
 /// The maximum number of resting orders that one order fills, cancels or expires, and of stale orders that one
 /// `replace_quotes` cancels.
 pub(super) const MAX_MATCH_STEPS: usize = 4096;
-/// The same for a fill-or-kill or post-only order, which reads them even if it fails.
+/// The same for a fill-or-kill order, which reads them even if it fails, and for a post-only order before version 6.
 const MAX_PREVIEW_STEPS: usize = 256;
+/// A post-only order has no discard cost, so it reads few orders.
+const MAX_POST_ONLY_STEPS: usize = 16;
 
 /// Decides which resting orders are stale, and can no longer be filled.
 #[derive(Clone, Copy)]
@@ -124,9 +126,15 @@ pub(super) fn cancel_all(book: &mut Book, seat_index: u32, events: &mut Vec<Even
 }
 
 /// Checks that [`match_quote`] would only expire orders for the post-only `quote`.
-pub(super) fn check_only_stale_crossed(book: &Book, staleness: Staleness, quote: &Quote) -> Result<(), Code> {
+pub(super) fn check_only_stale_crossed(
+    book: &Book,
+    staleness: Staleness,
+    quote: &Quote,
+    rules_version: u8,
+) -> Result<(), Code> {
+    let max_steps = if rules_version < 6 { MAX_PREVIEW_STEPS } else { MAX_POST_ONLY_STEPS };
     iter_crossed_orders(book, quote).enumerate().try_for_each(|(index, order)| {
-        require_condition(index < MAX_PREVIEW_STEPS, Code::LimitExceeded)?;
+        require_condition(index < max_steps, Code::LimitExceeded)?;
         require_condition(staleness.is_stale(book, &order), Code::WouldCross)
     })
 }

@@ -1,0 +1,45 @@
+//! Limits the work on resting orders that the failures of one block can discard (`docs/lanes.md`).
+//!
+//! A failure leaves the book unchanged, so a wallet can repeat it without end, and its cost bound does not cover that work.
+
+use foldhash::HashMap;
+use mesa_types::{Block, Transaction, WalletId};
+
+/// The discard cost that one block can still take. It starts at half of the cost target.
+pub(crate) struct DiscardBudget {
+    max_cost: u64,
+    spent_cost: u64,
+    wallet_costs: HashMap<WalletId, u64>,
+}
+
+impl DiscardBudget {
+    pub fn new(cost_target: u64) -> Self {
+        Self { max_cost: cost_target.div_ceil(2), spent_cost: 0, wallet_costs: HashMap::default() }
+    }
+
+    pub fn get_spent_cost(&self) -> u64 {
+        self.spent_cost
+    }
+
+    /// Charges `cost` to `wallet`, unless that already has as much as remains free.
+    pub fn try_charge_cost(&mut self, wallet: WalletId, cost: u64) -> bool {
+        if cost == 0 {
+            return true;
+        }
+        let wallet_cost = self.wallet_costs.entry(wallet).or_default();
+        let is_within_limit = *wallet_cost + self.spent_cost < self.max_cost;
+        if is_within_limit {
+            *wallet_cost += cost;
+            self.spent_cost += cost;
+        }
+        is_within_limit
+    }
+}
+
+/// Whether the budget of a correct leader may have excluded `entry` from `block`. It excludes none before it is half spent.
+pub(crate) fn may_exceed_budget(entry: &[u8], block: &Block, cost_target: u64) -> bool {
+    let get_cost = |entry| {
+        Transaction::decode(entry).map_or(0, |transaction| transaction.body.instruction.get_discard_cost())
+    };
+    get_cost(entry) > 0 && block.iter_entries().map(get_cost).sum::<u64>() >= cost_target / 4
+}
