@@ -12,7 +12,7 @@ use crate::verdict_cache::VerdictCache;
 use crate::{Hash, ZERO};
 
 /// The highest rules version that this crate implements. It implements every one from 1.
-pub const LATEST_RULES_VERSION: u8 = 5;
+pub const LATEST_RULES_VERSION: u8 = 6;
 
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
@@ -26,6 +26,8 @@ const FREEZE_WALLET_COST: u64 = 2_000;
 const FREEZE_WALLET_FEE_UNITS: usize = 50;
 const FILL_OR_KILL_COST: u64 = 1000;
 const ATOMIC_BATCH_COST: u64 = 4000;
+const FILL_OR_KILL_DISCARD_COST: u64 = 10_000;
+const ATOMIC_BATCH_DISCARD_COST: u64 = 60_000;
 const ATOMIC_BATCH_FEE_UNITS: usize = 1;
 const PAYMENTS_PER_FEE_UNIT: usize = 8;
 const APPROVE_CHANGE_COST: u64 = 20_000;
@@ -121,13 +123,17 @@ impl Entry {
                 _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
                 _ => (0, 0),
             });
+        let discard_cost = transaction.as_ref().filter(|_| version > 5).map_or(0, compute_discard_cost);
         let cosigner_count = transaction.as_ref().map_or(0, |transaction| transaction.cosigners.len());
         Self {
             fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4 + extra_fee_units) as u8,
             transaction,
             id: ZERO,
             has_valid_signatures: false,
-            static_cost: bytes.len() as u64 + (1 + cosigner_count as u64) * SIGNATURE_COST + extra_cost,
+            static_cost: bytes.len() as u64
+                + (1 + cosigner_count as u64) * SIGNATURE_COST
+                + extra_cost
+                + discard_cost,
         }
     }
 
@@ -152,6 +158,19 @@ impl Entry {
     fn split_body<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [[u8; SIGNER_BYTES]]) {
         let (body, signers) = bytes.split_at(bytes.len() - self.count_signers() * SIGNER_BYTES);
         (body, signers.as_chunks().0)
+    }
+}
+
+/// Returns the discard cost, which is part of an entry's cost from version 6.
+fn compute_discard_cost(transaction: &Transaction) -> u64 {
+    use Instruction::{AtomicBatch, PlaceExpiringOrder, PlaceOrder, ReplaceQuotes};
+    let can_place_order = |instruction: &Instruction| {
+        matches!(instruction, PlaceOrder(_) | PlaceExpiringOrder { .. } | ReplaceQuotes { .. })
+    };
+    match &transaction.instruction {
+        AtomicBatch(instructions) if instructions.iter().any(can_place_order) => ATOMIC_BATCH_DISCARD_COST,
+        _ if transaction.is_fill_or_kill() => FILL_OR_KILL_DISCARD_COST,
+        _ => 0,
     }
 }
 

@@ -14,6 +14,7 @@ pub const TRADE_NONCES: std::ops::Range<u64> = 1 << 52..1 << 53;
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
 pub const MAX_ASSETS: usize = 1024;
 pub const MAX_MARKETS: usize = 1024;
+/// The highest limit of any rules version, which is version 5's. A state of a later version may still have this many.
 pub const MAX_LIVE_HOLDS: usize = 1 << 28;
 pub const MAX_MARKET_ORDERS: usize = 250_000;
 

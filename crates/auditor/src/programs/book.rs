@@ -12,7 +12,8 @@ use crate::transaction::{NewOrder, Quote};
 
 const MAX_MATCH_STEPS: usize = 4096;
 const MAX_FILL_OR_KILL_STEPS: usize = 256;
-const MAX_POST_ONLY_STEPS: usize = 256;
+const MAX_POST_ONLY_STEPS: usize = 16;
+const MAX_VERSION_5_POST_ONLY_STEPS: usize = 256;
 
 pub fn get_opposite(side: u8) -> u8 {
     side ^ 1
@@ -123,11 +124,12 @@ impl MarketContext<'_> {
         if self.find_crossed_order(quote).is_none() {
             return Ok(());
         }
+        let max_steps = if self.version < 6 { MAX_VERSION_5_POST_ONLY_STEPS } else { MAX_POST_ONLY_STEPS };
         let orders = &self.book.orders;
         let mut crossed_indexes = (orders.get_lookup().get_side(get_opposite(quote.side)).iter_by_priority())
             .take_while(|index| crosses_price(quote, orders[*index as usize].price));
         require_condition(
-            crossed_indexes.by_ref().take(MAX_POST_ONLY_STEPS).all(|index| self.is_removable_by_maker(index)),
+            crossed_indexes.by_ref().take(max_steps).all(|index| self.is_removable_by_maker(index)),
             Code::WouldCross,
         )?;
         require_condition(crossed_indexes.next().is_none(), Code::LimitExceeded)

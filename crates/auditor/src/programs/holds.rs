@@ -10,10 +10,42 @@ use crate::transaction::{HoldKey, Leg, Transaction};
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
 const MAX_HOLD_SLOTS: u64 = 1 << 28;
 const MAX_VERSION_4_LIVE_HOLDS: usize = 4_194_304;
+const MAX_VERSION_6_LIVE_HOLDS: usize = 1 << 24;
 /// In versions 2 to 4, the live holds per `from` account while the table is less than half full, and afterwards.
 const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
 /// From version 3, the fee of a hold depends on its lifetime while at least this many holds are live.
 const MIN_PRICED_LIVE_HOLDS: usize = 262_144;
+/// From version 6, the table factor of the hold fee is 2 at this many live holds, and 0 below.
+const MIN_TABLE_FACTOR_LIVE_HOLDS: usize = 1 << 23;
+const LIVE_HOLDS_PER_DOUBLING: usize = 1 << 19;
+
+fn get_live_hold_limit(version: u8) -> usize {
+    match version {
+        ..5 => MAX_VERSION_4_LIVE_HOLDS,
+        5 => MAX_LIVE_HOLDS,
+        _ => MAX_VERSION_6_LIVE_HOLDS,
+    }
+}
+
+fn compute_table_factor(version: u8, live_count: usize) -> u128 {
+    if version < 6 || live_count < MIN_TABLE_FACTOR_LIVE_HOLDS {
+        return 0;
+    }
+    let excess_count = live_count.min(MAX_VERSION_6_LIVE_HOLDS) - MIN_TABLE_FACTOR_LIVE_HOLDS;
+    2 << (excess_count / LIVE_HOLDS_PER_DOUBLING)
+}
+
+/// Returns the hold fee in multiples of `min_fee`, for a `live_count` of at least `MIN_PRICED_LIVE_HOLDS`.
+fn compute_hold_fee_units(
+    version: u8,
+    live_count: usize,
+    wallet_hold_count: u32,
+    lifetime_slots: u64,
+) -> u128 {
+    let divisor_bits = if version < 5 { 32 } else { 38 };
+    let wallet_factor = (u128::from(wallet_hold_count) * u128::from(lifetime_slots)) >> divisor_bits;
+    wallet_factor.max(compute_table_factor(version, live_count))
+}
 
 impl Interpreter<'_> {
     pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
@@ -29,8 +61,7 @@ impl Interpreter<'_> {
             let hold_count = lookup.count_by_payer.get_count(leg.from);
             require_condition(hold_count < limit, Code::LimitExceeded)?;
         }
-        let max_live_holds = if self.version < 5 { MAX_VERSION_4_LIVE_HOLDS } else { MAX_LIVE_HOLDS };
-        require_condition(lookup.by_id.len() < max_live_holds, Code::LimitExceeded)?;
+        require_condition(lookup.by_id.len() < get_live_hold_limit(self.version), Code::LimitExceeded)?;
         self.check_hold_fee(transaction, account.wallet, expiry_slot - self.slot)?;
         let vacant_index = lookup.vacant.find_lowest();
         let Leg { from, to, amount } = leg;
@@ -44,12 +75,12 @@ impl Interpreter<'_> {
 
     /// Checks that the fee pays for `lifetime_slots` of a hold on an account of `wallet`.
     fn check_hold_fee(&self, transaction: &Transaction, wallet: u32, lifetime_slots: u64) -> Outcome {
-        if self.version < 3 || self.state.holds.get_lookup().by_id.len() < MIN_PRICED_LIVE_HOLDS {
+        let live_count = self.state.holds.get_lookup().by_id.len();
+        if self.version < 3 || live_count < MIN_PRICED_LIVE_HOLDS {
             return Ok(());
         }
         let hold_count = self.state.wallet_hold_counts.get_count(wallet);
-        let divisor_bits = if self.version < 5 { 32 } else { 38 };
-        let fee_units = (u128::from(hold_count) * u128::from(lifetime_slots)) >> divisor_bits;
+        let fee_units = compute_hold_fee_units(self.version, live_count, hold_count, lifetime_slots);
         let required_fee = u128::from(self.state.global.min_fee) * fee_units;
         require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)
     }
@@ -148,5 +179,47 @@ impl Interpreter<'_> {
         self.state.accounts.update_record(hold.from, |account| account.held -= hold.amount);
         self.state.wallet_hold_counts.decrement_count(self.state.accounts.get_record(hold.from).wallet);
         self.receipts.emit_hold_closed(&hold, reason);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn live_hold_limit_depends_on_the_version() {
+        let expected = [4_194_304, 4_194_304, 4_194_304, 4_194_304, 268_435_456, 16_777_216];
+        assert_eq!([1, 2, 3, 4, 5, 6].map(get_live_hold_limit), expected);
+    }
+
+    #[test]
+    fn table_factor_doubles_from_half_of_the_limit_to_the_limit() {
+        for (live_count, expected) in [
+            (262_144, 0),
+            (8_388_607, 0),
+            (8_388_608, 2),
+            (8_912_895, 2),
+            (8_912_896, 4),
+            (16_252_927, 32_768),
+            (16_252_928, 65_536),
+            (16_777_215, 65_536),
+            (16_777_216, 131_072),
+            (17_301_504, 131_072),
+            (268_435_456, 131_072),
+        ] {
+            let fee_units = [5, 6].map(|version| compute_hold_fee_units(version, live_count, 0, 0));
+            assert_eq!(fee_units, [0, expected], "{live_count} live holds");
+        }
+    }
+
+    #[test]
+    fn hold_fee_uses_the_higher_factor() {
+        // The table factor is 4, and the wallet factor is `wallet_hold_count / 1024`.
+        for (wallet_hold_count, expected) in [(4095, [3, 4]), (4096, [4, 4]), (5119, [4, 4]), (5120, [5, 5])]
+        {
+            let compute_units =
+                |version| compute_hold_fee_units(version, 8_912_896, wallet_hold_count, 1 << 28);
+            assert_eq!([5, 6].map(compute_units), expected, "{wallet_hold_count} holds of the wallet");
+        }
     }
 }

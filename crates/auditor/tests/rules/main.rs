@@ -18,3 +18,4 @@ mod version_2;
 mod version_3;
 mod version_4;
 mod version_5;
+mod version_6;

@@ -15,15 +15,15 @@ const STALE_SELL: Quote = (0, SELL, 10, 1);
 const LIVE_SELL: Quote = (50, SELL, 15, 1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Cause {
+pub enum Cause {
     Expiry,
     Suspension,
 }
 
-const CAUSES: [Cause; 2] = [Cause::Expiry, Cause::Suspension];
+pub const CAUSES: [Cause; 2] = [Cause::Expiry, Cause::Suspension];
 
 /// Wallet 2 has `LIVE_SELL`. Wallet 1 has `stale_count` orders like `STALE_SELL`, with ids from 0.
-fn create_book(version: u8, cause: Cause, stale_count: u64) -> Chain {
+pub fn create_book(version: u8, cause: Cause, stale_count: u64) -> Chain {
     let mut chain = Chain { version, ..create_chain(100_000) };
     chain.apply_instruction(3, encode_deposit(11, 100_000));
     chain.apply_instruction(2, encode_order(LIVE_SELL, GTC));
