@@ -94,10 +94,10 @@ fn measure_entry(chain: &Chain, name: &str, prefix: Option<(u32, Instruction)>, 
     }
     let [primary, auditor] = shortest.map(|duration| duration / ENTRY_COUNT as u32);
     let transaction = Transaction::decode(&entries[ENTRY_COUNT - 1]).expect("the entry is well-formed");
-    let bound = transaction.compute_cost_bound();
+    let bound = transaction.compute_cost_bound() + transaction.body.instruction.get_discard_cost();
     let unit_time = primary.max(auditor).as_nanos() as f64 / bound as f64;
     println!(
-        "{name}: {code:?}, primary {primary:?}, auditor {auditor:?}, cost bound {bound}, {unit_time:.1} ns per unit"
+        "{name}: {code:?}, primary {primary:?}, auditor {auditor:?}, cost {bound}, {unit_time:.1} ns per unit"
     );
 }
 
