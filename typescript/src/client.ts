@@ -1,5 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseAddress, type InheritedWallets } from "./addresses.js";
+import { redactUrl } from "./connection.js";
 import { decodeHex } from "./encoding.js";
 import { GatewayError, InputError } from "./errors.js";
 import { Gateways } from "./gateways.js";
@@ -46,7 +47,7 @@ function parseUrl(text: string): string {
   const url = text.trim().replace(/^http/i, "ws");
   if (!/^wss?:\/\/[^#]+$/i.test(url) || !URL.canParse(url)) {
     throw new InputError(
-      `a gateway's URL is ${JSON.stringify(text)}, expected one such as wss://rpc.bank.example`,
+      `a gateway's URL is ${JSON.stringify(redactUrl(text))}, expected one such as wss://rpc.bank.example`,
     );
   }
   return url;

@@ -5,9 +5,12 @@ import type { GenesisInfo, Response } from "./models.js";
 /** The length of unread notifications, in characters, at which the connection closes. */
 const MAX_UNREAD_LENGTH = 4 << 20;
 const MAX_TOKEN_SECONDS = 24 * 3600;
-// Node 20 has no global WebSocket.
+// Node 20 has no global WebSocket. That of later versions has no `terminate`, so a frozen gateway keeps the process alive.
+const isNode = "navigator" in globalThis && navigator.userAgent.startsWith("Node.js");
 const Socket =
-  "WebSocket" in globalThis ? WebSocket : ((await import("ws")).default as unknown as typeof WebSocket);
+  "WebSocket" in globalThis && !isNode
+    ? WebSocket
+    : ((await import("ws")).default as unknown as typeof WebSocket);
 
 export interface ConnectionOptions {
   readonly chainId: string;
@@ -24,8 +27,15 @@ interface Message {
   params?: { error: ErrorObject };
 }
 
+/** Removes the user, the password and the query of `url`, which may be secrets. */
+export function redactUrl(url: string): string {
+  return url.replace(/^([a-z]+:\/\/)?(?:[^/?]*@)?([^?]*).*$/is, "$1$2");
+}
+
 /** One WebSocket to one gateway. It checks the chain id first, and presents and renews access tokens. */
 export class Connection {
+  /** For messages, so it has no secrets. */
+  readonly url: string;
   readonly #socket: WebSocket & { terminate?: () => void };
   readonly #options: ConnectionOptions;
   readonly #handshake: Promise<void>;
@@ -38,10 +48,8 @@ export class Connection {
   #failure?: Error;
   #authentication?: { keyCount: number; completion: Promise<void> };
 
-  constructor(
-    readonly url: string,
-    options: ConnectionOptions,
-  ) {
+  constructor(url: string, options: ConnectionOptions) {
+    this.url = redactUrl(url);
     this.#options = options;
     this.#socket = new Socket(url);
     this.#socket.onopen = () => {
@@ -51,13 +59,13 @@ export class Connection {
       try {
         this.#handleMessage(event.data);
       } catch (cause) {
-        this.close(new GatewayError(`${url} sent a malformed message`, { cause }));
+        this.close(new GatewayError(`${this.url} sent a malformed message`, { cause }));
       }
     };
     this.#socket.onerror = this.#socket.onclose = () => {
       // A browser does not disclose the HTTP status of a refused handshake.
       const hint = "location" in globalThis ? `, or its allowed_origins lacks ${location.origin}` : "";
-      this.close(new GatewayError(`the connection to ${url} failed${hint}`));
+      this.close(new GatewayError(`the connection to ${this.url} failed${hint}`));
     };
     this.#handshake = this.#closeOnFailure(this.#checkChain());
     // The connection may be closed before any call awaits the handshake.

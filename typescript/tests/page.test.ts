@@ -1,17 +1,31 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { test } from "node:test";
-import { chromium } from "playwright-core";
+import { createInterface } from "node:readline";
+import { test, type TestContext } from "node:test";
+import type { SignedTransaction } from "mesa-client";
+import { chromium, type Page } from "playwright-core";
 import { EUR, getBalance, INITIAL_BALANCE, runProgram, startCluster, USD } from "./cluster.js";
 import { startProxy } from "./proxy.js";
 
 const MARKUP = '<img src=x onerror="document.title=1">';
 
-test("the example page pays once across a reload and a killed gateway", async (context) => {
+function listStoredPayments(page: Page, address: string): Promise<SignedTransaction[]> {
+  return page.evaluate(async (name) => {
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const reading = opening.result.transaction("payments").objectStore("payments").getAll();
+    await new Promise((resolve) => (reading.onsuccess = resolve));
+    return reading.result as SignedTransaction[];
+  }, `mesa/${address}`);
+}
+
+/** Serves the page for a new cluster, whose first gateway is behind `proxy`. */
+async function servePage(context: TestContext) {
   const readExample = (name: string) =>
     readFileSync(join(import.meta.dirname, "../examples/wallet", name), "utf8");
   const files = new Map([
@@ -29,9 +43,12 @@ test("the example page pays once across a reload and a killed gateway", async (c
   const proxy = await startProxy(context, cluster.urls[0]);
   const config = { chainId: cluster.chainId, gateways: [proxy.url, cluster.urls[1]] };
   files.set("/config.json", { type: "application/json", content: JSON.stringify(config) });
-  const bob = await cluster.openWallet("bob");
-
   const executablePath = (await runProgram("which", ["chromium"])).stdout.trim();
+  return { origin, cluster, proxy, executablePath, bob: await cluster.openWallet("bob") };
+}
+
+test("the example page pays once across a reload and a killed gateway", async (context) => {
+  const { origin, cluster, proxy, executablePath, bob } = await servePage(context);
   const browser = await chromium.launch({ executablePath });
   context.after(() => browser.close());
   const profile = await browser.newContext();
@@ -87,22 +104,95 @@ test("the example page pays once across a reload and a killed gateway", async (c
   });
   await page.goto("about:blank");
   cluster.killGateway(0);
-  const stored = await otherTab.evaluate(() => Object.entries<string>(localStorage));
+  const stored = await listStoredPayments(otherTab, cluster.addresses.alice);
   await otherTab.getByRole("button", { name: "Pay", exact: true }).click();
   await otherTab.locator("#resolve").click();
   await otherTab.locator("#status", { hasText: /^An earlier payment: Paid/ }).waitFor();
   assert.equal(await otherTab.getByLabel("Amount").inputValue(), "7");
-  // The reloaded page resolves the same stored copy.
+  // The reloaded page resolves the same copy where version 0.4.0 stored it.
   await otherTab.evaluate(
     (entries) => Object.assign(localStorage, Object.fromEntries(entries)).length,
-    stored,
+    stored.map((item) => [`mesa/${cluster.addresses.alice}/${item.id}`, JSON.stringify(item)] as const),
   );
   await openWallet();
   await waitForText("#status", /^An earlier payment: Paid/);
   await waitForText("#balances", "999887.50 EUR");
+  await page.locator("fieldset:enabled").waitFor();
   assert.equal(await page.evaluate(() => localStorage.length), 0);
+  assert.deepEqual(await listStoredPayments(page, cluster.addresses.alice), []);
   assert.equal(await getBalance(bob, EUR), INITIAL_BALANCE + 11_250n);
   assert.equal(await page.getByRole("button").count(), 1);
   assert.deepEqual(pageErrors, []);
   await foreignPage.getByText("allowed_origins lacks http://localhost:").waitFor();
+});
+
+test("the example page resolves a sent payment after its browser is killed", async (context) => {
+  const { origin, cluster, proxy, executablePath, bob } = await servePage(context);
+  /** Runs `use` on Alice's page, and then kills every process of the browser. */
+  async function runBrowser(use: (page: Page) => Promise<void>) {
+    const profileOption = `--user-data-dir=${join(cluster.directory, "profile")}`;
+    const options = [
+      "--headless",
+      "--no-sandbox",
+      "--disable-background-networking",
+      "--remote-debugging-port=0",
+    ];
+    const child = spawn(executablePath, [...options, profileOption], { detached: true });
+    const exit = once(child, "close");
+    try {
+      let endpoint = "";
+      for await (const line of createInterface(child.stderr)) {
+        if ((endpoint = /ws:\/\/\S+/.exec(line)?.[0] ?? "")) break;
+      }
+      child.stderr.resume();
+      const [profile] = (await chromium.connectOverCDP(endpoint)).contexts();
+      assert.ok(profile);
+      const page = await profile.newPage();
+      await page.goto(origin);
+      await page.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+      await use(page);
+    } finally {
+      if (child.pid) process.kill(-child.pid, "SIGKILL");
+      await exit;
+    }
+  }
+
+  await runBrowser(async (page) => {
+    await page.getByLabel("Payee's address").fill(bob.address);
+    await page.getByLabel("Amount").fill("100");
+    await new Promise<void>((resolve, reject) => {
+      proxy.filterReply = (_, method) => {
+        if (method === "submitAndWait") resolve();
+        return method !== "submitAndWait";
+      };
+      page.getByRole("button", { name: "Pay", exact: true }).click().catch(reject);
+    });
+  });
+  proxy.filterReply = () => true;
+  await runBrowser(async (page) => {
+    const status = await page.locator("#status", { hasText: /^(Ready|An earlier|Error)/ }).textContent();
+    assert.match(status ?? "", /^An earlier payment: Paid/);
+  });
+  assert.equal(await getBalance(bob, USD), INITIAL_BALANCE + 10_000n);
+});
+
+test("the example page follows an account that is opened later", async (context) => {
+  const { origin, cluster, executablePath } = await servePage(context);
+  const runCommand = (text: string) =>
+    cluster.runCommand(...text.split(" "), "--key=operator", `--state-dir=${cluster.directory}/state`);
+  await runCommand("asset create GOLD --decimals 2");
+  const browser = await chromium.launch({ executablePath });
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.goto(origin);
+  await page.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+  await page.locator("#status", { hasText: "Ready." }).waitFor();
+  await runCommand("wallet open-account GOLD --owner alice");
+  for (const [amount, balance] of [
+    [1, "1.00"],
+    [5, "6.00"],
+  ]) {
+    await runCommand(`asset mint --asset GOLD --to alice --amount ${amount}`);
+    await page.locator("#balances", { hasText: `${balance} GOLD` }).waitFor();
+  }
 });

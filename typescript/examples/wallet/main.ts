@@ -10,8 +10,11 @@ import {
   Wallet,
 } from "mesa-client";
 import type { Asset, Cursor, Outcome, SignedTransaction } from "mesa-client";
+import { PaymentStore } from "./store.js";
 
 const HISTORY_LENGTH = 20;
+/** An account that another wallet opens has no record in the followed accounts. */
+const ACCOUNT_POLL_INTERVAL_MS = 5000;
 
 function getElement<T extends HTMLElement>(selector: string, type: new () => T): T {
   const element = document.querySelector(selector);
@@ -46,16 +49,14 @@ function describeOutcome(outcome: Outcome): string {
 }
 
 class WalletPage {
-  readonly #storagePrefix: string;
   /** This tab shows the outcome of its own payment even if another tab has resolved the stored copy. */
   #ownTransaction?: SignedTransaction;
 
   constructor(
     private readonly wallet: Wallet,
     private readonly assets: Asset[],
-  ) {
-    this.#storagePrefix = `mesa/${wallet.address}/`;
-  }
+    private readonly store: PaymentStore,
+  ) {}
 
   #getAsset(id: number): Asset {
     const asset = this.assets.find((asset) => asset.id === id);
@@ -68,20 +69,17 @@ class WalletPage {
     return `${amount === null ? "hidden" : formatAmount(amount, decimals)} ${symbol}`;
   }
 
-  #listOpenTransactions(): SignedTransaction[] {
-    if (this.#ownTransaction) return [this.#ownTransaction];
-    return Object.entries<string>(localStorage)
-      .filter(([name]) => name.startsWith(this.#storagePrefix))
-      .map(([, text]) => JSON.parse(text) as SignedTransaction);
+  async #listOpenTransactions(): Promise<SignedTransaction[]> {
+    return this.#ownTransaction ? [this.#ownTransaction] : this.store.listPayments();
   }
 
   /** The form describes only this tab's payment, so it keeps its values after any other. */
-  #finishPayments(outcomes: Outcome[]): void {
+  async #finishPayments(outcomes: Outcome[]): Promise<void> {
     const prefix = this.#ownTransaction ? "" : "An earlier payment: ";
     if (this.#ownTransaction && outcomes[0]?.status === "applied")
       getElement("form", HTMLFormElement).reset();
     setText("#status", outcomes.map((outcome) => prefix + describeOutcome(outcome)).join(" ") || "Ready.");
-    for (const { id } of outcomes) localStorage.removeItem(this.#storagePrefix + id);
+    for (const { id } of outcomes) await this.store.removePayment(id);
     this.#ownTransaction = undefined;
   }
 
@@ -92,30 +90,31 @@ class WalletPage {
     fields.disabled = resolveButton.hidden = true;
     setText("#status", status);
     await action().catch(showError);
-    fields.disabled = this.#listOpenTransactions().length > 0;
+    const openTransactions = await this.#listOpenTransactions().catch(showError);
+    fields.disabled = openTransactions?.length !== 0;
     resolveButton.hidden = !fields.disabled;
   }
 
   resolveStoredPayments(): Promise<void> {
-    const stored = this.#listOpenTransactions();
     return this.#runAction("Checking for earlier payments…", async () => {
-      this.#finishPayments(await Promise.all(stored.map((item) => this.wallet.resolvePayment(item))));
+      const stored = await this.#listOpenTransactions();
+      await this.#finishPayments(await Promise.all(stored.map((item) => this.wallet.resolvePayment(item))));
     });
   }
 
   sendPayment(): Promise<void> {
     return this.#runAction("Sending…", async () => {
-      if (this.#listOpenTransactions().length > 0)
+      if ((await this.#listOpenTransactions()).length > 0)
         throw new Error("a payment of another tab has no outcome yet");
       const getValue = (selector: string) => getElement(selector, HTMLInputElement).value;
       const asset = this.#getAsset(Number(getElement("#asset", HTMLSelectElement).value));
       const amount = parseAmount(getValue("#amount"), asset.decimals);
       const payment = { to: getValue("#to"), asset: asset.id, amount, reference: getValue("#reference") };
-      const onSigned = (transaction: SignedTransaction) => {
-        localStorage.setItem(this.#storagePrefix + transaction.id, JSON.stringify(transaction));
+      const onSigned = async (transaction: SignedTransaction) => {
+        await this.store.addPayment(transaction);
         this.#ownTransaction = transaction;
       };
-      this.#finishPayments([await this.wallet.sendPayment(payment, { onSigned })]);
+      await this.#finishPayments([await this.wallet.sendPayment(payment, { onSigned })]);
     });
   }
 
@@ -160,9 +159,17 @@ class WalletPage {
         const { accountIds, cursor } = await this.showAccounts();
         setText("#connection", "");
         let shownHeight = cursor.height;
-        for await (const update of subscribeToAccounts(this.wallet.client, accountIds, cursor)) {
+        let pollTime = performance.now();
+        const { client, id } = this.wallet;
+        // A new account ends the subscription, so that the next one follows it too.
+        for await (const update of subscribeToAccounts(client, accountIds, cursor)) {
           if (update.records.length > 0 && update.cursor.height > shownHeight) {
-            shownHeight = (await this.showAccounts()).cursor.height;
+            const shown = await this.showAccounts();
+            if (shown.accountIds.length > accountIds.length) break;
+            shownHeight = shown.cursor.height;
+          } else if (performance.now() - pollTime > ACCOUNT_POLL_INTERVAL_MS) {
+            if ((await client.getWallet(id)).accounts.length > accountIds.length) break;
+            pollTime = performance.now();
           }
         }
       } catch (error) {
@@ -186,7 +193,8 @@ async function openWallet(file: File): Promise<Wallet> {
 }
 
 async function showWallet(wallet: Wallet): Promise<void> {
-  const page = new WalletPage(wallet, await wallet.client.getAssets());
+  const store = await PaymentStore.open(wallet.address);
+  const page = new WalletPage(wallet, await wallet.client.getAssets(), store);
   await page.showAccounts();
   setText("#address", wallet.address);
   getElement("#key-label", HTMLElement).remove();

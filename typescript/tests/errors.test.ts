@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { inspect } from "node:util";
+import { runProgram, startCluster } from "./cluster.js";
+
+test("an error has no secret of a gateway's URL", async (context) => {
+  const cluster = await startCluster(context);
+  const [scheme, host] = cluster.urls[0].split("://");
+  const url = `${scheme}://bank:dummy-1@${host}/?key=dummy-2`;
+  for (const item of [url, `${url}#fragment`]) {
+    await assert.rejects(
+      cluster.connect([item], { chainId: "ab".repeat(32), retryTimeoutMs: 1 }),
+      (error) => {
+        assert.ok(
+          inspect(error).includes(`://${host}/`) && !inspect(error).includes("dummy"),
+          inspect(error),
+        );
+        return true;
+      },
+    );
+  }
+});
+
+test("Node's own WebSocket is not used, because it cannot terminate", async (context) => {
+  const { urls, chainId } = await startCluster(context);
+  const program = `
+    Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Node.js/24" } });
+    Object.defineProperty(globalThis, "WebSocket", { value: class { constructor() { process.exit(3); } } });
+    const { Client } = await import("mesa-client");
+    const client = await Client.connect(${JSON.stringify(urls)}, { chainId: "${chainId}", trustsNode: true });
+    client.close();
+    console.log("closed");`;
+  const options = { cwd: import.meta.dirname };
+  const { stdout } = await runProgram(process.execPath, ["--input-type=module", "--eval", program], options);
+  assert.equal(stdout, "closed\n");
+});
