@@ -2,10 +2,12 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from conftest import Cluster
 
 from mesa_client import Client, Wallet, instructions, models, subscription_sockets
+from mesa_client.connection import Message
 
 
 async def pay_bob(client: Client, alice: Wallet) -> int:
@@ -30,6 +32,18 @@ async def test_subscriptions_share_a_socket_and_resume_after_a_full_buffer(
     assert heights == list(range(first_height, first_height + 40))
     for subscription in (*subscriptions, unread, followed):
         subscription.close()
+
+
+async def test_a_read_update_frees_its_part_of_the_buffer(client: Client) -> None:
+    channel = await client._subscription_sockets.open_channel(0)
+    message = Message(params=msgspec.Raw(b" " * subscription_sockets._MAX_BUFFERED_BYTES))
+    for _ in range(3):
+        channel.deliver_message(message)
+        assert await channel._receive_message(60) is message
+    # Unread updates still end the channel.
+    for _ in range(2):
+        channel.deliver_message(message)
+    assert [await channel._receive_message(60) for _ in range(2)] == [message, None]
 
 
 async def test_pages_and_notifications_have_the_same_postings(cluster: Cluster, client: Client) -> None:

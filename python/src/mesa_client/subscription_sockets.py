@@ -130,6 +130,7 @@ class Channel:
                     message = await self.messages.get()
             if isinstance(message, MesaError):
                 raise message
+            self._buffered_bytes -= len(message.params) if message else 0
             if message and message.error:
                 raise RpcError(message.error)
             if message and message.method == "termination":
