@@ -10,6 +10,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 pub use self::pending_io::{PendingIo, find_oldest_io, track_io};
@@ -22,6 +24,10 @@ pub const TEMPORARY_PREFIX: &str = ".mesa-";
 pub const DEFAULT_MODE: u32 = 0o666;
 /// The mode of a file that only its owner can access.
 pub const PRIVATE_MODE: u32 = 0o600;
+/// The extended attribute that holds a file's access control list.
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+/// Linux's `XATTR_SIZE_MAX`.
+const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 
 /// Returns the directory that has `path`.
 pub fn get_parent(path: &Path) -> &Path {
@@ -44,6 +50,12 @@ pub fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
     sync_parent(target)
 }
 
+/// Removes the file `path`, so that a power loss does not restore it.
+pub fn remove_durably(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)?;
+    sync_parent(path)
+}
+
 /// Creates `path` and its missing ancestors, and makes each of their directory entries durable.
 pub fn create_directory(path: &Path) -> io::Result<()> {
     let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
@@ -62,6 +74,22 @@ fn create_temporary_file(path: &Path, mode: u32) -> io::Result<NamedTempFile> {
         .tempfile_in(get_parent(path))
 }
 
+/// Gives `target` the access control list of `source`, or none if that has none. With a list, the group bits of the mode
+/// are its mask, so the mode alone would grant them to the file's group.
+fn copy_acl(source: &Path, target: &File) -> io::Result<()> {
+    let mut buffer = vec![0; MAX_ATTRIBUTE_BYTES];
+    match getxattr(source, ACL_ATTRIBUTE, &mut buffer[..]) {
+        Ok(length) => Ok(fsetxattr(target, ACL_ATTRIBUTE, &buffer[..length], XattrFlags::empty())?),
+        // `target` may have inherited the directory's default list.
+        Err(Errno::NODATA) => match fremovexattr(target, ACL_ATTRIBUTE) {
+            Ok(()) | Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(error.into()),
+        },
+        Err(Errno::OPNOTSUPP | Errno::NOENT) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// The next content of a file. It is discarded unless [`Self::commit_file`] is called.
 pub struct PendingFile {
     path: PathBuf,
@@ -69,8 +97,8 @@ pub struct PendingFile {
 }
 
 impl PendingFile {
-    /// Starts to replace `path`, which may be absent. An existing file keeps the symbolic links to it, its permissions
-    /// and, if this user may set it, its owner.
+    /// Starts to replace `path`, which may be absent. An existing file keeps the symbolic links to it, its mode, its
+    /// access control list and, if this user may set them, its owner and its group.
     pub fn create(path: &Path) -> io::Result<Self> {
         let Ok(metadata) = path.metadata() else {
             return Ok(Self { path: path.to_owned(), file: create_temporary_file(path, DEFAULT_MODE)? });
@@ -81,7 +109,10 @@ impl PendingFile {
         }
         let path = path.canonicalize()?;
         let file = create_temporary_file(&path, PRIVATE_MODE)?;
-        let _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+        // A member of the group may set it without being allowed to set the owner.
+        let _ = fchown(&file, None, Some(metadata.gid()));
+        let _ = fchown(&file, Some(metadata.uid()), None);
+        copy_acl(&path, file.as_file())?;
         file.as_file().set_permissions(metadata.permissions())?;
         Ok(Self { path, file })
     }
@@ -135,6 +166,32 @@ mod tests {
         assert!(link.is_symlink());
         assert_eq!(fs::read_to_string(&target).unwrap(), "new");
         assert_eq!(get_mode(&target), 0o660);
+    }
+
+    #[test]
+    fn replaced_file_keeps_its_acl_and_inherits_none() {
+        // The tag, permissions and id of the owner, one named reader, the group, the mask and others.
+        let entries =
+            [(1u16, 6u16, u32::MAX), (2, 4, 1234), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+        let mut acl = 2u32.to_le_bytes().to_vec();
+        for (tag, permissions, id) in entries {
+            acl.extend([&tag.to_le_bytes()[..], &permissions.to_le_bytes(), &id.to_le_bytes()].concat());
+        }
+        let read_acl = |path: &Path| {
+            let mut buffer = [0; 256];
+            getxattr(path, ACL_ATTRIBUTE, &mut buffer[..]).map(|length| buffer[..length].to_vec())
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let [shared, plain] = ["shared.csv", "plain.csv"].map(|name| directory.path().join(name));
+        [&shared, &plain].iter().for_each(|path| fs::write(path, "old").unwrap());
+        rustix::fs::setxattr(&shared, ACL_ATTRIBUTE, &acl, XattrFlags::empty()).unwrap();
+        replace_file(&shared, b"new").unwrap();
+        assert_eq!((read_acl(&shared), get_mode(&shared)), (Ok(acl.clone()), 0o640));
+
+        rustix::fs::setxattr(directory.path(), "system.posix_acl_default", &acl, XattrFlags::empty())
+            .unwrap();
+        replace_file(&plain, b"new").unwrap();
+        assert_eq!(read_acl(&plain), Err(Errno::NODATA));
     }
 
     #[test]
