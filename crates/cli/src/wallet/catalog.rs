@@ -231,7 +231,8 @@ pub async fn read_account_holds(
     }
 }
 
-/// Reads every account in `ids`, which exist at `min_slot`.
+/// Reads every account in `ids` for its wallet and its asset, which never change. Only if a node lacks one does this wait
+/// for `min_slot`, at which they exist. So `min_slot` may be of an ended chain, whose accounts are in this one's genesis.
 pub async fn read_accounts(
     client: &Client,
     ids: impl IntoIterator<Item = AccountId>,
@@ -240,9 +241,13 @@ pub async fn read_accounts(
     let ids = Vec::from_iter(BTreeSet::from_iter(ids));
     let mut accounts = HashMap::new();
     for chunk in ids.chunks(MAX_PAGE_ITEMS) {
-        let options = ReadOptions::CONFIRMED.with_min_slot(min_slot);
-        let mut infos =
-            client.read(&GetBalances { accounts: chunk.to_vec() }, options).await?.value.into_iter();
+        let method = GetBalances { accounts: chunk.to_vec() };
+        let read_infos = |slot| client.read(&method, ReadOptions::CONFIRMED.with_min_slot(slot));
+        let mut infos = read_infos(Slot::GENESIS).await?.value;
+        if infos.contains(&None) {
+            infos = read_infos(min_slot).await?.value;
+        }
+        let mut infos = infos.into_iter();
         for id in chunk {
             accounts
                 .insert(*id, infos.next().flatten().with_context(|| format!("account {id} does not exist"))?);

@@ -10,6 +10,7 @@ mod gateway;
 mod guard;
 mod history;
 mod log_damage;
+mod long_predecessor;
 mod payment_queue;
 mod replacement;
 mod second_process;
