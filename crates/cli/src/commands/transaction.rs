@@ -10,7 +10,7 @@ use crate::output::OutputFormat;
 use crate::wallet::catalog::Catalog;
 use crate::wallet::execution_report::{check_against_proof, get_outcome_name, get_receipt_status};
 use crate::wallet::format::{
-    escape_for_terminal, format_events, format_name, format_time, get_instruction_name,
+    escape_for_terminal, format_events, format_name, format_time, get_instruction_name, list_batch_references,
 };
 use crate::wallet::network::{NetworkArguments, parse_predecessor};
 use crate::wallet::predecessors::{describe_continuation, find_earlier_record, read_page_across_chains};
@@ -273,7 +273,8 @@ async fn format_record(
             .zip(record.nonce)
             .map(|(wallet, nonce)| format!(" by wallet {}, nonce {nonce}", catalog.format_wallet(wallet))),
     );
-    if !record.reference.is_empty() {
+    // Each payment of a batch has its own reference.
+    if !record.reference.is_empty() && list_batch_references(record).is_none() {
         text += &format!(", reference {}", escape_for_terminal(&record.reference));
     }
     Ok(text + &format_events(client, catalog, record).await?)

@@ -40,6 +40,18 @@ async fn resolve_payment(text: &str, sender: &Sender, asset: &AssetInfo) -> anyh
         !may_be_one_amount,
         "{amount},{reference} may be one amount; write an amount without a comma, or a space before the reference"
     );
+    // A settlement's leg and a payout's row have the asset in this position.
+    let first_field = reference.split(',').next().unwrap_or_default().trim();
+    let is_named = |asset: &AssetInfo| asset.symbol.eq_ignore_ascii_case(first_field);
+    let is_asset_name = first_field.contains(char::is_alphabetic)
+        && sender.catalog.assets.iter().any(is_named)
+        || first_field.starts_with("id:") && sender.catalog.find_asset(Some(first_field)).is_ok();
+    ensure!(
+        !is_asset_name || is_named(asset) || first_field == format!("id:{}", asset.id),
+        "the reference starts with the asset {first_field}, but the batch pays {}; pass --asset {first_field}, or send \
+         a payment with that reference by `mesa transfer`",
+        asset.symbol
+    );
     let payee = parse_wallet(payee).map_err(anyhow::Error::msg)?;
     let wallet = payee.resolve_wallet(sender.get_client()).await?;
     let to = find_verified_account(sender.get_client(), wallet, asset).await?.id;

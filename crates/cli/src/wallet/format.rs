@@ -154,6 +154,34 @@ pub fn get_tag_name(instruction: &Instruction) -> &'static str {
     }
 }
 
+/// Whether `event` pays or reserves an amount under a reference.
+fn is_payment_event(event: &EventInfo) -> bool {
+    matches!(event, EventInfo::Credit(_) | EventInfo::HoldPlaced { .. })
+}
+
+/// Lists the reference of each payment event of `record`, if that is a batch, whose payments each have their own.
+/// A hidden reference is `None`.
+pub fn list_batch_references(record: &TransactionRecord) -> Option<Vec<Option<String>>> {
+    let events = &record.receipt.events;
+    if record.transaction.0.is_empty() {
+        // A private node shows only the references of the credits.
+        let mut references = record.credit_references.iter().cloned();
+        let get_reference = |event: &EventInfo| match event {
+            EventInfo::Credit(_) => references.next(),
+            _ => None,
+        };
+        let references = events.iter().filter(|event| is_payment_event(event)).map(get_reference);
+        return record.wallet.map(|_| references.collect());
+    }
+    let instruction = Transaction::decode(&record.transaction.0).ok()?.body.instruction;
+    let references = instruction.split_events(events).flat_map(|group| {
+        let payments = group.events.iter().filter(|event| is_payment_event(event));
+        payments.map(move |_| Some(String::from_utf8_lossy(group.reference).into_owned()))
+    });
+    matches!(instruction, Instruction::TransferBatch { .. } | Instruction::AtomicBatch(_))
+        .then(|| references.collect())
+}
+
 /// Describes each event of `record` on an indented line.
 pub async fn format_events(
     client: &mesa_client::Client,
@@ -252,11 +280,16 @@ pub async fn format_events(
             None => "unknown event".into(),
         },
     };
-    Ok(events
-        .iter()
-        .enumerate()
-        .map(|(index, event)| format!("\n  {}", format_event(index, event)))
-        .collect())
+    let mut references = list_batch_references(record).into_iter().flatten();
+    let format_line = |(index, event)| {
+        let suffix = match is_payment_event(event).then(|| references.next().flatten()).flatten() {
+            Some(reference) if reference.is_empty() => ", no reference".into(),
+            Some(reference) => format!(", reference {}", escape_for_terminal(&reference)),
+            None => String::new(),
+        };
+        format!("\n  {}{suffix}", format_event(index, event))
+    };
+    Ok(events.iter().enumerate().map(format_line).collect())
 }
 
 #[cfg(test)]

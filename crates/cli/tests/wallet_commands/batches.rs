@@ -120,3 +120,38 @@ fn benchmark_counts_only_batches_without_a_failed_payment() {
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!([&report["confirmed"], &report["failed"], &report["batch_payments"]], [3, 0, 6]);
 }
+
+#[test]
+fn a_reference_that_names_another_asset_is_refused() {
+    let shell = Shell::start(1);
+    for payment in ["bob,100,EUR", "bob,100.00,eur,INV-9", "bob,100,id:1"] {
+        shell.assert_failure(&format!("transfer-batch --key alice --payment {payment}"), "pass --asset");
+    }
+    shell.run_text(
+        "transfer-batch --key alice --payment bob,1,USD --payment bob,2,EUR-7 --payment bob,4.00,1",
+    );
+    assert_eq!(
+        [shell.read_balance("bob", "USD"), shell.read_balance("bob", "EUR")],
+        ["1000007.00", "1000000.00"]
+    );
+}
+
+#[test]
+fn each_credit_of_a_batch_is_shown_with_its_own_reference() {
+    let shell = Shell::start(1);
+    let payments =
+        "--payment bob,900,INV-1 --payment bob,2000000,INV-3 --payment bob,0.01,INV-2 --payment bob,7";
+    shell.assert_failure(&format!("transfer-batch --key alice --asset EUR {payments}"), "payments failed");
+    let text = shell.run_text("transaction --reference INV-2");
+    let credits = text.lines().filter(|line| line.starts_with("  credit") && line.contains(" EUR"));
+    let fields = Vec::from_iter(
+        credits.map(|line| (line.split_once(':').unwrap().0, line.rsplit_once(", ").unwrap().1)),
+    );
+    let expected = [
+        ("  credit 900.00 EUR", "reference INV-1"),
+        ("  credit 0.01 EUR", "reference INV-2"),
+        ("  credit 7.00 EUR", "no reference"),
+    ];
+    assert_eq!(fields, expected);
+    assert_eq!(text.matches("INV-2").count(), 1, "{text}");
+}
