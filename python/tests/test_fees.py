@@ -3,6 +3,7 @@
 from conftest import Cluster
 from test_cluster import require_applied
 from test_faults import ALICE_ACME, ALICE_USD, BOB_USD, INITIAL_BALANCE, PAYMENT, open_wallet
+from test_trade_keys import open_trader
 from test_validator_sets import apply_change, schedule_change
 
 from mesa_client import Client, Wallet, instructions
@@ -28,6 +29,18 @@ async def test_cancellation_learns_a_new_fee_from_its_refusal(cluster: Cluster, 
         await apply_change(cluster, client, "change", "--min-fee 5")
         await client.get_wallet(wallet.id)
         assert not (await wallet.cancel_transaction(payment, "confirmed")).is_applied
+
+
+async def test_trade_key_learns_a_new_fee_from_its_refusal(
+    cluster: Cluster, client: Client, alice: Wallet
+) -> None:
+    async with await cluster.connect() as trader_client:
+        trader = await open_trader(alice, instructions.grant_trade_key, trader_client)
+        require_applied(await trader.execute_instruction(instructions.noop(), "confirmed"))
+        await apply_change(cluster, client, "change", "--min-fee 5")
+        # This one may have the old fee.
+        await trader.execute_instruction(instructions.noop(), "confirmed")
+        require_applied(await trader.execute_instruction(instructions.noop(), "confirmed"))
 
 
 async def test_noops_of_two_processes_do_not_share_an_execution(alice: Wallet) -> None:

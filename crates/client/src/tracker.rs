@@ -188,15 +188,17 @@ impl TransactionTracker<'_> {
                 let iter_outcomes =
                     || batch.iter().filter_map(|entry| Some((entry.index, entry.state.get_outcome()?)));
                 open.record_outcomes(iter_outcomes());
-                let is_fee_too_low = iter_outcomes().any(
-                    |(_, outcome)| matches!(outcome, Outcome::Refused(error) if error.get_name() == ErrorCode::FeeTooLow),
-                );
+                // A trade key must sign the exact fee, so any other one is unauthorized.
+                let may_have_old_fee = iter_outcomes().any(|(_, outcome)| {
+                    matches!(outcome, Outcome::Refused(error)
+                        if matches!(error.get_name(), ErrorCode::FeeTooLow | ErrorCode::UnauthorizedKey))
+                });
                 let superseded = Vec::from_iter(
                     iter_outcomes()
                         .filter(|(_, outcome)| **outcome == Outcome::Superseded)
                         .map(|(index, _)| index),
                 );
-                if is_fee_too_low {
+                if may_have_old_fee {
                     self.client.refresh_sets().await.ok();
                 }
                 if !superseded.is_empty() {

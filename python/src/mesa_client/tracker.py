@@ -83,8 +83,10 @@ class TransactionTracker:
     async def _update_wallet(
         self, wallet: "Wallet", outcomes: dict[int, Outcome], *, checks_superseded: bool
     ) -> None:
+        # A trade key must sign the exact fee, so any other one is unauthorized.
         if any(
-            isinstance(item, Refused) and item.error.data.name == "fee_too_low" for item in outcomes.values()
+            isinstance(item, Refused) and item.error.data.name in ("fee_too_low", "unauthorized_key")
+            for item in outcomes.values()
         ):
             with contextlib.suppress(MesaError):
                 await self._client.refresh_sets()

@@ -52,6 +52,31 @@ fn cancellation_learns_a_new_fee_from_its_refusal() {
 }
 
 #[test]
+fn trade_key_learns_a_new_fee_from_its_refusal() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    shell.run_text("keygen trade.json");
+    shell.run_text("wallet set-trade-key --key alice --new-key trade.json");
+    let key = mesa_crypto::KeyFile::read(&shell.directory.path().join("trade.json")).unwrap().key;
+    run_test(async {
+        let addresses = shell.cluster.list_rpc_addresses();
+        let connect = async || Client::connect(&addresses, ClientOptions::default()).await.unwrap();
+        let wallet = Wallet::open(connect().await, WalletId(1), key).await.unwrap();
+        let execute_noop =
+            async || wallet.execute_instruction(Instruction::Noop, Commitment::Confirmed).await.unwrap();
+        assert!(execute_noop().await.get_applied().is_some());
+        schedule_fee_increase(&shell, "1s");
+        let other_client = connect().await;
+        let start_slot = other_client.refresh_sets().await.unwrap().get_set().start_slot;
+        while other_client.call(&mesa_api::methods::GetSlot {}).await.unwrap().value < start_slot {}
+        // This one may have the old fee.
+        execute_noop().await;
+        let outcome = execute_noop().await;
+        assert!(outcome.get_applied().is_some(), "{outcome}");
+    });
+}
+
+#[test]
 fn noops_of_two_processes_do_not_share_an_execution() {
     let shell = Shell::start(1);
     let proxies: [_; 1] = start_proxies(&shell);
