@@ -50,7 +50,7 @@ impl SelectedChain {
     /// Checks that `info`, which `address` sent, is consistent and describes this chain.
     pub(crate) fn check_node(&self, address: &str, info: &GenesisInfo) -> Result<(), ClientError> {
         let (address, chain_id, actual) =
-            (address.to_owned(), self.chain_id, info.genesis.compute_chain_id());
+            (crate::redact_address(address), self.chain_id, info.genesis.compute_chain_id());
         if actual != chain_id || info.chain_id != chain_id {
             let ancestors = info.genesis.list_inherited_wallets();
             return Err(match ancestors.iter().any(|ancestor| ancestor.chain_prefix == chain_id.into()) {
@@ -111,10 +111,13 @@ impl Endpoints {
                 Some(end) => format!(" (ended, and continued by {})", end.successor.compute_chain_id()),
                 None => if *is_stale { " (stale)" } else { "" }.to_owned(),
             };
-            format!("{} serves {}{state}", self.get_address(*index), info.chain_id)
+            format!("{} serves {}{state}", crate::redact_address(self.get_address(*index)), info.chain_id)
         });
         let unanswered = unanswered_indexes.iter().map(|index| {
-            format!("{} has not answered and may serve another chain", self.get_address(*index))
+            format!(
+                "{} has not answered and may serve another chain",
+                crate::redact_address(self.get_address(*index))
+            )
         });
         ClientError::AmbiguousChain(Vec::from_iter(answered.chain(unanswered)).join(", "))
     }

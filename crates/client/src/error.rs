@@ -98,7 +98,7 @@ impl ClientError {
     }
 
     pub(crate) fn from_transport(address: &str, cause: impl ToString) -> Self {
-        Self::Transport { address: address.to_owned(), cause: cause.to_string() }
+        Self::Transport { address: crate::redact_address(address), cause: cause.to_string() }
     }
 }
 

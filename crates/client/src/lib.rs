@@ -71,7 +71,7 @@ pub use proof::{verify_account_proof, verify_receipt_proof};
 pub use read_pipeline::{ReadReceiver, ReadSender, open_read_pipeline};
 pub use result_proof::ProofRoot;
 pub use signer::{CommandSigner, Signer, SigningMessage, authorize_transactions};
-pub use socket::connect_websocket;
+pub use socket::{connect_websocket, redact_address};
 pub use stream::{StreamEvent, StreamReceiver, StreamSender, open_stream};
 pub use subscription::Subscription;
 pub use subscription::postings::{PostingBatch, PostingFeed};

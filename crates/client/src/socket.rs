@@ -59,6 +59,15 @@ async fn connect_first(addresses: impl IntoIterator<Item = SocketAddr>) -> std::
     }
 }
 
+/// Returns `address` for a message: without the user, the password and the query of a URL, which may be secrets.
+pub fn redact_address(address: &str) -> String {
+    let address = address.split_once('?').map_or(address, |parts| parts.0);
+    let (scheme, location) = address.split_at(address.find("://").map_or(0, |index| index + 3));
+    let authority_length = location.find('/').unwrap_or(location.len());
+    let host_index = location[..authority_length].rfind('@').map_or(0, |index| index + 1);
+    format!("{scheme}{}", &location[host_index..])
+}
+
 /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. The handshake has a token of
 /// the first key from [`crate::add_process_key`], if any. Nothing renews it.
 pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {

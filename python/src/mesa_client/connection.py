@@ -5,13 +5,14 @@ import contextlib
 import functools
 import itertools
 import json
+import re
 import time
 from collections.abc import Iterator, Mapping
 from typing import Any, Self, TypeVar, get_args
 
 import msgspec
 from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import WebSocketException
+from websockets.exceptions import InvalidURI, WebSocketException
 
 from .access import Authenticator
 from .chain_selection import SelectedChain
@@ -78,13 +79,22 @@ def decode_json(data: bytes | msgspec.Raw, value_type: type[T]) -> T:
         raise InvalidResponseError(f"response is invalid: {error}") from None
 
 
+def redact_address(address: str) -> str:
+    """Removes the user, the password and the query of a URL, which may be secrets."""
+    return re.sub(r"^(\w+://)?[^/]*@", r"\1", address.partition("?")[0])
+
+
 @contextlib.contextmanager
 def convert_transport_errors(address: str) -> Iterator[None]:
     """Raises `TransportError` for a socket failure or a timeout."""
     try:
         yield
+    except InvalidURI as error:
+        # Its text has the whole URL.
+        raise TransportError(f"connection to {redact_address(address)} failed: {error.msg}") from None
     except (OSError, WebSocketException) as error:
-        raise TransportError(f"connection to {address} failed: {str(error) or 'timeout'}") from error
+        cause = str(error) or "timeout"
+        raise TransportError(f"connection to {redact_address(address)} failed: {cause}") from error
 
 
 class Socket:
@@ -95,7 +105,7 @@ class Socket:
     """Whether the node was stale when it sent `genesis`."""
 
     def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
-        self.address = address
+        self.address = redact_address(address)
         self.handshake_seconds = handshake_seconds
         self.authenticator = Authenticator("", {})
         self._websocket = websocket
@@ -121,7 +131,7 @@ class Socket:
         try:
             response = await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
             socket.genesis, socket.is_stale = response.value, response.stale is not None
-            (chain or SelectedChain.from_info(socket.genesis)).check_node(address, socket.genesis)
+            (chain or SelectedChain.from_info(socket.genesis)).check_node(socket.address, socket.genesis)
         except BaseException:
             socket.abort()
             raise

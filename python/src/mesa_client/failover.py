@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from .access import Authenticator
 from .chain_selection import SelectedChain, find_majority, list_candidates
-from .connection import Connection, Socket, convert_transport_errors
+from .connection import Connection, Socket, convert_transport_errors, redact_address
 from .errors import (
     AmbiguousChainError,
     ChainEndedError,
@@ -175,7 +175,7 @@ class Endpoints:
         chain, *others = list_candidates(answers)
         if others or unanswered_indexes:
             nodes = [_describe_node(socket) for socket in sockets.values()] + [
-                f"{self.addresses[index]} has not answered and may serve another chain"
+                f"{redact_address(self.addresses[index])} has not answered and may serve another chain"
                 for index in sorted(unanswered_indexes)
             ]
             raise AmbiguousChainError(
@@ -270,7 +270,8 @@ class Endpoints:
                 if self._poll_liveness(index, start_time):
                     response_time = time.monotonic()
                 elif time.monotonic() > response_time + _FROZEN_SECONDS:
-                    raise TransportError(f"connection to {self.addresses[index]} failed: it answers no probe")
+                    address = redact_address(self.addresses[index])
+                    raise TransportError(f"connection to {address} failed: it answers no probe")
                 await asyncio.wait([task], timeout=RETRY_DELAY_SECONDS)
             return task.result()
         finally:

@@ -62,8 +62,8 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
     run_future(async {
         match command {
             Command::Create(arguments) => {
-                let (client, id_policy) =
-                    (network.connect_client().await?, IdPolicy::new(network.allow_wallet_ids, None));
+                let client = network.connect_client().await?;
+                let id_policy = IdPolicy::new(&client, network.allow_wallet_ids, None);
                 let catalog = Catalog::read_verified(&client).await?;
                 let draft = build_draft(&client, &catalog, &arguments, &id_policy).await?;
                 create_draft_file(&client, &catalog, &draft, &arguments.file, output).await

@@ -138,7 +138,8 @@ async fn search_node(
         true => Vec::new(),
         false => node_search.search_history(true, |_| Ok(())).await.with_context(|| {
             format!(
-                "{address} lists another payment, but does not prove it; if that repeats, remove it from --rpc"
+                "{} lists another payment, but does not prove it; if that repeats, remove it from --rpc",
+                mesa_client::redact_address(address)
             )
         })?,
     };

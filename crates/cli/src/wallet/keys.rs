@@ -8,10 +8,11 @@ use mesa_api::methods::GetWallet;
 use mesa_api::{AddressError, ReadOptions, WalletName};
 use mesa_client::Client;
 use mesa_crypto::KeyFile;
-use mesa_testnet::DEMO_WALLET_NAMES;
+use mesa_testnet::{DEMO_WALLET_NAMES, NetworkDirectory};
 use mesa_types::{PublicKey, WalletId};
 
 use super::network::LOCAL_DIRECTORY;
+use super::predecessors::find_generation;
 use super::wallet_key::WalletKey;
 
 /// Returns `name` if it is a file, and otherwise the demo wallet of that name if there is one.
@@ -23,25 +24,30 @@ fn resolve_key_path(name: &Path) -> PathBuf {
 /// Decides which wallets may be paid or trusted by their id, which has no checksum.
 pub struct IdPolicy {
     allows_all: bool,
-    /// Where the demo wallets' key files may be. Their holder controls these wallets.
-    demo_directories: Vec<PathBuf>,
+    /// The network directories of this chain and its ancestors. The holder of their demo key files controls those wallets.
+    demo_directories: Vec<NetworkDirectory>,
     demo_wallets: OnceCell<Vec<WalletId>>,
 }
 
 impl IdPolicy {
-    pub fn new(allows_all: bool, sender_key: Option<&Path>) -> Self {
-        let key_directory = sender_key.and_then(Path::parent).map(Path::to_owned);
-        let demo_directories =
-            key_directory.into_iter().chain([Path::new(LOCAL_DIRECTORY).join("wallets")]).collect();
+    pub fn new(client: &Client, allows_all: bool, sender_key: Option<&Path>) -> Self {
+        let info = client.get_genesis();
+        let has_chain = |directory: &NetworkDirectory| {
+            let chain_id = directory.read_genesis().map(|genesis| genesis.compute_chain_id());
+            chain_id.is_ok_and(|id| id == info.chain_id || find_generation(&info.genesis, id).is_some())
+        };
+        let key_path = sender_key.and_then(|path| std::path::absolute(path).ok());
+        let paths =
+            key_path.iter().filter_map(|path| path.ancestors().nth(2)).chain([Path::new(LOCAL_DIRECTORY)]);
+        let demo_directories = paths.map(NetworkDirectory::new).filter(has_chain).collect();
         Self { allows_all, demo_directories, demo_wallets: OnceCell::new() }
     }
 
     pub fn check_id(&self, wallet: WalletId) -> anyhow::Result<()> {
         let list_demo_wallets = || {
-            let list_paths =
-                |directory: &PathBuf| DEMO_WALLET_NAMES.map(|name| directory.join(format!("{name}.json")));
-            let paths = self.demo_directories.iter().flat_map(list_paths);
-            paths.filter_map(|path| KeyFile::read(&path).ok()?.wallet).collect()
+            let read_keys =
+                |directory: &NetworkDirectory| DEMO_WALLET_NAMES.map(|name| directory.read_wallet(name));
+            self.demo_directories.iter().flat_map(read_keys).filter_map(|key| key.ok()?.wallet).collect()
         };
         ensure!(
             self.allows_all || self.demo_wallets.get_or_init(list_demo_wallets).contains(&wallet),

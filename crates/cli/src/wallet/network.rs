@@ -19,10 +19,17 @@ pub const LOCAL_DIRECTORY: &str = "mesa-data";
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
     /// A validator's RPC address, or the https:// URL of its proxy. Repeat it, or separate addresses with commas, for failover.
-    #[arg(long, global = true, env = "MESA_RPC", value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
+    #[arg(long, global = true, env = "MESA_RPC", hide_env_values = true, value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
     rpc: Vec<String>,
     /// After a disaster recovery, the archive of each earlier chain.
-    #[arg(long, global = true, env = "MESA_OLD_ARCHIVE", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(
+        long,
+        global = true,
+        env = "MESA_OLD_ARCHIVE",
+        hide_env_values = true,
+        value_name = "HOST:PORT",
+        value_delimiter = ','
+    )]
     old_archive: Vec<String>,
     /// Refuse validators of any other chain.
     #[arg(long, global = true, env = "MESA_CHAIN_ID", value_name = "HEX")]
@@ -188,8 +195,10 @@ impl NetworkArguments {
                 } else {
                     ""
                 };
+                let addresses =
+                    Vec::from_iter(self.rpc.iter().map(|address| mesa_client::redact_address(address)));
                 Err(anyhow::Error::new(error)
-                    .context(format!("no node answers at {}{hint}", self.rpc.join(", "))))
+                    .context(format!("no node answers at {}{hint}", addresses.join(", "))))
             }
             result => Ok(result?),
         }

@@ -91,7 +91,7 @@ impl KeyArguments {
             let (cosigner, key) = read_cosigner(text, &client).await?;
             wallet.add_cosigner_with_signer(cosigner, key.map(open_signer).transpose()?)?;
         }
-        let id_policy = IdPolicy::new(network.allow_wallet_ids, Some(&self.key));
+        let id_policy = IdPolicy::new(&client, network.allow_wallet_ids, Some(&self.key));
         Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })
     }
 }

@@ -73,3 +73,33 @@ fn key_file_of_another_key_and_ambiguous_amount_are_refused() {
     shell.run_text("transfer --key alice --to new.json --amount 1.5000");
     assert_eq!(shell.read_balance("2", "USD"), "1000001.49");
 }
+
+#[test]
+fn demo_wallets_of_another_chain_allow_no_id() {
+    let (shell, other) = (Shell::start(1), Shell::start_with_name(1, Some("other".into())));
+    let other_key_path = other.cluster.get_directory().get_wallet_path("alice");
+    std::fs::copy(&other_key_path, shell.directory.path().join("payer.json")).unwrap();
+    let options = format!("--rpc {} --trust-node", other.cluster.get_rpc_address(0));
+    for command in ["transfer --key payer.json --to 2 --amount 1", "settle create deal.json --leg 1,2,1,USD"]
+    {
+        shell.assert_failure(&format!("{command} {options}"), "has no checksum");
+    }
+    shell.run_text(&format!("transfer --key {} --to 2 --amount 1 {options}", other_key_path.display()));
+    assert_eq!(other.read_balance("bob", "USD"), "1000001.00");
+}
+
+#[test]
+fn errors_omit_the_password_and_the_query_of_a_url() {
+    let shell = Shell::start(1);
+    let host = shell.cluster.get_rpc_address(0);
+    // One URL fails at the transport, and the other serves an unexpected chain.
+    for scheme in ["ftp", "http"] {
+        let url = format!("{scheme}://bank:dummy-1@{host}/?key=dummy-2");
+        let output = shell
+            .build_command(&format!("balance 1 --rpc {url} --chain-id {}", ChainId::ZERO))
+            .output()
+            .unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains(&format!("{scheme}://{host}/")) && !message.contains("dummy"), "{message}");
+    }
+}
