@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Context, ensure};
 use mesa_api::{ReadOptions, Receipt, Response};
 use mesa_client::Resolution;
-use mesa_types::{ChainId, Slot, TransactionId};
+use mesa_types::{ChainId, Code, Slot, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::select_action;
 use crate::wallet::execution_report::get_receipt_status;
 use crate::wallet::format::{describe_failed_payments, format_name};
-use crate::wallet::journal::{Action, FinalOutcome, Journal};
+use crate::wallet::journal::{Action, FinalOutcome, Journal, StateDirectory};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::predecessors::find_earlier_record;
 use crate::wallet::run_future;
@@ -33,7 +33,8 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Report {
     id: TransactionId,
-    /// `applied`, `partial`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent.
+    /// `applied`, `partial`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent. If a repetition of
+    /// the command has applied instead of the transaction, this is the status of that repetition, which `receipt` names.
     status: &'static str,
     slot: Option<Slot>,
     /// The proven receipt of the transaction that consumed the nonce.
@@ -64,6 +65,25 @@ impl Report {
         Self { id, status, slot: Some(context.slot), receipt: Some(value), earlier_chain_id: None }
     }
 
+    /// Makes the report of a command's superseded transaction that of its applied repetition. If the transaction itself
+    /// has executed, removes the journals that it repeats.
+    fn merge_repetition(&mut self, journal: &Journal, directory: &StateDirectory) -> anyhow::Result<()> {
+        let journal_state = journal.get_state();
+        let ([attempt], None, Some(slot), Some(receipt)) =
+            (&journal_state.attempts[..], &journal_state.payout_id, self.slot, &self.receipt)
+        else {
+            return Ok(());
+        };
+        if receipt.id == self.id {
+            directory.remove_repeated(&attempt.transaction, Some(slot));
+        } else if receipt.code == Code::Applied
+            && directory.is_repeated_by(&attempt.transaction, receipt.id, slot)?
+        {
+            self.status = get_receipt_status(receipt);
+        }
+        Ok(())
+    }
+
     fn format_text(&self) -> String {
         let Self { id, status, slot: Some(slot), receipt: Some(receipt), earlier_chain_id } = self else {
             let cause = match (self.earlier_chain_id, self.status) {
@@ -75,7 +95,11 @@ impl Report {
         };
         let slot =
             earlier_chain_id.map_or(slot.to_string(), |chain_id| format!("{slot} of chain {chain_id}"));
-        if let Some(failures) = describe_failed_payments(receipt) {
+        let id = match *status == "superseded" || *id == receipt.id {
+            true => id.to_string(),
+            false => format!("{id} was repeated as transaction {}, which", receipt.id),
+        };
+        if let Some(failures) = describe_failed_payments(receipt).filter(|_| *status != "superseded") {
             return format!("Transaction {id} executed in slot {slot}, but {failures}");
         }
         match *status {
@@ -142,7 +166,7 @@ pub fn run_command(
 ) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
-        let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::new());
+        let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());
         for directory in state.predecessors.iter().chain([state]) {
@@ -162,6 +186,7 @@ pub fn run_command(
                 }
                 let path = journal.get_path().display().to_string();
                 eprintln!("Resolving {path}");
+                let first_index = reports.len();
                 if directory.chain_id == state.chain_id {
                     let resolve_journal = async {
                         let action =
@@ -177,6 +202,9 @@ pub fn run_command(
                     reports.extend(resolve_earlier_journal(&sender, &journal).await.with_context(|| {
                         format!("{path} may have applied before the recovery, so do not pay again")
                     })?);
+                }
+                if let [report] = &mut reports[first_index..] {
+                    report.merge_repetition(&journal, directory)?;
                 }
                 resolved_journals.push(journal);
             }

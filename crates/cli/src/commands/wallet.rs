@@ -110,7 +110,7 @@ enum Command {
         #[command(flatten)]
         signer: SignerArguments,
     },
-    /// Consume the sender's next nonce, which voids a draft.
+    /// Consume the sender's next nonce, which voids a draft. A trade key's draft needs that key as --key.
     SkipNonce(SignerArguments),
 }
 
@@ -254,7 +254,16 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 sender.execute_instruction(Instruction::RecoverWallet { wallet, key }, output).await
             }
             Command::SkipNonce(signer) => {
-                signer.open_sender(&network).await?.execute_instruction(Instruction::Noop, output).await
+                let sender = signer.open_sender(&network).await?;
+                let method = GetWallet { wallet: sender.wallet.get_id() };
+                let info = sender.get_client().read(&method, ReadOptions::CONFIRMED).await?.value;
+                if info.is_trade_key_granted && !sender.wallet.get_sequence().is_trade {
+                    eprintln!(
+                        "warning: the trade key has its own nonces, so its drafts stay valid; to void them, run this \
+                         with the trade key as --key, or run `mesa wallet revoke-trade-key`"
+                    );
+                }
+                sender.execute_instruction(Instruction::Noop, output).await
             }
             Command::OpenAccount { asset, owner, signer } => {
                 let sender = signer.open_sender(&network).await?;

@@ -101,13 +101,15 @@ impl ExecutionReport {
     ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
+        state.remove_repeated(&transaction, None);
         eprintln!("Submitting transaction {id}");
         let report =
-            Self::wait_for_outcome(client, transaction, commitment, is_retry, is_draft, journal).await;
+            Self::wait_for_outcome(client, &transaction, commitment, is_retry, is_draft, journal).await;
         let report = report.with_context(|| {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
         if let Some(record) = &report.record {
+            state.remove_repeated(&transaction, Some(record.slot));
             state.write_last_slot(wallet, record.slot);
             state.log_nonce(record);
         }
@@ -116,13 +118,13 @@ impl ExecutionReport {
 
     async fn wait_for_outcome(
         client: &Client,
-        transaction: SignedTransaction,
+        transaction: &SignedTransaction,
         commitment: Commitment,
         is_retry: bool,
         is_draft: bool,
         journal: Journal,
     ) -> anyhow::Result<Self> {
-        let (id, transactions) = (transaction.id, std::slice::from_ref(&transaction));
+        let (id, transactions) = (transaction.id, std::slice::from_ref(transaction));
         let start = Instant::now();
         let get_elapsed_ms = || Some((start.elapsed().as_secs_f64() * 1e4).round() / 10.0);
         let mut tracker = client.track_transactions(transactions, is_retry);

@@ -92,9 +92,40 @@ fn expired_draft_is_replaced_with_its_nonce_and_without_a_noop() {
     while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= expiry_slot {}
     write_draft("second.json", "1h");
     shell.run_text("draft submit second.json");
-    shell.assert_failure(&format!("{TRANSFER} --cosigner bob"), "could pay twice");
-    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "superseded");
+    // The repetition has reported the payment, so no `superseded` may permit another one.
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
+fn cancelled_transfer_is_not_resolved_after_its_repetition() {
+    let shell = Shell::start(1);
+    interrupt_command(&shell, TRANSFER);
+    shell.run_text("transfer --key alice --to carol --amount 1");
+    shell.run_text(TRANSFER);
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
+fn expired_transfer_resolves_as_its_interrupted_repetition() {
+    for resolves_repetition_first in [false, true] {
+        let shell = Shell::start(1);
+        let draft = shell.run_json(&format!("{TRANSFER} --draft first.json --draft-expires-in 0s"));
+        let first_id = interrupt_command(&shell, "draft submit first.json");
+        while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {
+        }
+        shell.run_text(&format!("{TRANSFER} --draft second.json"));
+        let second_id = interrupt_command(&shell, "draft submit second.json");
+        shell.run_text("draft submit second.json --state-dir other");
+        let ids = if resolves_repetition_first { vec![&second_id] } else { vec![&first_id, &second_id] };
+        for id in ids {
+            let report = shell.run_json(&format!("resolve {id} --key alice"))[0].take();
+            assert_eq!([&report["status"], &report["receipt"]["id"]], ["applied", &second_id]);
+        }
+        assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+        assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+    }
 }
 
 #[test]
@@ -213,4 +244,42 @@ fn each_successful_one_of_concurrent_equal_transfers_pays() {
     }
     assert!(success_count >= 10);
     assert_eq!(shell.read_balance("bob", "EUR"), format!("{}.00", 1_000_000 + 5 * success_count));
+}
+
+#[test]
+fn skip_nonce_names_the_commands_that_void_a_draft_of_the_trade_key() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    shell.run_text("keygen trade.json");
+    shell.run_text("wallet set-trade-key --key alice --new-key trade.json");
+    for (index, remedy) in ["skip-nonce --key trade.json", "revoke-trade-key --key alice"].iter().enumerate()
+    {
+        shell.run_text(&format!(
+            "order place --key trade.json --side buy --quantity 1 --price 1 --draft {index}.json"
+        ));
+        let output = shell.build_command("wallet skip-nonce --key alice").output().unwrap();
+        let has_warning = String::from_utf8_lossy(&output.stderr).contains("its drafts stay valid");
+        assert!(output.status.success() && has_warning, "{output:?}");
+        shell.run_text(&format!("wallet {remedy}"));
+        shell.assert_failure(&format!("draft submit {index}.json"), "had no effect");
+    }
+    assert_eq!(shell.run_json("order list alice")["value"]["orders"], json!([]));
+}
+
+#[test]
+fn reported_journal_is_removed_durably() {
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    let shell = Shell::start(1);
+    shell.run_text(TRANSFER);
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let watcher = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+    let directory = shell.directory.path().join(format!("state/{chain_id}"));
+    inotify::add_watch(&watcher, directory, WatchFlags::DELETE | WatchFlags::OPEN).unwrap();
+    shell.run_text(TRANSFER);
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+    let mut reader = inotify::Reader::new(&watcher, &mut buffer);
+    let events = Vec::from_iter(std::iter::from_fn(|| reader.next().ok().map(|event| event.events())));
+    // Inotify reports no fsync, but only that opens the directory after the removal.
+    assert!(events.ends_with(&[ReadFlags::DELETE, ReadFlags::OPEN | ReadFlags::ISDIR]), "{events:?}");
 }

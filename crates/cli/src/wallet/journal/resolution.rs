@@ -63,6 +63,21 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
+/// Whether the two transactions have the same instruction, apart from its generated fields.
+fn have_equal_instructions(first: &SignedTransaction, second: &SignedTransaction) -> bool {
+    let decode_instruction = |transaction: &SignedTransaction| {
+        Some(clear_generated_fields(Transaction::decode(&transaction.bytes).ok()?.body.instruction))
+    };
+    decode_instruction(first).is_some_and(|instruction| Some(instruction) == decode_instruction(second))
+}
+
+/// Whether `later`, which executed in `slot`, repeated the expired transaction `earlier` with its nonce.
+fn is_repetition(earlier: &SignedTransaction, later: &SignedTransaction, slot: Slot) -> bool {
+    earlier.envelope.nonce == later.envelope.nonce
+        && earlier.envelope.expiry_slot <= slot
+        && have_equal_instructions(earlier, later)
+}
+
 impl JournalState {
     /// Lists the attempts that have `instruction`, whose generated fields are cleared.
     pub(super) fn list_equal_attempts(&self, instruction: &Instruction) -> anyhow::Result<Vec<&Attempt>> {
@@ -199,6 +214,38 @@ impl StateDirectory {
             }
         }
         Ok(())
+    }
+
+    /// Removes the journals of the interrupted commands that the journaled `transaction` repeats, because resolving them
+    /// would permit one more payment. Each is proven not to have applied: by its recorded ending, or because
+    /// `transaction` consumed its nonce in the proven `execution_slot`.
+    pub fn remove_repeated(&self, transaction: &SignedTransaction, execution_slot: Option<Slot>) {
+        let journals = self.read_journals(&format!("{}.", transaction.envelope.wallet), PENDING_EXTENSION);
+        for (path, journal_state) in journals.unwrap_or_default() {
+            let ([attempt], None) = (&journal_state.attempts[..], &journal_state.payout_id) else { continue };
+            let earlier = &attempt.transaction;
+            let is_repeated = match attempt.may_have_applied() {
+                true => execution_slot.is_some_and(|slot| is_repetition(earlier, transaction, slot)),
+                // An earlier draft that is submitted again is no repetition.
+                false => {
+                    earlier.envelope.nonce <= transaction.envelope.nonce
+                        && have_equal_instructions(earlier, transaction)
+                }
+            };
+            if is_repeated && earlier.id != transaction.id {
+                mesa_files::remove_durably(&path).ok();
+            }
+        }
+    }
+
+    /// Whether the journaled transaction `later_id`, which executed in `slot`, repeated the expired `transaction`.
+    pub fn is_repeated_by(
+        &self,
+        transaction: &SignedTransaction,
+        later_id: TransactionId,
+        slot: Slot,
+    ) -> anyhow::Result<bool> {
+        Ok(self.find_transaction(later_id)?.is_some_and(|later| is_repetition(transaction, &later, slot)))
     }
 
     /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one

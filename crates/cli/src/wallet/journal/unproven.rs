@@ -51,7 +51,7 @@ impl StateDirectory {
                         "nothing was sent, because this could pay twice; run `mesa resolve {id}` before an equal command"
                     )));
             }
-            std::fs::remove_file(path).ok();
+            mesa_files::remove_durably(&path).ok();
         }
         // A concurrent command may have reopened a journal before the listing above.
         self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
@@ -80,7 +80,7 @@ impl StateDirectory {
         let transactions = self.list_transactions(&format!("{}.", envelope.wallet), UNPROVEN_EXTENSION);
         for (path, transaction) in transactions.unwrap_or_default() {
             if transaction.envelope.nonce == envelope.nonce {
-                std::fs::remove_file(path).ok();
+                mesa_files::remove_durably(&path).ok();
             }
         }
     }
