@@ -306,7 +306,7 @@ impl Journal {
     /// Records that the user has been told the outcomes. A failure costs only a `mesa resolve`.
     pub fn mark_reported(mut self, state: &StateDirectory) {
         if self.journal_state.payout_id.is_none() || !self.journal_state.has_begun() {
-            std::fs::remove_file(&self.path).ok();
+            mesa_files::remove_durably(&self.path).ok();
         } else if self.journal_state.list_unresolved().is_empty() || self.chain_id != state.chain_id {
             self.set_extension(ENDED_EXTENSION, state).ok();
         }
