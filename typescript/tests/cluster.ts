@@ -24,6 +24,7 @@ const PORT_BLOCK_LENGTH = 32;
 interface ClusterInfo {
   chain_id: string;
   addresses: [operator: string, alice: string, bob: string, carol: string];
+  validators: [{ rpc: string; monitoring: string }];
   gateways: [{ rpc: string; pid: number }, { rpc: string; pid: number }];
 }
 
@@ -75,7 +76,7 @@ export async function startCluster(context: TestContext, ...tuning: string[]) {
   });
   const firstLine = await createInterface(child.stdout)[Symbol.asyncIterator]().next();
   if (firstLine.done) throw new Error(`mesa cluster exited: ${log}`);
-  const { chain_id: chainId, addresses, gateways } = JSON.parse(firstLine.value) as ClusterInfo;
+  const { chain_id: chainId, addresses, validators, gateways } = JSON.parse(firstLine.value) as ClusterInfo;
   const urls = [gateways[0].rpc, gateways[1].rpc] as [string, string];
 
   const getKeyPath = (name: string) => join(directory, `mesa-data/wallets/${name}.json`);
@@ -91,6 +92,8 @@ export async function startCluster(context: TestContext, ...tuning: string[]) {
     directory,
     chainId,
     urls,
+    validatorUrl: validators[0].rpc,
+    statusPageUrl: validators[0].monitoring,
     addresses: { alice: addresses[1], bob: addresses[2], carol: addresses[3] },
     getKeyPath,
     readKey,

@@ -20,7 +20,7 @@ const INCIDENT_VERSION: u32 = 1;
 static HAS_MISMATCH: AtomicBool = AtomicBool::new(false);
 
 /// Whether this process has recorded a mismatch, so that its derived data awaits a rebuild.
-pub(crate) fn has_mismatch() -> bool {
+pub fn has_mismatch() -> bool {
     HAS_MISMATCH.load(Ordering::Relaxed)
 }
 

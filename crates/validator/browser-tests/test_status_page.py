@@ -53,10 +53,10 @@ class Cluster:
         arguments = ["--key", key_path, "--to", "2", "--amount", "12.34", "--reference", reference]
         return [PROGRAM, "transfer", "--output", "json", "--rpc", address, *arguments]
 
-    def run_command(self, wallet: str, arguments: str) -> dict[str, Any]:
+    def run_command(self, wallet: str, arguments: str, validator_index: int = 0) -> dict[str, Any]:
         """Returns the result of a command that sends a transaction, which may fail."""
         options = ["--key", self.directory / f"wallets/{wallet}.json", "--state-dir", self.directory / "state"]
-        options += ["--rpc", self.validators[0]["rpc"], "--commitment", "confirmed", "--output", "json"]
+        options += ["--rpc", self.validators[validator_index]["rpc"], "--commitment", "confirmed", "--output", "json"]
         process = subprocess.run([PROGRAM, *arguments.split(), *options], stdout=subprocess.PIPE, check=False)
         return json.loads(process.stdout)
 
@@ -146,6 +146,11 @@ def test_page_follows_the_chain_and_its_validators(cluster: Cluster, page: Page)
     for name in ["current", "confirmed", "finalized"]:
         slot = page.locator(f"#{name}-slot")
         expect(slot).not_to_have_text(slot.inner_text())
+    for _ in range(10):
+        texts = page.locator("#current-slot, #confirmed-slot").all_inner_texts()
+        current_slot, confirmed_slot = (int(text.replace(",", "")) for text in texts)
+        assert current_slot >= confirmed_slot
+        expect(page.locator("#confirmed-slot")).not_to_have_text(texts[1])
     expect(page.locator("#auditor")).to_have_text("agreeing")
     expect(page.locator("#tower div")).to_have_count(32)
     expect(page.locator("#leaders li").first).to_have_text(re.compile(r"validator \d"))
@@ -405,6 +410,10 @@ def test_page_reports_wrong_answers(cluster: Cluster, page: Page) -> None:
         expect(page.locator("#state")).to_have_text("ready")
         expect(page.locator("#auditor")).to_have_text("agreeing")
         expect(page.get_by_role("alert")).to_contain_text("It has restarted since")
+        cluster.inject_fault(0, "auditor-bug")
+        cluster.run_command("bob", "transfer --to 1 --amount 1", validator_index=1)
+        expect(page.locator("#auditor")).to_have_text("mismatch")
+        expect(page.locator("#incident-notice")).to_contain_text("It has restarted since")
 
 
 def test_replayed_data_is_dated_by_its_block(cluster: Cluster, page: Page) -> None:
@@ -429,10 +438,12 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(page.locator("#peers .vetoing")).to_have_text("3vetoing")
     expect(page.locator("#peers .connected")).to_have_text(["1", "2"])
 
-    # The newest file is not a bundle, so the page must not name it.
+    # The newest files are an earlier halt's bundle and no bundle, so the page must name neither.
+    (cluster.directory / "validator-3/data/incidents/slot-0.incident").touch()
     (cluster.directory / "validator-3/data/incidents/.mesa-a1b2c3.tmp").touch()
     page.goto(cluster.validators[3]["monitoring"])
     expect(page.get_by_role("alert")).to_contain_text(re.compile(r"data ends at slot \d.*mesa incident .*\.incident"))
+    expect(page.get_by_role("alert")).not_to_contain_text("slot-0.incident")
     expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")
     expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")

@@ -20,7 +20,7 @@ use serde_json::{Map, Value, json};
 
 use super::Monitor;
 use super::findings::list_vetoing_validators;
-use crate::incident_log::count_incidents;
+use crate::incident_log::{count_incidents, has_mismatch};
 
 /// The RPC methods that the page calls. None of them writes.
 const LOOKUP_METHODS: [&str; 15] = [
@@ -43,13 +43,14 @@ const LOOKUP_METHODS: [&str; 15] = [
 /// Payment references are users' text, so the page may run no inline script and load nothing from elsewhere.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/dom.js", "text/javascript", include_str!("page/dom.js")),
     ("/status.js", "text/javascript", include_str!("page/status.js")),
     ("/records.js", "text/javascript", include_str!("page/records.js")),
     ("/instructions.js", "text/javascript", include_str!("page/instructions.js")),
+    ("/holds.js", "text/javascript", include_str!("page/holds.js")),
     ("/catalog.js", "text/javascript", include_str!("page/catalog.js")),
     ("/queries.js", "text/javascript", include_str!("page/queries.js")),
     ("/lookup.js", "text/javascript", include_str!("page/lookup.js")),
@@ -90,6 +91,7 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
         "condition": status.condition,
         "vetoingPeers": list_vetoing_validators(node),
         "wrongAnswerCount": count_incidents(&monitor.sources.directory.get_path().join("incidents")),
+        "hasWrongAnswerSinceStart": has_mismatch(),
         "diskWarning": node.health.get_disk_status().filter(|disk| disk.is_low()).map(|disk| disk.to_string()),
         "certifiedSlot": consensus.certified_slot,
         "confirmedSlot": node.get_confirmed_slot(),
@@ -102,9 +104,16 @@ async fn report_status(State(monitor): State<Arc<Monitor>>) -> Json<Value> {
     }))
 }
 
+/// Returns the newest bundle of an unconfirmed slot. That of a confirmed slot belongs to an earlier halt.
 fn find_latest_incident(monitor: &Monitor) -> Option<String> {
     let entries = std::fs::read_dir(monitor.sources.directory.get_path().join("incidents")).ok()?.flatten();
-    let bundles = entries.filter(|entry| entry.path().extension() == Some("incident".as_ref()));
+    let parse_slot = |name: &str| -> Option<u64> {
+        name.strip_prefix("slot-")?.strip_suffix(".incident")?.split('-').next()?.parse().ok()
+    };
+    let confirmed_slot = monitor.node.get_confirmed_slot().0;
+    let bundles = entries.filter(|entry| {
+        entry.file_name().to_str().and_then(parse_slot).is_some_and(|slot| slot > confirmed_slot)
+    });
     let latest =
         bundles.max_by_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok())?;
     Some(latest.path().display().to_string())

@@ -4,6 +4,8 @@ import { createElement, fetchJson, formatInteger, formatTime } from "./dom.js";
 
 const LOOKUP_TIMEOUT_MS = 10_000;
 const MAX_IDS_PER_CALL = 1000;
+// A browser fails requests while too many are outstanding.
+const MAX_CONCURRENT_CALLS = 100;
 const STALE_CAUSES = { halted: "is halted", behind: "is catching up", stalled: "has stopped receiving blocks" };
 const STALE_ERRORS = ["halted", "catching_up"];
 
@@ -33,14 +35,19 @@ export class Catalog {
   }
 
   async callMethod(method, params) {
+    return (await this.readResult(method, params)).value;
+  }
+
+  // Returns the `value` with its `context`.
+  async readResult(method, params) {
     const { result, error } = await this.fetchResponse(method, params);
     this.isProvisional ||= Boolean(result?.stale) || STALE_ERRORS.includes(error?.data.name);
     if (error) throw new Error(error.message);
-    const { context, stale, value } = result;
+    const { context, stale } = result;
     [this.slot, this.height] = [formatInteger(context.slot), context.height];
     // The first stale answer is the oldest.
     if (stale) this.warning = await (this.firstWarning ??= this.describeStaleness(stale.cause, context));
-    return value;
+    return result;
   }
 
   // The block's time dates the data. `ageMs` does not, because a replay confirms old blocks.
@@ -66,7 +73,8 @@ export class Catalog {
       items.filter(Boolean).forEach((account) => this.accounts.set(account.id, account));
     }
     const owners = new Set([...wallets, ...accounts.flatMap((id) => this.accounts.get(id)?.wallet ?? [])]);
-    await Promise.all([...owners].filter((wallet) => !this.addresses.has(wallet)).map((wallet) => this.resolveWallet(wallet)));
+    const unresolved = [...owners].filter((wallet) => !this.addresses.has(wallet));
+    while (unresolved.length) await Promise.all(unresolved.splice(0, MAX_CONCURRENT_CALLS).map((wallet) => this.resolveWallet(wallet)));
     this.markets = await this.callMethod("getMarkets", {});
     this.assets = await this.callMethod("getAssets", {});
   }

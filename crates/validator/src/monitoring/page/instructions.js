@@ -3,9 +3,11 @@
 const LATEST_VERSION = 4;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
-const LEG_BYTES = 16;
+const QUOTE_BYTES = 25;
 // A transaction with one of these codes has applied, or has failed before its instruction ran.
 const CODES_WITHOUT_FAILED_ITEM = ["applied", "approval_required", "invalid_fee_account", "insufficient_fee_funds", "undeclared_resource"];
+const CAPTURE_WITHOUT_REFERENCE_TAG = 16;
+const EXPIRING_ORDER_TAG = 28;
 // By tag.
 const KINDS = [
   "no operation",
@@ -52,50 +54,137 @@ export function getFailedIndex({ code, index }) {
   return CODES_WITHOUT_FAILED_ITEM.includes(code) ? null : index;
 }
 
-// Returns the `kind` of the instruction and its `legs`. A leg lacks `from` or `to` if that side is not an account.
-// A batch's failed payments have no leg.
-export function decodeInstruction({ transaction, receipt }) {
-  if (!transaction) return { kind: "end of block", legs: [] };
-  const view = new DataView(Uint8Array.from(atob(transaction), (character) => character.charCodeAt(0)).buffer);
-  if (view.getUint8(0) > LATEST_VERSION) return { kind: `unknown version ${view.getUint8(0)}`, legs: [] };
-  const tagOffset = LIST_ITEM_BYTES.reduce((offset, itemBytes) => offset + 1 + itemBytes * view.getUint8(offset), COSIGNERS_OFFSET);
-  const [tag, start] = [view.getUint8(tagOffset), tagOffset + 1];
-  const readId = (offset) => view.getUint32(start + offset, true);
-  const readAmount = (offset) => view.getBigUint64(start + offset, true);
-  const readLeg = (offset) => ({ from: readId(offset), to: readId(offset + 4), amount: readAmount(offset + 8) });
-  const kind = KINDS[tag] ?? `unknown instruction ${tag}`;
-  switch (kind) {
-    case "payment":
-    case "hold":
-      return { kind, legs: [readLeg(0)] };
-    case "settlement": {
-      const readSettlementLeg = (_, index) => ({ ...readLeg(1 + index * LEG_BYTES), hasFailed: index === getFailedIndex(receipt) });
-      return { kind, legs: Array.from({ length: view.getUint8(start) }, readSettlementLeg), itemName: "leg", itemCount: view.getUint8(start) };
-    }
-    case "atomic batch":
-      return { kind, legs: [], itemName: "instruction", itemCount: view.getUint8(start) };
-    case "payment batch": {
-      const failedIndexes = receipt.events.flatMap(({ type, index }) => (type === "payment_failed" ? index : []));
-      const legs = [];
-      for (let index = 0, offset = 5; index < view.getUint8(start + 4); index++) {
-        if (!failedIndexes.includes(index)) legs.push({ from: readId(0), to: readId(offset), amount: readAmount(offset + 4) });
-        offset += 13 + view.getUint8(start + offset + 12);
-      }
-      return { kind, legs };
-    }
-    case "hold capture":
-      return { kind, legs: [{ ...readLeg(0), amount: readAmount(LEG_BYTES) }] };
-    case "mint":
-      return { kind, legs: [{ to: readId(4), amount: readAmount(8) }] };
-    case "burn":
-      return { kind, legs: [{ from: readId(4), amount: readAmount(8) }] };
-    case "market withdrawal":
-      return { kind, market: readId(0), legs: [{ to: readId(4), amount: readAmount(8) }] };
-    case "market deposit":
-      return { kind, market: readId(0), legs: [{ from: readId(4), amount: readAmount(8) }] };
-    case "order":
-      return { kind, market: readId(0), legs: [] };
-    default:
-      return { kind, legs: [] };
+class ByteReader {
+  offset = 0;
+
+  constructor(base64) {
+    this.bytes = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
   }
+
+  readBytes(count) {
+    return this.bytes.subarray(this.offset, (this.offset += count));
+  }
+
+  readInteger(byteCount) {
+    return this.readBytes(byteCount).reduceRight((value, byte) => (value << 8n) | BigInt(byte), 0n);
+  }
+
+  readByte() {
+    return Number(this.readInteger(1));
+  }
+
+  readId() {
+    return Number(this.readInteger(4));
+  }
+
+  readLeg() {
+    return { from: this.readId(), to: this.readId(), amount: this.readInteger(8) };
+  }
+
+  readList(readItem) {
+    return Array.from({ length: this.readByte() }, (_, index) => readItem(index));
+  }
+
+  readReference() {
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(this.readBytes(this.readByte()));
+  }
+}
+
+// Returns the fields that the page shows. It reads to the end of each instruction that an atomic batch can contain.
+function readFields(reader, tag) {
+  const readMarket = (skippedByteCount) => {
+    const market = reader.readId();
+    reader.readBytes(skippedByteCount);
+    return market;
+  };
+  const readHoldLeg = () => ({ from: reader.readId(), to: reader.readId(), holdId: reader.readInteger(8), amount: reader.readInteger(8) });
+  switch (KINDS[tag]) {
+    case "payment":
+      return { legs: [reader.readLeg()], reference: reader.readReference() };
+    case "settlement":
+      return { legs: reader.readList(() => reader.readLeg()), reference: reader.readReference() };
+    case "hold":
+      return { legs: [reader.readLeg()], expirySlot: reader.readInteger(8), reference: reader.readReference() };
+    case "hold capture":
+      return { legs: [readHoldLeg()], reference: tag === CAPTURE_WITHOUT_REFERENCE_TAG ? "" : reader.readReference() };
+    case "hold extension":
+      return { legs: [readHoldLeg()] };
+    case "mint":
+      return { asset: reader.readId(), legs: [{ to: reader.readId(), amount: reader.readInteger(8) }] };
+    case "burn":
+      return { asset: reader.readId(), legs: [{ from: reader.readId(), amount: reader.readInteger(8) }] };
+    case "market withdrawal":
+      return { market: reader.readId(), legs: [{ to: reader.readId(), amount: reader.readInteger(8) }] };
+    case "market deposit":
+      return { market: reader.readId(), legs: [{ from: reader.readId(), amount: reader.readInteger(8) }] };
+    case "order": {
+      const market = readMarket(QUOTE_BYTES + 2);
+      // An expiry slot follows, or the funding, which has two accounts unless its tag is 0.
+      if (tag === EXPIRING_ORDER_TAG || reader.readByte()) reader.readBytes(8);
+      return { market };
+    }
+    case "order cancellation":
+    case "scheduled cancellation":
+      return { market: readMarket(8) };
+    case "order reduction":
+      return { market: readMarket(16) };
+    case "quote replacement":
+      return { market: reader.readId(), quotes: reader.readList(() => reader.readBytes(QUOTE_BYTES)) };
+    case "market status change":
+      return { market: reader.readId() };
+    default:
+      return {};
+  }
+}
+
+function readPart(reader, tag) {
+  return { kind: KINDS[tag] ?? `unknown instruction ${tag}`, legs: [], reference: "", ...readFields(reader, tag) };
+}
+
+// Returns one list for each event whose type is in `firstTypes`, with the events up to the next such one.
+function splitEvents(events, firstTypes) {
+  const groups = [];
+  for (const event of events) {
+    if (firstTypes.includes(event.type)) groups.push([]);
+    groups.at(-1)?.push(event);
+  }
+  return groups;
+}
+
+// Returns the `kind` of the instruction and its `parts`: the payments or instructions of a batch, or else the instruction itself.
+// A part has its own `kind`, `legs`, `reference`, `code` and `events`. A leg lacks `from` or `to` if that side is not an account.
+export function decodeInstruction({ transaction, receipt }) {
+  const { code, events } = receipt;
+  const buildSingle = (part) => ({ kind: part.kind, parts: [{ legs: [], reference: "", ...part, code, events }] });
+  if (!transaction) return buildSingle({ kind: "end of block" });
+  const reader = new ByteReader(transaction);
+  const [version] = reader.readBytes(COSIGNERS_OFFSET);
+  if (version > LATEST_VERSION) return buildSingle({ kind: `unknown version ${version}` });
+  LIST_ITEM_BYTES.forEach((itemBytes) => reader.readBytes(itemBytes * reader.readByte()));
+  const tag = reader.readByte();
+  const [kind, failedIndex] = [KINDS[tag], getFailedIndex(receipt)];
+  if (kind === "payment batch") {
+    const [from, groups] = [reader.readId(), splitEvents(events, ["debit", "payment_failed"])];
+    const parts = reader.readList((index) => ({
+      kind: "payment",
+      index,
+      legs: [{ from, to: reader.readId(), amount: reader.readInteger(8) }],
+      reference: reader.readReference(),
+      // A `debit` has no code.
+      code: groups[index]?.[0].code ?? code,
+      events: groups[index] ?? [],
+    }));
+    return { kind, isBatch: true, parts };
+  }
+  if (kind === "atomic batch") {
+    const groups = splitEvents(events, ["instruction_started"]);
+    const parts = reader.readList((index) => ({ ...readPart(reader, reader.readByte()), index, code, events: groups[index] ?? [] }));
+    return { kind, isBatch: true, parts, itemName: "instruction", itemCount: parts.length };
+  }
+  const part = readPart(reader, tag);
+  // A void moves no funds, but its hold has the parties and the amount.
+  if (kind === "hold void") part.legs = events.filter(({ type }) => type === "hold_closed");
+  if (kind !== "settlement") return buildSingle(part);
+  const legs = part.legs.map((leg, index) => ({ ...leg, hasFailed: index === failedIndex }));
+  return { ...buildSingle({ ...part, legs }), itemName: "leg", itemCount: legs.length };
 }

@@ -55,9 +55,9 @@ async function createPagedList(title, readPage, createPageTable) {
   return list.children.length > 1 ? [list] : [];
 }
 
-function createRecordList(catalog, title, method, params, createPageTable) {
+function createRecordList(catalog, title, method, params, createPageTable, isRelevant) {
   const readPage = (cursor) => catalog.callMethod(method, { ...params, cursor, limit: PAGE_SIZE });
-  return createPagedList(title, readPage, async (records) => createPageTable(await loadRecords(catalog, records)));
+  return createPagedList(title, readPage, async (records) => createPageTable(await loadRecords(catalog, records, isRelevant)));
 }
 
 async function createAccountTable(catalog, accounts, hasHistoryLinks) {
@@ -122,16 +122,22 @@ export const QUERIES = {
   },
   // Pasted text often has stray spaces, but a reference may also have been sent with them.
   async reference(catalog, text) {
+    const createReferenceTable = (records) => createRecordTable(records, catalog);
     const createList = (reference) =>
-      createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference }, (records) => createRecordTable(records, catalog));
+      createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference }, createReferenceTable, (part) => part.reference === reference);
     const lists = (await Promise.all([...new Set([text.trim() || text, text])].map(createList))).flat();
-    return lists.length ? lists : [createAbsenceText(catalog)];
+    // The index omits the references of a batch's failed payments.
+    const absence =
+      `No payment with this reference has applied up to slot ${catalog.slot}. Either it has not executed and may still apply, ` +
+      "or it failed within a payment batch, which the batch's id and the payer's history show.";
+    return lists.length ? lists : [createElement("p", {}, absence)];
   },
   async account(catalog, text) {
     const account = parseId(text);
     const balances = await createBalances(catalog, [await catalog.callMethod("getBalance", { account })]);
     const createHistoryTable = (records) => createRecordTable(records, catalog, account);
-    return [...balances, ...(await createRecordList(catalog, "History", "getHistory", { account }, createHistoryTable))];
+    const isRelevant = ({ legs }) => legs.some(({ from, to }) => [from, to].includes(account));
+    return [...balances, ...(await createRecordList(catalog, "History", "getHistory", { account }, createHistoryTable, isRelevant))];
   },
   async wallet(catalog, text) {
     const wallet = await catalog.resolveWallet(text);

@@ -2,29 +2,28 @@
 
 import { createLink } from "./catalog.js";
 import { createElement, createLines, createTable, formatInteger, formatTime } from "./dom.js";
+import { findHoldEvent, listEvents, loadHoldState } from "./holds.js";
 import { decodeInstruction, getFailedIndex } from "./instructions.js";
 
 const MAX_LISTED_EVENTS = 100;
 
-function listEvents(record, ...types) {
-  return record.receipt.events.filter((event) => types.includes(event.type));
-}
-
 // Returns `records` with their instructions and the present state of the holds that they placed.
-export async function loadRecords(catalog, records) {
+// The payments of a payment batch are independent, so it keeps only those that pass `isRelevant`, unless none does.
+export async function loadRecords(catalog, records, isRelevant = () => true) {
   const loadRecord = async (record) => {
-    const [placed] = listEvents(record, "hold_placed");
-    const request = placed && catalog.callMethod("getHold", { from: placed.from, holdId: placed.holdId });
-    return { ...record, ...decodeInstruction(record), holdState: await request?.catch((error) => ({ error })) };
+    const instruction = decodeInstruction(record);
+    const relevantParts = instruction.kind === "payment batch" ? instruction.parts.filter(isRelevant) : [];
+    const parts = relevantParts.length ? relevantParts : instruction.parts;
+    return { ...record, ...instruction, parts, holdState: await loadHoldState(catalog, record) };
   };
   const loaded = await Promise.all(records.map(loadRecord));
   const accounts = loaded.flatMap((record) => [
-    ...record.legs.flatMap(({ from, to }) => [from ?? to, to ?? from]),
-    ...listEvents(record, "fee", "debit", "credit", "account_frozen").map(({ account }) => account),
-    ...(record.wallet === null ? [] : listEvents(record, "hold_closed").flatMap(({ from, to }) => [from, to])),
+    ...record.parts.flatMap(({ legs }) => legs).flatMap(({ from, to }) => [from ?? to, to ?? from]),
+    ...listEvents(record, "fee", "account_frozen").map(({ account }) => account),
+    ...record.parts.flatMap(({ events }) => events).flatMap(({ type, account }) => (["debit", "credit"].includes(type) ? account : [])),
   ]);
   await catalog.loadNames(accounts, loaded.flatMap(({ wallet }) => wallet ?? []));
-  if (loaded.some(({ holdState }) => holdState?.hold)) await catalog.loadClock();
+  if (loaded.some((record) => record.holdState?.hold || listEvents(record, "hold_changed").length)) await catalog.loadClock();
   return loaded;
 }
 
@@ -36,34 +35,60 @@ function formatFields(object) {
 function describeKind(record) {
   const [freeze] = listEvents(record, "account_frozen", "seat_frozen");
   if (freeze) return record.kind.replace("freeze or unfreeze", freeze.isFrozen ? "freeze" : "unfreeze");
-  return listEvents(record, "fill").length ? "trade" : record.kind;
-}
-
-// A void moves no funds, but its hold has the parties and the amount.
-function listLegs(record) {
-  return record.kind === "hold void" ? listEvents(record, "hold_closed") : record.legs;
+  return !record.isBatch && listEvents(record, "fill").length ? "trade" : record.kind;
 }
 
 function createHoldState(record, catalog) {
-  const { hold, ending, error } = record.holdState;
-  if (!ending) return hold ? `open until ${catalog.formatExpiry(hold)}` : (error?.message ?? "no longer open");
-  const [{ from, holdId }] = listEvents(record, "hold_placed");
-  const { reason } = listEvents(ending, "hold_closed").find((closed) => closed.from === from && closed.holdId === holdId);
-  const amount = reason === "captured" ? ` ${catalog.formatFunds(listEvents(ending, "debit")[0].amount, from)}` : "";
-  const text = `${reason}${amount} at ${formatTime(ending)}`;
+  const { hold, ending, capturedAmount, error } = record.holdState;
+  if (!hold && !ending) return error?.message ?? "no longer open";
+  const [placed] = listEvents(record, "hold_placed");
+  const formatFunds = (amount) => catalog.formatFunds(amount, placed.from);
+  const unknownNote = capturedAmount === null ? ", total of captures unavailable" : "";
+  const capturedNote = capturedAmount ? `, ${formatFunds(capturedAmount)} captured` : unknownNote;
+  if (hold) return `open until ${catalog.formatExpiry(hold)}, ${formatFunds(hold.amount)} held${capturedNote}`;
+  const { reason } = findHoldEvent(ending, placed);
+  const hasTotal = reason === "captured" && capturedAmount;
+  const text = hasTotal ? `captured ${formatFunds(capturedAmount)} at ${formatTime(ending)}` : `${reason} at ${formatTime(ending)}${capturedNote}`;
   return ending.wallet === null ? text : createLink("transaction", ending.receipt.id, text);
 }
 
-function createResult(record) {
-  const [{ code }, failureCount] = [record.receipt, listEvents(record, "payment_failed").length];
-  if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${failureCount + record.legs.length} payments failed`);
-  const index = getFailedIndex(record.receipt);
-  const position = record.itemCount && index !== null ? ` at index ${index} (${record.itemName}s 0 to ${record.itemCount - 1})` : "";
-  return createElement("span", { className: code === "applied" ? "good" : "bad" }, code === "applied" ? code : `failed: ${code}${position}`);
+function createCodeText(code, suffix = "") {
+  return createElement("span", { className: code === "applied" ? "good" : "bad" }, `${code === "applied" ? "" : "failed: "}${code}${suffix}`);
 }
 
-function createUnappliedAmount(text, { hasFailed }) {
-  return createElement("span", { className: hasFailed ? "bad" : "muted" }, `${text} (not moved${hasFailed ? ", this leg failed" : ""})`);
+// Returns the result of the whole transaction. `record` must have all of its parts.
+function createResult(record) {
+  const failureCount = listEvents(record, "payment_failed").length;
+  if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${record.parts.length} payments failed`);
+  const skippedCount = listEvents(record, "order_cancelled").filter(({ quantity }) => quantity === "0").length;
+  if (skippedCount) return createElement("span", { className: "warning" }, `applied, skipped quotes: ${skippedCount}`);
+  const index = getFailedIndex(record.receipt);
+  const position = record.itemCount && index !== null ? ` at index ${index} (${record.itemName}s 0 to ${record.itemCount - 1})` : "";
+  return createCodeText(record.receipt.code, position);
+}
+
+function describePlacedAmount({ hold, error }, leg, catalog) {
+  if (!hold) return error ? "hold" : "hold ended";
+  return BigInt(hold.amount) === leg.amount ? "held" : `placed, ${catalog.formatFunds(hold.amount, leg.from)} held now`;
+}
+
+// Returns the amount of `leg`, with the cause if it moved no funds, or else with `defaultNote`.
+function createLegAmount(record, catalog, part, leg, defaultNote) {
+  const failureNote = part.code !== "applied" && `not moved${leg.hasFailed ? ", this leg failed" : ""}`;
+  const placementNote = record.holdState && describePlacedAmount(record.holdState, leg, catalog);
+  const note = failureNote || placementNote || { "hold void": "released", "hold extension": "added to the hold" }[part.kind] || defaultNote;
+  const text = catalog.formatFunds(leg.amount, leg.from ?? leg.to) + (note ? ` (${note})` : "");
+  return createElement("span", { className: leg.hasFailed ? "bad" : note ? "muted" : "" }, text);
+}
+
+function createReference(reference) {
+  return reference && createElement("bdi", {}, reference);
+}
+
+// The other side of a deposit, a withdrawal or an order is its market. A mint has no payer, and a burn no payee.
+function createParty(catalog, { market }, account) {
+  if (account !== undefined) return catalog.createOwnerLink(account, "");
+  return market === undefined ? "" : `market ${catalog.formatMarket(market)}`;
 }
 
 function createFinality({ slot, commitment }) {
@@ -84,32 +109,52 @@ export function showFinality(finalizedSlot) {
   }
 }
 
-// Describes the fills in which `wallet` is the maker or the taker.
-function describeFills(record, catalog, wallet) {
-  const fills = listEvents(record, "fill").filter(({ maker }) => [maker.wallet, record.wallet].includes(wallet));
+// Describes the fills among `events` in which `wallet` is the maker or the taker.
+function describeFills(record, catalog, wallet, events = record.receipt.events) {
+  const fills = events.filter(({ type, maker }) => type === "fill" && [maker.wallet, record.wallet].includes(wallet));
   const describeFill = ({ maker }) => `${(maker.side === "buy") === (maker.wallet === wallet) ? "bought" : "sold"} ${catalog.formatLots(maker)}`;
   const omitted = fills.length > MAX_LISTED_EVENTS ? [`and ${formatInteger(fills.length - MAX_LISTED_EVENTS)} more fills`] : [];
   return [...fills.slice(0, MAX_LISTED_EVENTS).map(describeFill), ...omitted];
 }
 
+// Returns a line with the payer, the payee and the amount of each leg, and one for each instruction of a batch that has no leg.
+function listPartyLines(record, catalog) {
+  return record.parts.flatMap((part) => {
+    const listLegCells = (leg) => [createParty(catalog, part, leg.from), createParty(catalog, part, leg.to), createLegAmount(record, catalog, part, leg)];
+    if (part.legs.length || !record.isBatch) return part.legs.map((leg) => ({ part, cells: listLegCells(leg) }));
+    const fills = describeFills(record, catalog, record.wallet, part.events);
+    return { part, cells: [catalog.createWalletLink(record.wallet, ""), createParty(catalog, part), createLines(fills.length ? fills : [part.kind])] };
+  });
+}
+
+function createBatchTable(record, catalog) {
+  const failedIndex = record.itemCount ? getFailedIndex(record.receipt) : null;
+  const createPartResult = ({ index, code }) => (failedIndex === null || index === failedIndex ? createCodeText(code) : "not applied");
+  const listCells = ({ part, cells }) => [`${part.index}`, part.kind, ...cells, createPartResult(part), createReference(part.reference)];
+  return createTable(["Index", "Type", "Payer", "Payee", "Amount", "Result", "Reference"], listPartyLines(record, catalog).map(listCells));
+}
+
 export function createRecordDetails(record, catalog) {
-  const createParty = (name, account, leg) => {
-    const text = catalog.formatFunds(leg.amount, account);
-    const funds = record.receipt.code === "applied" ? text : createUnappliedAmount(text, leg);
-    return account === undefined ? [] : [[name, [catalog.createOwnerLink(account), ", ", createLink("account", account), ": ", funds]]];
+  // A batch lists its parts in a table instead.
+  const [part] = record.isBatch ? [{ legs: [], events: [] }] : record.parts;
+  const listPartyFields = (name, account, leg) => {
+    if (account === undefined) return [];
+    return [[name, [catalog.createOwnerLink(account), ", ", createLink("account", account), ": ", createLegAmount(record, catalog, part, leg)]]];
   };
+  const describeChange = (change) => `${catalog.formatFunds(change.amount, change.from)} held until ${catalog.formatExpiry(change)}`;
   const createFee = ({ account, amount }) => [catalog.formatFunds(amount, account), ", paid by ", catalog.createOwnerLink(account)];
   const fields = [
     ["Transaction", [createElement("code", {}, record.receipt.id)]],
     ["Type", [describeKind(record)]],
     ["Result", [createResult(record)]],
     ...(record.holdState ? [["Hold", [createHoldState(record, catalog)]]] : []),
-    ...listLegs(record).flatMap((leg) => [...createParty("Payer", leg.from, leg), ...createParty("Payee", leg.to, leg)]),
-    ...(record.market === undefined ? [] : [["Market", [catalog.formatMarket(record.market)]]]),
-    ...describeFills(record, catalog, record.wallet).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
+    ...part.legs.flatMap((leg) => [...listPartyFields("Payer", leg.from, leg), ...listPartyFields("Payee", leg.to, leg)]),
+    ...listEvents(record, "hold_changed").map((change) => ["Hold afterwards", [describeChange(change)]]),
+    ...(part.market === undefined ? [] : [["Market", [catalog.formatMarket(part.market)]]]),
+    ...describeFills(record, catalog, record.wallet, part.events).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
     ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
     ...listEvents(record, "fee").map((fee) => ["Fee", createFee(fee)]),
-    ...(record.reference ? [["Reference", [createElement("bdi", {}, record.reference)]]] : []),
+    ...(part.reference ? [["Reference", [createReference(part.reference)]]] : []),
     ["Sender", [catalog.createWalletLink(record.wallet), `, nonce ${record.nonce}`]],
     ["Time", [formatTime(record)]],
     ["Finality", [createFinality(record), ` in slot ${formatInteger(record.slot)}`]],
@@ -119,68 +164,60 @@ export function createRecordDetails(record, catalog) {
   const rows = events.slice(0, MAX_LISTED_EVENTS).map(({ type, ...values }) => [type, formatFields(values)]);
   const count = events.length > rows.length ? `The first ${rows.length} of ${formatInteger(events.length)}` : `All ${events.length}`;
   const summary = createElement("summary", {}, `${count} events, with amounts in minor units`);
-  return [createElement("dl", {}, ...items), createElement("details", {}, summary, createTable(["Event", "Fields"], rows))];
+  const batchTable = record.isBatch ? [createBatchTable(record, catalog)] : [];
+  return [createElement("dl", {}, ...items), ...batchTable, createElement("details", {}, summary, createTable(["Event", "Fields"], rows))];
 }
 
-// Returns the amounts of `legs`, with the cause if they did not change the balance of `account`.
-function createLegAmounts(record, catalog, legs, account) {
-  const formatLeg = ({ from, to, amount }) => catalog.formatFunds(amount, from ?? to);
-  if (record.receipt.code !== "applied") return legs.map((leg) => createUnappliedAmount(formatLeg(leg), leg));
-  const holdNote = record.holdState?.hold ? " (held)" : record.holdState?.error ? " (hold)" : " (hold ended)";
-  const otherNote = account === undefined ? "" : " (other account)";
-  const note = { hold: holdNote, "hold void": " (released)" }[record.kind] ?? otherNote;
-  return legs.map((leg) => createElement("span", { className: note && "muted" }, formatLeg(leg) + note));
-}
-
-// A mint has no payer, and a burn no payee.
-function createOwners(catalog, accounts) {
-  return accounts.map((account) => (account === undefined ? "" : catalog.createOwnerLink(account, "")));
-}
-
-// Returns the other accounts and the amounts of `account`, with one line for each change of its balance except the fee.
-// Without a change, the lines are the instruction's legs that involve its wallet.
+// Returns a line with the counterparty and the amount of each change of the balance of `account` except the fee, and of each
+// failed payment. Without such a line, the lines are the legs that involve its wallet, or else the markets.
 function listAccountLines(record, catalog, account) {
-  const changes = listEvents(record, "debit", "credit", "instruction_started");
-  // A payment emits each debit directly before its credit.
-  const lines = changes.flatMap(({ type, account: id, amount }, index) => {
-    const [sign, other] = type === "debit" ? ["−", changes[index + 1]] : ["+", changes[index - 1]];
-    return id === account ? { other: other?.account, text: sign + catalog.formatFunds(amount, account) } : [];
+  const listLegLines = (part, isOwn) => {
+    const listCells = (leg) => [createParty(catalog, part, isOwn(leg.from) ? leg.to : leg.from), createLegAmount(record, catalog, part, leg, "other account")];
+    return part.legs.filter(({ from, to }) => isOwn(from) || isOwn(to)).map((leg) => ({ part, cells: listCells(leg) }));
+  };
+  const lines = record.parts.flatMap((part) => {
+    if (record.kind === "payment batch" && part.code !== "applied") return listLegLines(part, (id) => id === account);
+    const changes = part.events.filter(({ type }) => ["debit", "credit"].includes(type));
+    // A payment emits each debit directly before its credit. An order's debit and credit are both with the market.
+    return changes.flatMap(({ type, account: id, amount }, index) => {
+      const [sign, other] = type === "debit" ? ["−", changes[index + 1]] : ["+", changes[index - 1]];
+      const otherAccount = part.legs.length ? other?.account : undefined;
+      return id === account ? { part, cells: [createParty(catalog, part, otherAccount), sign + catalog.formatFunds(amount, account)] } : [];
+    });
   });
-  if (lines.length) return [lines.map(({ other }) => other), lines.map(({ text }) => text)];
-  const isOwn = (id) => catalog.accounts.get(id)?.wallet === catalog.accounts.get(account).wallet;
-  const legs = listLegs(record).filter(({ from, to }) => isOwn(from) || isOwn(to));
-  return [legs.map(({ from, to }) => (isOwn(from) ? to : from)), createLegAmounts(record, catalog, legs, account)];
+  if (lines.length) return lines;
+  const { wallet } = catalog.accounts.get(account);
+  const legLines = record.parts.flatMap((part) => listLegLines(part, (id) => catalog.accounts.get(id)?.wallet === wallet));
+  if (legLines.length) return legLines;
+  const isSponsor = record.wallet !== wallet && listEvents(record, "fee").some((fee) => fee.account === account);
+  if (isSponsor) return [{ cells: [catalog.createWalletLink(record.wallet, "sponsored "), ""] }];
+  return record.parts.filter(({ market }) => market !== undefined).map((part) => ({ part, cells: [createParty(catalog, part), ""] }));
 }
 
-function listAccountCells(record, catalog, account) {
-  const [others, amounts] = listAccountLines(record, catalog, account);
+function listBalanceCells(record, catalog, account) {
   const postings = listEvents(record, "fee", "debit", "credit").filter((event) => event.account === account);
   const fee = postings.find(({ type }) => type === "fee");
-  const isSponsor = fee && record.wallet !== catalog.accounts.get(account).wallet;
-  const counterparty = record.market === undefined ? createOwners(catalog, others) : `market ${catalog.formatMarket(record.market)}`;
-  return [
-    isSponsor && !others.length ? catalog.createWalletLink(record.wallet, "sponsored ") : counterparty,
-    amounts,
-    fee ? `−${catalog.formatFunds(fee.amount, account)}` : "",
-    catalog.formatFunds(postings.at(-1).balance, account),
-  ];
+  return [fee ? `−${catalog.formatFunds(fee.amount, account)}` : "", catalog.formatFunds(postings.at(-1).balance, account)];
 }
 
 // With `account`, the table is its history.
 export function createRecordTable(records, catalog, account) {
-  const listPartyCells = (record) => [
-    ...["from", "to"].map((side) => createOwners(catalog, listLegs(record).map((leg) => leg[side]))),
-    createLegAmounts(record, catalog, listLegs(record)),
-  ];
-  const rows = records.map((record) => [
-    createLines([formatTime(record), createIdLink(record)]),
-    createLines([describeKind(record), ...(record.holdState ? [createHoldState(record, catalog)] : [])]),
-    ...(account === undefined ? listPartyCells(record) : listAccountCells(record, catalog, account)),
-    createLines([createResult(record), createFinality(record)]),
-    record.reference && createElement("bdi", {}, record.reference),
-  ]);
-  const headings = account === undefined ? ["Payer", "Payee", "Amount"] : ["Counterparty", "Amount", "Fee", "Balance"];
-  return createTable(["Transaction", "Type", ...headings, "Result", "Reference"], rows);
+  const lineHeadings = account === undefined ? ["Payer", "Payee", "Amount"] : ["Counterparty", "Amount"];
+  const listCells = (record) => {
+    const lines = account === undefined ? listPartyLines(record, catalog) : listAccountLines(record, catalog, account);
+    const createOutcome = (result) => createLines([result, createFinality(record)]);
+    const hasOwnResults = record.kind === "payment batch" && lines[0]?.part;
+    return [
+      createLines([formatTime(record), createIdLink(record)]),
+      createLines([describeKind(record), ...(record.holdState ? [createHoldState(record, catalog)] : [])]),
+      ...lineHeadings.map((_, column) => lines.map(({ cells }) => cells[column])),
+      ...(account === undefined ? [] : listBalanceCells(record, catalog, account)),
+      hasOwnResults ? lines.map(({ part }) => createOutcome(createCodeText(part.code))) : createOutcome(createResult(record)),
+      record.isBatch ? lines.map(({ part }) => createReference(part?.reference ?? "")) : createReference(record.reference),
+    ];
+  };
+  const balanceHeadings = account === undefined ? [] : ["Fee", "Balance"];
+  return createTable(["Transaction", "Type", ...lineHeadings, ...balanceHeadings, "Result", "Reference"], records.map(listCells));
 }
 
 // Returns the record that placed `hold`, or null if this validator's history lacks it. A hold's id is that nonce.
@@ -197,10 +234,10 @@ export async function createHoldTable(holds, catalog) {
     return [
       `${hold.holdId}`,
       record ? createLines([formatTime(record), createIdLink(record)]) : "unavailable",
-      ...createOwners(catalog, [hold.from, hold.to]),
+      ...[hold.from, hold.to].map((account) => catalog.createOwnerLink(account, "")),
       catalog.formatFunds(hold.amount, hold.from),
       catalog.formatExpiry(hold),
-      record?.reference ? createElement("bdi", {}, record.reference) : "",
+      createReference(record?.reference ?? ""),
     ];
   };
   return createTable(["Hold", "Transaction", "Payer", "Payee", "Amount", "Expiry", "Reference"], await Promise.all(holds.map(listCells)));

@@ -73,7 +73,7 @@ function listNextSteps({ condition, confirmedSlot, incidentFile }, validators) {
 
 function showCondition(status, validators) {
   const { state, reason } = status.condition;
-  const hasRestarted = ["agreeing", "serial"].includes(status.node?.auditor);
+  const hasRestarted = !status.hasWrongAnswerSinceStart;
   const incidentText =
     `The auditor has caught wrong answers of this validator, and ${status.wrongAnswerCount} of its incident files remain. ` +
     (hasRestarted ? "It has restarted since, so" : "Restart it, and then") +
@@ -99,7 +99,8 @@ function showProgress(earlier, latest) {
   const { node, guard, confirmedSlot, finalizedSlot } = latest;
   setText("validator", `validator ${node.validator}`);
   setText("chain", `Chain ${latest.chainName} · ${latest.chainId.slice(0, 16)}`);
-  setText("current-slot", formatInteger(node.currentSlot));
+  // Consensus publishes its slot less often than the store advances.
+  setText("current-slot", formatInteger(Math.max(node.currentSlot, confirmedSlot)));
   setText("current-detail", `led by validator ${node.leader}`);
   setText("confirmed-slot", formatInteger(confirmedSlot));
   setText("confirmed-detail", `executed up to ${formatInteger(node.executedSlot)}`);
