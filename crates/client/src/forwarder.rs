@@ -187,6 +187,12 @@ impl Forwarder {
         Ok(())
     }
 
+    /// Frees the capacity that the transactions of `sequence` from `first_nonce` on hold. They may still apply, but get
+    /// no further event except `Repeated`.
+    pub fn cancel_transactions(&self, sequence: mesa_types::SequenceId, first_nonce: u64) {
+        self.0.state.lock().router.cancel_transactions(sequence, first_nonce);
+    }
+
     /// Avoids the validator at `endpoint` for `duration`, unless no other is usable.
     pub fn suspend_validator(&self, endpoint: usize, duration: Duration) {
         self.0
@@ -434,5 +440,18 @@ mod tests {
             assert_eq!(report_refusal(code, true), ErrorCode::Overloaded);
         }
         assert_eq!(report_refusal(ErrorCode::Overloaded, true), ErrorCode::Overloaded);
+    }
+
+    #[test]
+    fn cancellation_frees_only_the_later_nonces_of_its_sequence() {
+        let mut router = Router::new(1, DEFAULT_HEDGE_DELAY, Duration::ZERO);
+        for (wallet, nonce) in [(0, 0), (0, 2), (0, 3), (1, 2), (2, 2)] {
+            router.submit_transaction(WalletId(wallet).into(), nonce, (wallet, nonce), Duration::ZERO);
+        }
+        [0, 2].into_iter().for_each(|wallet| router.cancel_transactions(WalletId(wallet).into(), 2));
+        assert_eq!(router.get_statistics().pending_count, 2);
+        let mut timed_out = router.handle_tick(Duration::from_secs(1));
+        timed_out.sort_unstable();
+        assert_eq!(timed_out, [(0, 0), (1, 2)]);
     }
 }

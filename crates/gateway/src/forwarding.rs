@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mesa_api::RpcError;
@@ -17,12 +17,14 @@ use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{Envelope, ExecutedBlock};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::GatewayConfig;
+use crate::freshness::Freshness;
 use crate::pending::{OutcomeReport, PendingTable, compute_tag};
 
 const SWEEP_INTERVAL_HEIGHTS: u64 = 64;
-/// A reported height is capped at this distance from the gateway's, so that a false one does not postpone its check.
+/// No confirmed height is this far above a finalized one of the same time.
 const MAX_REPORT_LEAD_HEIGHTS: u64 = 512;
 const FALSE_REPORT_SUSPENSION: Duration = Duration::from_secs(300);
 
@@ -35,6 +37,8 @@ pub(crate) struct Forwarding {
     sets: SetHistory,
     /// That of the last published block.
     rules_version: AtomicU8,
+    /// Signals a report that is over [`MAX_REPORT_LEAD_HEIGHTS`] above the gateway's height.
+    distant_report_signal: Notify,
 }
 
 impl Forwarding {
@@ -50,7 +54,19 @@ impl Forwarding {
         let options = ForwarderOptions { capacity, hedges_refusals: true, ..Default::default() };
         let (forwarder, events) = start_forwarder(&addresses, sets.get_latest().get_chain_id(), options)?;
         let (pending, rules_version) = (PendingTable::new(capacity).into(), LATEST_RULES_VERSION.into());
-        Ok((Arc::new(Self { forwarder, pending, addresses, store, sets, rules_version }), events))
+        let distant_report_signal = Notify::new();
+        Ok((
+            Arc::new(Self {
+                forwarder,
+                pending,
+                addresses,
+                store,
+                sets,
+                rules_version,
+                distant_report_signal,
+            }),
+            events,
+        ))
     }
 
     pub fn forward_transactions(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
@@ -96,7 +112,13 @@ impl Forwarding {
         let state = self.store.read_state(ReadLevel::Confirmed);
         pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
         drop(state);
-        let (reports, mut dropped) = (pending.take_false_reports(header.height), Vec::new());
+        let mut dropped = pending.remove_excess_blocked();
+        for backlog in
+            dropped.chunk_by(|left, right| left.envelope.get_sequence() == right.envelope.get_sequence())
+        {
+            self.forwarder.cancel_transactions(backlog[0].envelope.get_sequence(), backlog[0].envelope.nonce);
+        }
+        let reports = pending.take_false_reports(header.height);
         for endpoint in BTreeSet::from_iter(reports.iter().map(|(endpoint, ..)| *endpoint)) {
             tracing::warn!(
                 address = self.addresses[endpoint],
@@ -115,17 +137,34 @@ impl Forwarding {
         }
     }
 
+    fn get_max_report_height(&self) -> u64 {
+        self.store.get_position(ReadLevel::Confirmed).height + MAX_REPORT_LEAD_HEIGHTS
+    }
+
+    /// Lowers reported heights, so that a false one does not postpone its check. A true one can be far ahead while the
+    /// gateway lags, so this first waits for the blocks that were finalized before the report. It never returns.
+    pub async fn limit_report_heights(self: Arc<Self>, freshness: Arc<Freshness>) {
+        loop {
+            self.distant_report_signal.notified().await;
+            let start_time = Instant::now();
+            freshness.wait_for_barrier().await;
+            let max_height = self.get_max_report_height();
+            self.pending.lock().limit_report_heights(start_time, max_height);
+        }
+    }
+
     /// Records reported outcomes, and tells waiting clients which transactions the forwarder has given up. It never returns.
     pub async fn handle_events(self: Arc<Self>, mut events: ForwarderEvents, server: RpcServer) {
         loop {
             let events = events.receive_events().await;
-            let max_height = self.store.get_position(ReadLevel::Confirmed).height + MAX_REPORT_LEAD_HEIGHTS;
+            let (max_height, time) = (self.get_max_report_height(), Instant::now());
             for event in events {
                 let (tag, error) = match event {
                     ForwarderEvent::Ended { tag, endpoint, height, .. } => {
-                        self.pending
-                            .lock()
-                            .record_report(tag, OutcomeReport { endpoint, height: height.min(max_height) });
+                        self.pending.lock().record_report(tag, OutcomeReport { endpoint, height, time });
+                        if height > max_height {
+                            self.distant_report_signal.notify_one();
+                        }
                         continue;
                     }
                     ForwarderEvent::Refused { tag, error } => (tag, convert_refusal(&error)),

@@ -1,11 +1,16 @@
 //! The transactions that a gateway has forwarded, and that its chain has not ended.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::time::Instant;
 
 use bytes::Bytes;
 use mesa_node::admission::{OVERLOADED, SenderState};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
-use mesa_types::{SequenceId, Slot, TransactionId};
+use mesa_types::{SequenceId, Slot, Transaction, TransactionId};
+
+/// An eighth of the capacity is reserved for sequences that hold at most this fraction of it.
+const SMALL_SENDER_DIVISOR: usize = 2_048;
 
 /// Returns the forwarder's tag for `id`. Of two transactions with one tag, the second is refused as overloaded.
 pub(crate) fn compute_tag(id: &TransactionId) -> u64 {
@@ -18,6 +23,8 @@ struct PendingSequence {
     tags: BTreeMap<u64, u64>,
     /// The lowest nonce that is neither consumed nor in `tags`.
     missing_nonce: u64,
+    /// The sum of the fees that no sponsor pays.
+    fee_total: u128,
 }
 
 impl PendingSequence {
@@ -35,12 +42,21 @@ pub(crate) struct OutcomeReport {
     pub endpoint: usize,
     /// The report is false if the transaction is still pending after this height.
     pub height: u64,
+    /// When the report arrived.
+    pub time: Instant,
 }
 
 struct PendingEntry {
     admission: Admission,
     bytes: Bytes,
     report: Option<OutcomeReport>,
+}
+
+impl PendingEntry {
+    /// Returns the fee that the sender pays.
+    fn get_own_fee(&self) -> u128 {
+        Transaction::peek_sponsor(&self.bytes).map_or(self.admission.envelope.fee.into(), |_| 0)
+    }
 }
 
 pub(crate) struct PendingTable {
@@ -69,6 +85,8 @@ impl PendingTable {
     ) -> Result<bool, Refusal> {
         let (sequence, nonce, tag) =
             (admission.envelope.get_sequence(), admission.envelope.nonce, compute_tag(&admission.id));
+        // The state may be ahead of this table, and its balance already lacks those blocks' fees.
+        self.advance_sequence(sequence, next_nonce);
         match self.find_tag(sequence, nonce).map(|tag| self.transactions[&tag].admission) {
             Some(pending) if pending.id == admission.id => return Ok(false),
             Some(pending) if pending.envelope.expiry_slot > slot => {
@@ -81,21 +99,30 @@ impl PendingTable {
         if nonce > max_nonce {
             return Err(Refusal::NonceTooFarAhead { nonce, max_nonce });
         }
-        if admission.envelope.fee > fee_funds {
-            return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available: fee_funds });
+        let (entry, pending) =
+            (PendingEntry { admission, bytes, report: None }, self.sequences.get(&sequence));
+        // A validator lets a lower nonce take the funds of later ones, so only the highest is compared with the sum.
+        let reserved_fees = pending
+            .filter(|pending| entry.get_own_fee() > 0 && pending.tags.range(nonce..).next().is_none())
+            .map_or(0, |pending| pending.fee_total);
+        let available = u128::from(fee_funds).saturating_sub(reserved_fees) as u64;
+        if admission.envelope.fee > available {
+            return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available });
         }
-        // A sender may hold as much as remains free, and transactions behind a nonce gap leave half of the capacity free.
-        let pending = self.sequences.get(&sequence);
+        // A large sender may hold as much as remains free outside the last eighth, and transactions behind a nonce gap
+        // leave half of the capacity free.
         let reserved_count = match pending.map_or(0, |pending| pending.tags.len()) {
             _ if nonce == next_nonce => 0,
-            count if pending.is_some_and(|pending| nonce <= pending.missing_nonce) => count,
-            count => count + self.capacity / 2,
+            count if pending.is_none_or(|pending| nonce > pending.missing_nonce) => count + self.capacity / 2,
+            count if count <= self.capacity / SMALL_SENDER_DIVISOR => 0,
+            count => count.max(self.capacity / 8),
         };
         if self.transactions.len() + reserved_count >= self.capacity || self.transactions.contains_key(&tag) {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
-        self.transactions.insert(tag, PendingEntry { admission, bytes, report: None });
         let pending = self.sequences.entry(sequence).or_default();
+        pending.fee_total += entry.get_own_fee();
+        self.transactions.insert(tag, entry);
         pending.tags.insert(nonce, tag);
         pending.advance_missing_nonce(next_nonce);
         Ok(true)
@@ -120,6 +147,37 @@ impl PendingTable {
         self.transactions.entry(tag).and_modify(|entry| entry.report = Some(report));
     }
 
+    /// Lowers the heights of the reports that arrived by `time` to `max_height`.
+    pub fn limit_report_heights(&mut self, time: Instant, max_height: u64) {
+        let reports = self.transactions.values_mut().filter_map(|entry| entry.report.as_mut());
+        for report in reports.filter(|report| report.time <= time) {
+            report.height = report.height.min(max_height);
+        }
+    }
+
+    /// If transactions behind a nonce gap take over half of the capacity, removes the largest backlogs of them down to a
+    /// quarter. Returns each backlog in nonce order.
+    pub fn remove_excess_blocked(&mut self) -> Vec<Admission> {
+        if self.transactions.len() <= self.capacity / 2 {
+            return Vec::new();
+        }
+        let list_blocked_tags = |pending: &PendingSequence| {
+            Vec::from_iter(pending.tags.range(pending.missing_nonce..).map(|(_, tag)| *tag))
+        };
+        let mut backlogs = Vec::from_iter(self.sequences.values().map(list_blocked_tags));
+        let (blocked_count, mut removed) = (backlogs.iter().map(Vec::len).sum::<usize>(), Vec::new());
+        if blocked_count > self.capacity / 2 {
+            backlogs.sort_unstable_by_key(|tags| Reverse(tags.len()));
+            for tags in backlogs {
+                if blocked_count - removed.len() <= self.capacity / 4 {
+                    break;
+                }
+                removed.extend(tags.into_iter().filter_map(|tag| self.remove_transaction(tag)));
+            }
+        }
+        removed
+    }
+
     /// Removes the reports that the chain up to `height` contradicts, and returns their endpoints and transactions, in
     /// nonce order.
     pub fn take_false_reports(&mut self, height: u64) -> Vec<(usize, Admission, Bytes)> {
@@ -133,10 +191,12 @@ impl PendingTable {
 
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?.admission;
+        let entry = self.transactions.remove(&tag)?;
+        let admission @ Admission { envelope, .. } = entry.admission;
         let pending =
             self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
+        pending.fee_total -= entry.get_own_fee();
         pending.missing_nonce = pending.missing_nonce.min(envelope.nonce);
         if pending.tags.is_empty() {
             self.sequences.remove(&envelope.get_sequence());
@@ -148,7 +208,8 @@ impl PendingTable {
     pub fn advance_sequence(&mut self, sequence: SequenceId, next_nonce: u64) {
         let Some(pending) = self.sequences.get_mut(&sequence) else { return };
         while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
-            self.transactions.remove(&first.remove());
+            let entry = self.transactions.remove(&first.remove()).expect("each tag has its transaction");
+            pending.fee_total -= entry.get_own_fee();
         }
         pending.advance_missing_nonce(next_nonce);
         if pending.tags.is_empty() {
@@ -175,7 +236,7 @@ mod tests {
 
     use super::*;
 
-    const SENDER: SenderState = SenderState { nonce: 0, fee_funds: 1 };
+    const SENDER: SenderState = SenderState { nonce: 0, fee_funds: 1 << 20 };
 
     fn build_admission(wallet: u32, nonce: u64) -> Admission {
         let envelope = Envelope {
@@ -222,7 +283,10 @@ mod tests {
             (PendingTable::new(100), [1, 2].map(|wallet| build_admission(wallet, 0)));
         for (endpoint, admission) in admissions.into_iter().enumerate() {
             table.insert_transaction(admission, "bytes".into(), SENDER, Slot(1)).unwrap();
-            table.record_report(compute_tag(&admission.id), OutcomeReport { endpoint, height: 5 });
+            table.record_report(
+                compute_tag(&admission.id),
+                OutcomeReport { endpoint, height: 5, time: Instant::now() },
+            );
         }
         assert_eq!(table.take_false_reports(4), []);
         table.advance_sequence(admissions[0].envelope.get_sequence(), 1);
@@ -244,6 +308,73 @@ mod tests {
                 table.insert_transaction(build_admission(200, 0), Bytes::new(), SENDER, Slot(1)),
                 Ok(true)
             );
+        }
+    }
+
+    #[test]
+    fn the_funds_must_cover_the_fees_of_all_pending_transactions() {
+        let mut table = PendingTable::new(100);
+        let mut insert_transaction = |nonce, next_nonce, fee_funds| {
+            let sender = SenderState { nonce: next_nonce, fee_funds };
+            table.insert_transaction(build_admission(1, nonce), Bytes::new(), sender, Slot(1))
+        };
+        let refusal = Err(Refusal::FeeUnaffordable { fee: 1, available: 0 });
+        assert_eq!(
+            [0, 1, 2].map(|nonce| insert_transaction(nonce, 0, 2)),
+            [Ok(true), Ok(true), refusal.clone()]
+        );
+        // The state has the block of nonce 0 before the table does.
+        assert_eq!([2, 4].map(|nonce| insert_transaction(nonce, 1, 2)), [Ok(true), refusal]);
+        // An unpaid exit has the funds for one fee, and precedes a blocked transaction.
+        assert_eq!([4, 3].map(|nonce| insert_transaction(nonce, 3, 1)), [Ok(true), Ok(true)]);
+    }
+
+    /// Fills `table` with runnable backlogs of 100 transactions, from wallet 0 on. Returns the tags of the first ones.
+    fn insert_backlogs(table: &mut PendingTable, wallet_count: u32) -> Vec<u64> {
+        let admissions =
+            (0..wallet_count).flat_map(|wallet| (0..100).map(move |nonce| build_admission(wallet, nonce)));
+        let admitted = admissions
+            .filter(|admission| table.insert_transaction(*admission, Bytes::new(), SENDER, Slot(1)).is_ok());
+        admitted
+            .filter(|admission| admission.envelope.nonce == 0)
+            .map(|admission| compute_tag(&admission.id))
+            .collect()
+    }
+
+    #[test]
+    fn large_senders_leave_a_reserve_to_small_ones() {
+        let mut table = PendingTable::new(8_192);
+        insert_backlogs(&mut table, 100);
+        for nonce in 0..5 {
+            let result = table.insert_transaction(build_admission(100, nonce), Bytes::new(), SENDER, Slot(1));
+            assert_eq!(result, Ok(true), "nonce {nonce}");
+        }
+    }
+
+    #[test]
+    fn transactions_that_become_blocked_keep_at_most_half_of_the_capacity() {
+        let mut table = PendingTable::new(1_000);
+        let first_tags = insert_backlogs(&mut table, 7);
+        first_tags[..5].iter().for_each(|tag| _ = table.remove_transaction(*tag));
+        assert_eq!(table.remove_excess_blocked(), []);
+        table.remove_transaction(first_tags[5]);
+        let removed = table.remove_excess_blocked();
+        assert_eq!((removed.len(), table.count_transactions()), (4 * 99, 2 * 99 + 100));
+        assert!(removed.iter().all(|admission| admission.envelope.wallet != WalletId(6)));
+    }
+
+    #[test]
+    fn a_distant_report_is_false_only_at_the_limit_of_a_later_time() {
+        let (mut table, admission, time) = (PendingTable::new(100), build_admission(1, 0), Instant::now());
+        table.insert_transaction(admission, Bytes::new(), SENDER, Slot(1)).unwrap();
+        let report_time = time + std::time::Duration::from_secs(1);
+        table.record_report(
+            compute_tag(&admission.id),
+            OutcomeReport { endpoint: 0, height: u64::MAX, time: report_time },
+        );
+        for (time, expected_count) in [(time, 0), (report_time, 1)] {
+            table.limit_report_heights(time, 5);
+            assert_eq!(table.take_false_reports(5).len(), expected_count);
         }
     }
 }

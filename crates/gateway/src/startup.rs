@@ -234,6 +234,7 @@ impl Startup<'_> {
         self.freshness.record_progress();
         self.freshness.notify_published(store.get_position(ReadLevel::Confirmed).slot);
         if let Some((forwarding, events)) = forwarding.zip(forwarder_events) {
+            upstream_handle.spawn(forwarding.clone().limit_report_heights(self.freshness.clone()));
             upstream_handle.spawn(forwarding.handle_events(events, server.clone()));
         }
         Ok((node, server))

@@ -425,6 +425,15 @@ impl<P: Clone> Router<P> {
         }
     }
 
+    /// Stops tracking the transactions of `sequence` from `first_nonce` on. Their queued copies are still sent.
+    pub fn cancel_transactions(&mut self, sequence: SequenceId, first_nonce: u64) {
+        while let Some(last) = self.senders.get(&sequence).and_then(|sender| sender.transactions.back())
+            && last.key.nonce >= first_nonce
+        {
+            self.remove_transaction(last.key, |_| {});
+        }
+    }
+
     fn remove_transaction(
         &mut self,
         key: TransactionKey,
