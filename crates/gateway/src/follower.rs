@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -60,7 +61,7 @@ impl Follower {
             if self.freshness.is_current() {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
-            self.sources.tip_finder.has_been_current = self.log.has_marker;
+            self.sources.sets.has_been_current.store(self.log.has_marker, Ordering::Relaxed);
             let blocks = match self.receive_blocks(is_tip_recent, &mut verifier, &mut poll_time) {
                 Some(Ok(blocks)) => blocks,
                 Some(Err(conflict)) => {
@@ -77,7 +78,7 @@ impl Follower {
             let has_reached_reports =
                 self.freshness.has_reached_first_reports(self.tip.height + blocks.len() as u64);
             // From a block that was the validators' latest during this process, confirmations suffice.
-            is_tip_recent |= has_reached_reports && self.sources.has_reached_latest_set();
+            is_tip_recent |= has_reached_reports && self.sources.has_reached_current_set();
             // A loaded archive may never count as current. A source's tip alone proves nothing, because it may lag.
             if self.log.was_empty && self.sources.is_at_tip && has_reached_reports {
                 self.log.mark_complete().context("cannot write the block log")?;

@@ -14,6 +14,7 @@
 
 pub mod block_log;
 mod config;
+mod dispute;
 mod endpoint;
 mod execution;
 mod follower;

@@ -6,9 +6,11 @@ use crossbeam_channel::{Receiver, never, select};
 use mesa_node::served_check::ServedCheck;
 use mesa_rpc::RpcServer;
 use mesa_storage::ReadLevel;
-use mesa_types::{Block, Confirmation, ExecutedBlock};
+use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_types::{Block, BlockHeader, Confirmation, ExecutedBlock};
 
 use crate::block_log::ConfirmedBlock;
+use crate::dispute::Dispute;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::node::GatewayNode;
 
@@ -27,6 +29,7 @@ pub(crate) struct Publisher {
     pub served_check: ServedCheck,
     pub blocks: Receiver<ReceivedBlock>,
     pub execution: Execution,
+    pub dispute: Arc<Dispute>,
 }
 
 impl Publisher {
@@ -43,10 +46,17 @@ impl Publisher {
                 recv(self.execution.events) -> event => self.execution.handle_event(event?),
             }
             while let Some((confirmed, arrival_time, result)) = self.execution.take_finished_block() {
+                let BlockHeader { height, rules_version, .. } = *confirmed.block.get_header();
                 match result {
-                    Ok(executed) => self.publish_block(executed, confirmed.confirmation)?,
+                    Ok(executed) => {
+                        self.dispute.record_success(height)?;
+                        self.publish_block(executed, confirmed.confirmation)?;
+                    }
                     Err(reason) => {
-                        let height = confirmed.block.get_header().height;
+                        // No executor has refuted a block of a later version, so a newer build may skip it.
+                        if rules_version <= MAX_SUPPORTED_RULES_VERSION {
+                            self.dispute.record_failure(height);
+                        }
                         self.node.freshness.record_halt(format!("at height {height}, {reason}"));
                         return Ok(());
                     }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -22,6 +23,8 @@ const HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct StoredSets {
     pub history: SetHistory,
+    /// Whether the node has once caught up, so that it may trust these sets as a validator trusts its own disk.
+    pub has_been_current: AtomicBool,
     data_directory: PathBuf,
     /// The number of the last set in the file.
     stored_number: Mutex<u32>,
@@ -39,7 +42,12 @@ impl StoredSets {
             history.append_proof(proof)?;
         }
         let stored_number = history.get_latest().get_set().number.into();
-        Ok(Self { history, data_directory: data_directory.into(), stored_number })
+        Ok(Self {
+            history,
+            has_been_current: false.into(),
+            data_directory: data_directory.into(),
+            stored_number,
+        })
     }
 
     /// Returns once the sets include `config.trusted_set`, if there is one. See [`wait_for_trusted_set`].

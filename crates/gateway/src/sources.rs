@@ -38,7 +38,7 @@ pub(crate) struct Sources {
     pub config: GatewayConfig,
     store: Arc<ChainStore>,
     endpoints: Vec<Endpoint>,
-    pub tip_finder: TipFinder,
+    tip_finder: TipFinder,
     /// A caller that executes the blocks must not depend on the receipts that the sources have stored.
     receipt_check: ReceiptCheck,
     /// The index of the current source of blocks.
@@ -62,7 +62,7 @@ impl Sources {
         let addresses = addresses.filter(|address| !address.is_empty());
         let endpoints = Vec::from_iter(addresses.map(|address| Endpoint::new(address, None)));
         Self {
-            tip_finder: TipFinder::new(config, sets.history.clone()),
+            tip_finder: TipFinder::new(config, sets.clone()),
             sets,
             config: config.clone(),
             store,
@@ -126,10 +126,10 @@ impl Sources {
         .await
     }
 
-    /// Whether the executed blocks have reached the validators' latest set.
-    pub fn has_reached_latest_set(&self) -> bool {
-        let start_slot = self.tip_finder.get_sets().get_latest().get_set().start_slot;
-        self.store.get_position(ReadLevel::Confirmed).slot >= start_slot
+    /// Whether the executed blocks have reached the validators' latest set that has started.
+    pub fn has_reached_current_set(&self) -> bool {
+        let slot = self.store.get_position(ReadLevel::Confirmed).slot;
+        slot >= self.tip_finder.find_current_committee(slot).get_set().start_slot
     }
 
     /// Returns the set that the executed blocks have scheduled, unless its proof is stored.

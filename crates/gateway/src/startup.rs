@@ -25,6 +25,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::block_log::{ArchiveLog, open_log, read_blocks};
+use crate::dispute::Dispute;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
 use crate::follower::{Follower, read_conflict, repair_history};
 use crate::forwarding::Forwarding;
@@ -69,6 +70,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     if let Some(reason) = read_conflict(&config.data_directory)?.filter(|_| seal.is_none()) {
         freshness.record_halt(reason);
     }
+    let dispute = Arc::new(Dispute::open(&config.data_directory)?);
     let startup = Startup {
         config,
         settings: &settings,
@@ -76,6 +78,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         supervisor: &supervisor,
         sets,
         freshness,
+        dispute: dispute.clone(),
     };
 
     let RestoredState { execution, store, log, records, base_result, base_header } =
@@ -95,7 +98,7 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let height = store.get_position(ReadLevel::Confirmed).height;
     let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), height + 1);
-    let publisher = Publisher { node, server, served_check, blocks, execution };
+    let publisher = Publisher { node, server, served_check, blocks, execution, dispute };
     if let Some(seal) = seal {
         let sources = startup.build_sources(&store, ReceiptCheck::Omit);
         let replay = Replay {
@@ -159,6 +162,7 @@ struct Startup<'a> {
     supervisor: &'a Supervisor,
     sets: Arc<StoredSets>,
     freshness: Arc<Freshness>,
+    dispute: Arc<Dispute>,
 }
 
 impl Startup<'_> {
@@ -169,6 +173,9 @@ impl Startup<'_> {
     /// Loads the newest snapshot at or below `max_height`, and opens the log and the store.
     fn restore_state(&self, max_height: u64) -> anyhow::Result<RestoredState> {
         let Self { config, settings, directory, supervisor, .. } = *self;
+        // A download may have ended just as the node halted.
+        let max_height =
+            self.dispute.get_height().map_or(max_height, |height| max_height.min(height.saturating_sub(1)));
         let (execution, snapshot, stored) = Execution::start(settings, directory, max_height, config.role)?;
         let base_result = snapshot.header.get_result();
         let (log, records) = open_log(directory, snapshot.header.height, config.role)?;
@@ -294,7 +301,8 @@ impl Startup<'_> {
         let freshness = self.freshness.clone();
         if self.is_gateway() {
             let (config, directory, sets) = (self.config.clone(), self.directory.clone(), self.sets.clone());
-            let state_sync = Arc::new(StateSync { config, directory, store, sets, freshness });
+            let dispute = self.dispute.clone();
+            let state_sync = Arc::new(StateSync { config, directory, store, sets, freshness, dispute });
             let genesis = self.settings.genesis.clone();
             self.supervisor.spawn_thread("sync-client", move || state_sync.run_engine(&genesis, &handle))?;
         } else {

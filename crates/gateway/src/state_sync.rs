@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::GatewayConfig;
+use crate::dispute::Dispute;
 use crate::follower::record_conflict;
 use crate::freshness::Freshness;
 use crate::link::start_verified_links;
@@ -33,6 +34,7 @@ pub(crate) struct StateSync {
     pub store: Arc<ChainStore>,
     pub sets: Arc<StoredSets>,
     pub freshness: Arc<Freshness>,
+    pub dispute: Arc<Dispute>,
 }
 
 impl StateSync {
@@ -97,13 +99,21 @@ impl StateSync {
     async fn report_lag(self: Arc<Self>, engine_sets: SetHistory, lag: Arc<Notify>) -> anyhow::Error {
         let (stored_sets, get_number) =
             (&self.sets.history, |sets: &SetHistory| sets.get_latest().get_set().number);
-        let mut tip_finder = TipFinder::new(&self.config, stored_sets.clone());
+        let mut tip_finder = TipFinder::new(&self.config, self.sets.clone());
+        let mut has_warned = false;
         loop {
             if let Err(error) = self.sets.discard_unscheduled_proofs(&self.store) {
                 return error;
             }
             let tip = self.store.get_position(ReadLevel::Confirmed);
-            let has_lag = !self.freshness.is_current() && tip_finder.fetch_committee(&tip).await.is_ok();
+            let mut has_lag = !self.freshness.is_current();
+            has_warned &= has_lag;
+            if has_lag && let Err(error) = tip_finder.fetch_committee(&tip).await {
+                has_lag = false;
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "cannot install a snapshot yet");
+                }
+            }
             let reported_sets = tip_finder.get_sets();
             let is_reported_later = get_number(reported_sets) > get_number(stored_sets);
             engine_sets.replace_sets(if is_reported_later { reported_sets } else { stored_sets });
@@ -118,8 +128,10 @@ impl StateSync {
 impl SyncNode for StateSync {
     fn get_status(&self) -> HostStatus {
         let is_halted = self.freshness.get_halt_reason().is_some();
-        // That slot selects the latest set. A gateway has no block that only it could replay.
-        HostStatus { is_halted, certified_slot: Slot(u64::MAX), is_log_replayed: true }
+        // A disputed block is the only one that a gateway must replay. This also discards a download in progress.
+        let is_log_replayed = self.dispute.get_height().is_none();
+        // That slot selects the latest set.
+        HostStatus { is_halted, certified_slot: Slot(u64::MAX), is_log_replayed }
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {

@@ -31,7 +31,12 @@ fn run_admin(cluster: &LocalCluster, arguments: &str) {
 
 /// Schedules the change that `options` describe, with the approvals of the validators at `indexes`.
 pub fn schedule_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &[usize]) {
-    run_admin(cluster, &format!("propose-change {name} --delay 1s {options}"));
+    schedule_delayed_change(cluster, name, &format!("--delay 1s {options}"), indexes);
+}
+
+/// Like [`schedule_change`], with the delay in `options`.
+pub fn schedule_delayed_change(cluster: &LocalCluster, name: &str, options: &str, indexes: &[usize]) {
+    run_admin(cluster, &format!("propose-change {name} {options}"));
     for index in indexes {
         run_admin(
             cluster,
