@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use mesa_api::{ErrorCode, RpcError};
@@ -35,8 +35,8 @@ pub(crate) struct ClientTable {
     max_transaction_rate: Option<NonZeroU32>,
     origin: Instant,
     clients: Mutex<Vec<Arc<ClientConnection>>>,
-    /// A source lasts while any of its connections is open or holds a charge.
-    sources: Mutex<HashMap<SourceId, Weak<Source>>>,
+    /// A source lasts while any of its connections is open or holds a charge, and until its rates cover its requests.
+    sources: Mutex<HashMap<SourceId, Arc<Source>>>,
 }
 
 /// Keeps a client in its table until its socket is closed.
@@ -117,14 +117,19 @@ impl ClientTable {
 
     pub fn find_or_create_source(&self, id: SourceId) -> Arc<Source> {
         let mut sources = self.sources.lock();
-        sources.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+        sources.get(&id).cloned().unwrap_or_else(|| {
             if sources.len() == sources.capacity() {
-                sources.retain(|_, source| source.strong_count() > 0);
+                let (now, now_us) = (Instant::now(), self.read_clock());
+                sources.retain(|_, source| {
+                    Arc::strong_count(source) > 1
+                        || *source.admission_time.lock() > now
+                        || source.call_time_us.load(Relaxed) > now_us
+                });
                 let live_count = sources.len();
                 sources.reserve(live_count);
             }
             let source = Source::new(Some(id));
-            sources.insert(id, Arc::downgrade(&source));
+            sources.insert(id, source.clone());
             source
         })
     }
@@ -247,5 +252,18 @@ mod tests {
         assert_eq!(parse("2001:db8:0:1::1"), parse("2001:db8:0:1:ffff::2"));
         assert_ne!(parse("2001:db8:0:1::1"), parse("2001:db8:0:2::1"));
         assert_ne!(parse("::ffff:10.0.0.1"), parse("::ffff:10.0.0.2"));
+    }
+
+    #[test]
+    fn transaction_rate_outlasts_the_connections_of_its_address() {
+        let config = RpcConfig { max_client_transaction_rate: NonZeroU32::new(1), ..RpcConfig::default() };
+        let (table, time) = (ClientTable::new(&config), Instant::now() + Duration::from_secs(3600));
+        let pauses_s = [(); 3].map(|()| {
+            (0..=255).for_each(|host| drop(table.register_client([10, 0, 1, host].into())));
+            let client = table.register_client(ADDRESSES[0].into());
+            table.charge_transactions(client.0.get_source(), 10, time).as_secs()
+        });
+        assert_eq!(pauses_s, [9, 19, 29]);
+        assert!(table.sources.lock().len() < 256);
     }
 }
