@@ -16,7 +16,8 @@ use mesa_types::{
 };
 use parking_lot::Mutex;
 
-use crate::backend::{Backend, RpcResult};
+use crate::backend::{Backend, RpcResult, retry_outdated};
+use crate::records::verify_receipts;
 
 /// Covers the distance from the confirmed tip to the finalized one.
 const CACHED_BLOCK_COUNT: usize = 64;
@@ -75,6 +76,8 @@ pub(crate) struct IndexedBlock {
     wallet_receipts: OnceLock<Vec<(WalletId, u32)>>,
     trades: OnceLock<Vec<Trade>>,
     level_changes: OnceLock<BTreeMap<MarketId, Vec<LevelChange>>>,
+    /// Set once all receipts have passed the comparison with the auditor.
+    receipt_check: OnceLock<()>,
 }
 
 /// The indexes of the latest blocks.
@@ -110,6 +113,7 @@ impl IndexedBlock {
             wallet_receipts: OnceLock::new(),
             trades: OnceLock::new(),
             level_changes: OnceLock::new(),
+            receipt_check: OnceLock::new(),
         }
     }
 
@@ -196,7 +200,7 @@ impl IndexedBlock {
             (!trades.is_empty()).then_some(Update::Trades { trades })
         };
         let (header, result) = (self.get_header(), self.get_parts().2);
-        Ok(match topic {
+        let update = match topic {
             Topic::Slots => Some(Update::Slot),
             Topic::Blocks => {
                 Some(Update::Block(BlockSummary::new(header, result, backend.get_block_time(header.height)?)))
@@ -215,7 +219,29 @@ impl IndexedBlock {
                 let (postings, _) = self.select_postings(backend, *filter, commitment, 0, usize::MAX)?;
                 (!postings.is_empty()).then_some(Update::Postings { postings })
             }
-        })
+        };
+        // Records and postings are checked one by one.
+        if matches!(update, Some(Update::BookDelta { .. } | Update::Trades { .. } | Update::Orders { .. })) {
+            self.check_receipts(backend)?;
+        }
+        Ok(update)
+    }
+
+    /// Compares all receipts with the auditor's, once for all subscriptions. This does not read the disk.
+    fn check_receipts(&self, backend: &Backend) -> RpcResult<()> {
+        if self.receipt_check.get().is_none() {
+            let ((_, receipts, result), header, reference) =
+                (self.get_parts(), self.get_header(), &backend.reference);
+            retry_outdated(|| match reference.needs_verified_receipts(header.height) {
+                true => verify_receipts(reference, header, result, receipts, result.compute_hash()).map(drop),
+                false => reference.check_retained_receipts(
+                    header.height,
+                    receipts.iter().map(|receipt| receipt.as_bytes()),
+                ),
+            })?;
+            self.receipt_check.set(()).ok();
+        }
+        Ok(())
     }
 
     fn get_wallet_receipts(&self) -> &[(WalletId, u32)] {

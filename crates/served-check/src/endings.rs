@@ -341,6 +341,26 @@ impl Reference {
         Ok(head)
     }
 
+    /// Compares `receipts`, which are those of the block at `height` in their order, with the retained block.
+    pub fn check_retained_receipts<'a>(
+        &self,
+        height: u64,
+        receipts: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), RpcError> {
+        self.run_check(SUBJECT, || {
+            let block = require_known(self.find_block(height))?;
+            for (index, receipt) in (0..).zip(receipts) {
+                ensure_correct!(
+                    block.get_receipt_bytes(index) == Some(receipt),
+                    "receipt {index} at height {height} is {}, expected that of receipts_hash {}",
+                    hex::encode(receipt),
+                    hex::encode(block.head.receipts_hash)
+                );
+            }
+            Ok(())
+        })
+    }
+
     /// Checks the `record` of a lookup, a page or a subscription, which was built from `execution`.
     pub fn check_record(
         &self,

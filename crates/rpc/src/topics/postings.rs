@@ -29,9 +29,22 @@ struct CachedAccount {
     audit: Option<AuditedOwner>,
 }
 
+/// Returns the states in which to look for an account. The auditor's record at the finalized height is found faster than
+/// a later one.
+fn open_views(backend: &Backend, commitment: Commitment) -> [StateView<'_>; 2] {
+    [ReadLevel::Finalized, to_level(commitment)].map(|level| backend.store.read_state(level))
+}
+
+/// Returns the record of an account that has a posting, and the height of that record.
+fn read_account(backend: &Backend, views: &[StateView], id: AccountId) -> RpcResult<(Account, u64)> {
+    let record = views.iter().find_map(|view| Some((view.get_account(id)?, view.get_position().height)));
+    record.ok_or_else(|| backend.report_contradiction(format!("account {id} has a posting but no record")))
+}
+
 /// The accounts that have a posting in some receipts of one block.
 struct AccountCache<'a> {
     backend: &'a Backend,
+    commitment: Commitment,
     accounts: FxHashMap<AccountId, CachedAccount>,
 }
 
@@ -51,15 +64,10 @@ impl<'a> AccountCache<'a> {
         }
         ids.sort_unstable();
         ids.dedup();
-        // The auditor's record at the finalized height is found faster than a later one.
-        let [finalized, latest] =
-            [ReadLevel::Finalized, to_level(commitment)].map(|level| backend.store.read_state(level));
+        let views @ [_, latest] = &open_views(backend, commitment);
         let mut records = Vec::with_capacity(ids.len());
         for &id in &ids {
-            let read_account = |view: &StateView| Some((view.get_account(id)?, view.get_position().height));
-            let build_error =
-                || backend.report_contradiction(format!("account {id} has a posting but no record"));
-            records.push(read_account(&finalized).or_else(|| read_account(&latest)).ok_or_else(build_error)?);
+            records.push(read_account(backend, views, id)?);
         }
         let wallets = Vec::from_iter(
             records.iter().map(|(record, _)| filter.guardian.and_then(|_| latest.get_wallet(record.wallet))),
@@ -73,7 +81,7 @@ impl<'a> AccountCache<'a> {
                 && filter.guardian.is_none_or(has_guardian);
             CachedAccount { record, height, is_selected, audit: None }
         });
-        Ok(Self { backend, accounts: ids.into_iter().zip(accounts).collect() })
+        Ok(Self { backend, commitment, accounts: ids.into_iter().zip(accounts).collect() })
     }
 
     fn get_account(&mut self, id: AccountId) -> &mut CachedAccount {
@@ -81,11 +89,21 @@ impl<'a> AccountCache<'a> {
     }
 
     fn load_audited_account(&mut self, id: AccountId) -> RpcResult<Account> {
-        let reference = &self.backend.reference;
+        let Self { backend, commitment, .. } = *self;
         let account = self.get_account(id);
         if account.audit.is_none() {
-            account.audit =
-                Some(reference.audit_owner(account.height, &AccountInfo::new(id, &account.record))?);
+            let audit_record = |(record, height): (Account, u64)| {
+                Ok((record, Some(backend.reference.audit_owner(height, &AccountInfo::new(id, &record))?)))
+            };
+            let result: RpcResult<_> = audit_record((account.record, account.height));
+            (account.record, account.audit) = match result {
+                // A large block takes longer than the reference retains a height.
+                Err(error) if error.get_name() == ErrorCode::Timeout => retry_outdated(|| {
+                    let record = read_account(backend, &open_views(backend, commitment), id)?;
+                    audit_record(record)
+                }),
+                result => result,
+            }?;
         }
         Ok(account.record)
     }
