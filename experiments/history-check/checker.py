@@ -2366,9 +2366,12 @@ class Checker:
                 (height, update),
                 (previous_height, expected),
             )
+        # A replay of accounts repeats its height while it searches the index.
+        min_height = previous_height + ((topic["type"], update["type"]) != ("accounts", "slot"))
         self.expect_condition(
             "subscriptions",
-            previous_height == params["previousHeight"] < height
+            previous_height == params["previousHeight"]
+            and height >= min_height
             and params["context"]["commitment"] == subscription["commitment"],
             "{} with previousHeight {} follows height {}",
             params["context"],

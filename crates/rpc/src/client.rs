@@ -210,8 +210,12 @@ impl ClientConnection {
     /// Whether the client may take more without its reserve. It may overshoot by one amount, so that no request is too
     /// large for an idle server.
     pub fn has_fair_share(&self, resource: Resource) -> bool {
+        self.has_share_of_capacity(resource, self.table.capacities[resource as usize])
+    }
+
+    fn has_share_of_capacity(&self, resource: Resource, capacity: usize) -> bool {
         let [own, source, total] = self.list_counters(resource).map(|counter| counter.load(Relaxed));
-        let free = self.table.capacities[resource as usize].saturating_sub(total);
+        let free = capacity.saturating_sub(total);
         own < free && source / SOURCE_SHARE_FACTOR < free
     }
 
@@ -230,12 +234,16 @@ impl ClientConnection {
         if self.has_share(resource, amount) {
             return Ok(());
         }
+        Err(self.record_refusal(resource))
+    }
+
+    fn record_refusal(&self, resource: Resource) -> RpcError {
         self.table.refusal_counts[resource as usize].fetch_add(1, Relaxed);
         let (name, usage) = (resource.get_name(), self.get_usage(resource));
-        Err(RpcError::from_full_queue(
+        RpcError::from_full_queue(
             &format!("the connection's share of {name}, with {usage} in use,"),
             RETRY_AFTER_MS,
-        ))
+        )
     }
 
     pub fn acquire_amount(&self, resource: Resource, amount: usize) {
@@ -256,6 +264,14 @@ impl ClientConnection {
 
     pub fn try_charge(self: &Arc<Self>, resource: Resource, amount: usize) -> RpcResult<Charge> {
         self.check_share(resource, amount).map(|()| self.force_charge(resource, amount))
+    }
+
+    /// Takes `amount` for an unlimited time. Such charges leave a quarter of the capacity to the short ones.
+    pub fn try_charge_indefinitely(self: &Arc<Self>, resource: Resource, amount: usize) -> RpcResult<Charge> {
+        match self.has_share_of_capacity(resource, self.table.capacities[resource as usize] / 4 * 3) {
+            true => Ok(self.force_charge(resource, amount)),
+            false => Err(self.record_refusal(resource)),
+        }
     }
 
     pub fn record_activity(&self) {

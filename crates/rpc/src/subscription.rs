@@ -255,7 +255,7 @@ impl Cursor {
         let replay = self.replay.as_mut().filter(|replay| self.height + 1 >= *replay.heights.start());
         let height = match replay.map(|replay| replay.run_step(backend)) {
             None => self.height + 1,
-            Some(Ok(ReplayStep::Searching)) => return Ok(None),
+            Some(Ok(ReplayStep::Searching)) => return self.encode_search_heartbeat(backend),
             Some(Ok(ReplayStep::Block(height, None))) => height,
             Some(Ok(ReplayStep::Block(height, Some(indexes)))) => {
                 return self.encode_records(backend, height, indexes);
@@ -272,6 +272,23 @@ impl Cursor {
             Some(Err(error)) => return Err(error),
         };
         self.encode_block(backend, &*read_block(backend, height)?)
+    }
+
+    /// Returns a heartbeat at the unchanged height, if one is due during a search of the index.
+    fn encode_search_heartbeat(&self, backend: &Backend) -> RpcResult<Option<Bytes>> {
+        // The node's own checks expect that every notification advances.
+        if self.notification_time.elapsed() < HEARTBEAT_INTERVAL || self.client.table.is_internal {
+            return Ok(None);
+        }
+        let position = match self.height {
+            0 => Some((Slot::GENESIS, backend.genesis.compute_result().block_id)),
+            // A replay does not need the block of its cursor, which may be pruned.
+            height => (backend.store.read_summary(height).ok().flatten())
+                .map(|summary| (summary.header.slot, summary.result.block_id)),
+        };
+        position
+            .map(|(slot, block_id)| self.encode_notification(backend, slot, block_id, Update::Slot))
+            .transpose()
     }
 
     /// Returns the notification with the receipts at `indexes` of the block at `height`, if there are any.

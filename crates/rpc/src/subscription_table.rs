@@ -21,6 +21,10 @@ use crate::subscription::Subscription;
 
 /// An `unsubscribe` up to this length frees more than it holds, so it needs no share of the request memory.
 const MAX_UNCHARGED_UNSUBSCRIBE_BYTES: usize = 256;
+/// The request memory that a subscription holds per account. An account takes at most four times as much.
+const ACCOUNT_CHARGE_BYTES: usize = 32;
+/// A subscription to at most this many accounts counts as a part of its connection's buffers.
+const MAX_UNCHARGED_ACCOUNTS: usize = 16;
 
 enum Request {
     Subscribe(Subscribe),
@@ -114,12 +118,19 @@ impl SubscriptionTable {
         }
         check_limit("the subscription count", self.subscriptions.len() + 1, MAX_CONNECTION_SUBSCRIPTIONS)?;
         let charge = client.try_charge(Resource::Subscriptions, 1)?;
+        let memory_charge = match &request.topic {
+            Topic::Accounts { accounts } if accounts.len() > MAX_UNCHARGED_ACCOUNTS => Some(
+                client
+                    .try_charge_indefinitely(Resource::RequestBytes, accounts.len() * ACCOUNT_CHARGE_BYTES)?,
+            ),
+            _ => None,
+        };
         let subscription = Subscription::prepare(&self.backend, client, request).await?;
         call.send_response(&self.send_queue, Ok(subscription.build_response()));
         let notifications = subscription.send_notifications(self.backend.clone(), self.send_queue.clone());
         let task = self.tasks.spawn(async move {
             notifications.await;
-            drop(charge);
+            drop((charge, memory_charge));
         });
         self.subscriptions.insert(id, task);
         Ok(())

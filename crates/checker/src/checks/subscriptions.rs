@@ -37,6 +37,10 @@ pub fn check_subscription_continuity(observations: &Observations, _: &Replay<'_>
             let is_in_order = match method.topic {
                 _ if expects_snapshot => update.is_snapshot(),
                 Topic::Slots | Topic::Blocks => context.height.checked_sub(1) == Some(*previous_height),
+                // A replay repeats its height while it searches the index.
+                Topic::Accounts { .. } if method.after_height.is_some() && *update == Update::Slot => {
+                    context.height >= *previous_height
+                }
                 _ => context.height > *previous_height,
             };
             let is_linked = expects_snapshot || cursor == Some(*previous_height);

@@ -2,7 +2,6 @@
 //!
 //! The dispatcher builds no notification. It only tells a subscription which heights it may skip.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -43,12 +42,14 @@ impl Subscriber {
 /// The subscribers of one key. Nearly every account has one, and a market can have thousands.
 enum KeySubscribers {
     One(Arc<Subscriber>),
+    /// Sorted by address.
     #[allow(clippy::box_collection, reason = "it halves the size of every entry")]
-    Many(Box<BTreeMap<usize, Arc<Subscriber>>>),
+    Many(Box<Vec<Arc<Subscriber>>>),
 }
 
-fn build_entry(subscriber: &Arc<Subscriber>) -> (usize, Arc<Subscriber>) {
-    (Arc::as_ptr(subscriber).addr(), subscriber.clone())
+/// Returns the index that `subscriber` has or would have in the sorted `subscribers`.
+fn find_index(subscribers: &[Arc<Subscriber>], subscriber: &Arc<Subscriber>) -> usize {
+    subscribers.partition_point(|other| Arc::as_ptr(other) < Arc::as_ptr(subscriber))
 }
 
 /// The subscribers of one commitment.
@@ -94,7 +95,7 @@ impl Shared {
         }
         let record_match = |subscribers: &KeySubscribers| match subscribers {
             KeySubscribers::One(subscriber) => subscriber.record_match(height),
-            KeySubscribers::Many(all) => all.values().for_each(|subscriber| subscriber.record_match(height)),
+            KeySubscribers::Many(all) => all.iter().for_each(|subscriber| subscriber.record_match(height)),
         };
         for (kind, by_key) in KeyKind::ALL.into_iter().zip(&*subscribers).filter(|pair| !pair.1.is_empty()) {
             match &block {
@@ -158,9 +159,14 @@ impl Dispatcher {
         for key in &keys {
             let add_subscriber = |others: &mut KeySubscribers| match others {
                 KeySubscribers::One(other) => {
-                    *others = KeySubscribers::Many(Box::new([&*other, &subscriber].map(build_entry).into()))
+                    let mut all = vec![other.clone(), subscriber.clone()];
+                    all.sort_unstable_by_key(Arc::as_ptr);
+                    *others = KeySubscribers::Many(all.into());
                 }
-                KeySubscribers::Many(all) => all.extend([build_entry(&subscriber)]),
+                KeySubscribers::Many(all) => {
+                    let index = find_index(all, &subscriber);
+                    all.insert(index, subscriber.clone());
+                }
             };
             let entry = subscribers[kind as usize].entry(*key);
             entry.and_modify(add_subscriber).or_insert_with(|| KeySubscribers::One(subscriber.clone()));
@@ -212,7 +218,11 @@ impl Drop for Registration {
             let Entry::Occupied(mut entry) = by_key.entry(*key) else { continue };
             match entry.get_mut() {
                 KeySubscribers::Many(all) if all.len() > 1 => {
-                    _ = all.remove(&Arc::as_ptr(&self.subscriber).addr())
+                    let (index, remaining_count) = (find_index(all, &self.subscriber), all.len() - 1);
+                    all.remove(index);
+                    if all.capacity() >= 4 * remaining_count {
+                        all.shrink_to(2 * remaining_count);
+                    }
                 }
                 _ => _ = entry.remove(),
             }
