@@ -10,7 +10,7 @@ use mesa_served_check::Reference;
 use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StorageError};
 use mesa_types::{ChainId, Genesis};
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use crate::access::token_clock::TokenClock;
 use crate::admission::AdmissionQueue;
@@ -46,6 +46,8 @@ pub(crate) struct Backend {
     pub stall_detector: StallDetector,
     /// Checks each outcome and balance before it is sent.
     pub reference: Arc<Reference>,
+    /// Set once `reference` has the ids that executed before the start.
+    pub earlier_id_load: OnceCell<()>,
     /// The old blocks and the groups of receipts that were hashed last.
     pub verified_blocks: ReceiptCache,
     pub verified_groups: GroupCache,

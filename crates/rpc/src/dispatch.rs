@@ -13,7 +13,7 @@ use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
 use crate::finalized_reads::ReadResponder;
 use crate::freshness::ReadSemantics;
-use crate::history::{HistoryRead, read_history};
+use crate::history::{HistoryRead, prepare_lookup, read_history};
 use crate::large_messages::{LargeMessage, leave_runtime};
 use crate::request::{Call, MAX_MESSAGE_CHARACTERS, Message, parse_read_params};
 use crate::responder::{Reply, Responder};
@@ -338,19 +338,30 @@ impl Route<'_> {
             LookUpTransaction::NAME => self.read_on_thread(Backend::look_up_transaction).await,
             GetBalancesAtHeight::NAME => self.read_on_thread::<GetBalancesAtHeight>(read_history).await,
             GetGenesisBalance::NAME => self.read_on_thread::<GetGenesisBalance>(read_history).await,
-            GetTransaction::NAME => self.read_on_thread::<GetTransaction>(read_history).await,
+            GetTransaction::NAME => {
+                let (method, commitment) = self.prepare_read::<GetTransaction>().await?;
+                Box::pin(prepare_lookup(backend, client, method.id)).await?;
+                self.run_prepared_read((method, commitment), read_history).await
+            }
             GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,
             GetHistory::NAME => self.read_on_thread::<GetHistory>(read_history).await,
             GetPostings::NAME => {
                 let (method, commitment) = self.prepare_read::<GetPostings>().await?;
                 check_cursor(backend, method.after_height, method.after_chain_id).await?;
+                // A last page at an earlier block would move the client's cursor back.
+                let height = method.after_height.min(method.max_height.unwrap_or(u64::MAX));
+                backend.wait_for_cursor(commitment, height).await?;
                 self.run_prepared_read((method, commitment), read_history).await
             }
             FindTransactions::NAME => Box::pin(self.find_transactions()).await,
             GetBlock::NAME => self.read_on_thread::<GetBlock>(read_history).await,
             FindHeight::NAME => self.read_on_thread::<FindHeight>(read_history).await,
             GetRawBlocks::NAME => self.read_on_thread::<GetRawBlocks>(read_history).await,
-            GetReceiptProof::NAME => self.read_on_thread::<GetReceiptProof>(read_history).await,
+            GetReceiptProof::NAME => {
+                let (method, commitment) = self.prepare_read::<GetReceiptProof>().await?;
+                Box::pin(prepare_lookup(backend, client, method.id)).await?;
+                self.run_prepared_read((method, commitment), read_history).await
+            }
             GetValidators::NAME => self.read_on_thread::<GetValidators>(read_state).await,
             GetHeaders::NAME => self.read_on_thread::<GetHeaders>(read_history).await,
             GetStateProof::NAME => {

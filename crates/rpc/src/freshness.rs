@@ -106,7 +106,7 @@ pub(crate) trait ReadSemantics: ReadMethod + AccessRule {
         None
     }
 
-    /// Returns the cursor, if the page continues from it toward earlier blocks.
+    /// Returns the cursor, if a page at a block below it would skip or repeat records.
     fn get_history_cursor(&self) -> Option<&str> {
         None
     }
@@ -133,6 +133,10 @@ impl ReadSemantics for GetPostings {
 
     fn get_max_height(&self) -> Option<u64> {
         self.max_height
+    }
+
+    fn get_history_cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
     }
 }
 

@@ -1,5 +1,7 @@
 //! The methods that read blocks and receipts. Each may read the disk.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::{MAX_PAGE_ITEMS, RAW_BLOCKS_TARGET_BYTES};
@@ -16,12 +18,15 @@ use mesa_types::TransactionId;
 use mesa_types::instruction::MAX_REFERENCE_BYTES;
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
+use crate::client::ClientConnection;
 use crate::page_completeness::check_page;
 use crate::records::EventBudget;
 use crate::state::{read_state, resolve_page_size};
 
 /// A page ends once the old blocks that are hashed for it have this many receipts.
 pub(crate) const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
+/// The load of earlier ids ends after this many bytes of receipts.
+const EARLIER_RECEIPT_BYTE_TARGET: usize = 256 << 20;
 
 /// A read of the chain up to the block `context`.
 pub(crate) trait HistoryRead: ReadMethod {
@@ -119,7 +124,8 @@ pub(crate) fn find_transaction(
         let message = format!("the history lacks heights {gap:?}, which may hold transaction {id}");
         return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
     }
-    let is_of_this_chain = is_pending || record.is_some();
+    let is_indexed = record.is_some();
+    let is_of_this_chain = is_pending || is_indexed;
     match record.filter(|record| record.block.height <= context.height) {
         Some(record) if record.get_receipt().get_id() != id => {
             Err(backend.report_contradiction(format!("the lookup of {id} returned another transaction")))
@@ -130,19 +136,48 @@ pub(crate) fn find_transaction(
             if !is_of_this_chain {
                 check_not_restored(backend)?;
             }
-            backend.reference.load_earlier_ids(|height| read_executed_ids(backend, height))?;
+            if !is_indexed {
+                load_earlier_ids(backend)?;
+            }
             backend.reference.check_not_executed(context.height, &id.0).map(|()| None)
         }
     }
 }
 
-/// Reads the ids of the transactions that consumed a nonce at `height`, without any index.
-fn read_executed_ids(backend: &Backend, height: u64) -> RpcResult<Vec<[u8; 32]>> {
-    let stored = backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
-    let entry_receipts =
-        stored.iter().flat_map(|(_, receipts)| receipts.iter().take(receipts.len().saturating_sub(1)));
-    let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
-    Ok(executed.map(|receipt| receipt.get_id().0).collect())
+/// Loads the earlier ids if [`find_transaction`] will need them for `id`, so that no read thread waits for that.
+pub(crate) async fn prepare_lookup(
+    backend: &Arc<Backend>,
+    client: &Arc<ClientConnection>,
+    id: TransactionId,
+) -> RpcResult<()> {
+    let is_absent = move |backend: &Backend| Ok(matches!(backend.store.find_transaction(&id), Ok(None)));
+    if !backend.earlier_id_load.initialized() && backend.run_read(client, is_absent).await? {
+        let job_backend = backend.clone();
+        let load_ids = async || {
+            let result = tokio::task::spawn_blocking(move || load_earlier_ids(&job_backend)).await;
+            result.unwrap_or_else(|_| Err(RpcError::new(ErrorCode::Timeout, "the node is stopping")))
+        };
+        backend.earlier_id_load.get_or_try_init(load_ids).await?;
+    }
+    Ok(())
+}
+
+/// Gives the reference the ids that executed before the start. It reads them from the local blocks, without any index.
+fn load_earlier_ids(backend: &Backend) -> RpcResult<()> {
+    let mut byte_count = 0;
+    backend.reference.load_earlier_ids(|height| {
+        if byte_count >= EARLIER_RECEIPT_BYTE_TARGET || !backend.store.has_local_block(height) {
+            return Ok(None);
+        }
+        let stored =
+            backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
+        Ok(stored.map(|(_, receipts)| {
+            byte_count += receipts.as_bytes().len();
+            let entry_receipts = receipts.iter().take(receipts.len().saturating_sub(1));
+            let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
+            executed.map(|receipt| receipt.get_id().0).collect()
+        }))
+    })
 }
 
 impl HistoryRead for GetTransactionByNonce {

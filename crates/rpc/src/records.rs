@@ -208,6 +208,16 @@ impl Backend {
         })
     }
 
+    /// Concurrently fills the caches for the checks of those receipts at `locations` that only the history store has.
+    pub fn prefetch_receipts(&self, locations: impl Iterator<Item = ReceiptLocation>) {
+        let mut locations = Vec::from_iter(locations);
+        // The other groups of a block share its head, and often its pages.
+        locations.sort_unstable_by_key(|location| location.height);
+        locations.dedup_by_key(|location| location.height);
+        // The check itself reports an error.
+        self.store.prefetch_blocks(&locations, |location| _ = self.run_receipt_check(location, |_| Ok(())));
+    }
+
     /// Hashes the stored group of the receipt at `location`, if its block has valid Merkle nodes. This may read the disk.
     fn load_verified_group(&self, location: ReceiptLocation) -> Option<Arc<VerifiedReceipts>> {
         let (ReceiptLocation { height, index }, GroupCache { nodes, groups }) =

@@ -69,6 +69,7 @@ impl RpcServer {
             token_clock: Default::default(),
             stall_detector: StallDetector::new(config.stall_timeout),
             reference,
+            earlier_id_load: Default::default(),
             verified_blocks: Default::default(),
             verified_groups: Default::default(),
             withdrawn_methods: Default::default(),

@@ -106,6 +106,7 @@ impl Backend {
             .map(|(submission, _)| submission.get_key());
         let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(|key| (key.wallet, key.nonce))));
         let lookups = BTreeMap::from_iter(nonces.iter().zip(self.store.find_by_nonces(&nonces)));
+        self.prefetch_receipts(lookups.values().flatten().flatten().map(|record| record.get_location()));
         // One batch too, because each absent id searches the whole history.
         let is_superseded = |key: &TransactionKey| matches!(&lookups[&(key.wallet, key.nonce)], Ok(Some(record)) if record.get_receipt().get_id() != key.id);
         let unexecuted = transactions.iter().filter(|(submission, audit)| {

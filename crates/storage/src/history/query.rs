@@ -224,6 +224,24 @@ impl ChainStore {
         )
     }
 
+    /// Whether a read of the confirmed block at `height` needs no history store.
+    pub fn has_local_block(&self, height: u64) -> bool {
+        height > self.shared.load_chain().anchor.height
+            || self.shared.read_linked_row(height, |_, _| Ok(())).is_ok()
+    }
+
+    /// Calls `read` with each of `locations` whose block only the history store has, on that store's read threads.
+    pub fn prefetch_blocks(&self, locations: &[ReceiptLocation], read: impl Fn(ReceiptLocation) + Sync) {
+        if let Some(view) = self.shared.get_sealed_view() {
+            let is_remote = |location: &&ReceiptLocation| {
+                location.height < view.end_height && !self.has_local_block(location.height)
+            };
+            view.map_concurrently(&Vec::from_iter(locations.iter().filter(is_remote)), |location| {
+                read(**location)
+            });
+        }
+    }
+
     /// Reads a block's header, result and receipts, which spares its payload.
     pub fn read_receipts(&self, height: u64) -> Result<Option<(BlockSummary, ReceiptList)>> {
         self.read_height(

@@ -51,7 +51,7 @@ impl SealedView<'_> {
         })
     }
 
-    fn map_concurrently<T: Sync, R: Send>(&self, items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    pub fn map_concurrently<T: Sync, R: Send>(&self, items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
         self.store.read_threads.map_items(items, map)
     }
 
