@@ -1,0 +1,358 @@
+"""Open bugs of the history store and of full disks. Tests that mount a disk need root."""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import PROGRAM, reserve_ports
+from known_issues import KnownIssueError, known_issue
+from test_known_issues import post_request
+
+TIMEOUT_SECONDS = 300
+RETENTION_BLOCKS = 400
+PRUNING_SETTINGS = [
+    f"history_retention_blocks = {RETENTION_BLOCKS}",
+    "snapshot_interval_blocks = 100",
+    "snapshot_min_interval_s = 1",
+]
+# A catalog's magic number, version, chain id, number and last result hash.
+CATALOG_HEADER_LENGTH = 84
+# The first and the end height, and then the level, the two roots and a flag.
+SEGMENT_FORMAT = struct.Struct("<QQ150s")
+
+
+def poll_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
+    """Returns False at the timeout. A failed connection counts as a false `condition`."""
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            if condition():
+                return True
+        time.sleep(0.1)
+    return False
+
+
+def wait_until(description: str, condition: Callable[[], object]) -> None:
+    assert poll_until(condition, TIMEOUT_SECONDS), f"not true after {TIMEOUT_SECONDS} s: {description}"
+
+
+def format_store_setting(location: Path, is_writer: bool = True) -> str:
+    return f"history_store = {{location = '{location}', is_writer = {json.dumps(is_writer)}}}"
+
+
+@dataclass
+class Node:
+    command: str
+    directory: Path
+    address: str
+    monitoring_port: int
+    settings: list[str]
+    process: subprocess.Popen[bytes] = field(init=False)
+
+    def read_log(self) -> str:
+        return (self.directory / "log").read_text()
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def read_height(self) -> int:
+        """Returns the finalized height, or 0 while the node refuses the request."""
+        response = post_request(self.address, "getStatus")
+        return int(response["result"]["value"]["finalizedHeight"]) if "result" in response else 0
+
+    def wait_for_height(self, height: int) -> None:
+        wait_until(
+            f"{self.directory.name} has finalized height {height}", lambda: self.read_height() >= height
+        )
+
+    def wait_for_blocks(self, block_count: int) -> int:
+        """Returns the height that it has waited for."""
+        heights: list[int] = []
+
+        def record_height() -> int:
+            heights.append(self.read_height())
+            return heights[-1]
+
+        wait_until(f"{self.directory.name} has a finalized block", record_height)
+        self.wait_for_height(heights[-1] + block_count)
+        return heights[-1] + block_count
+
+    def has_pruned(self, height: int) -> bool:
+        response = post_request(
+            self.address, "getBlock", height=height, commitment="confirmed", minContextSlot=0
+        )
+        return bool(response.get("error", {}).get("data", {}).get("name") == "history_unavailable")
+
+
+@dataclass
+class Network:
+    directory: Path
+    base_port: int
+    cleanup: contextlib.ExitStack
+    validators: list[Node] = field(default_factory=list)
+
+    def run_command(self, command: str) -> Any:
+        arguments = [PROGRAM, *command.split(), "--output=json"]
+        environment = os.environ | {"MESA_STATE_DIR": "state"}
+        return json.loads(subprocess.check_output(arguments, cwd=self.directory, env=environment))
+
+    def create_validators(self, count: int) -> list[Node]:
+        self.run_command(f"genesis --base-port={self.base_port} --validators-per-host={count}")
+        for index in range(count):
+            node = self.create_node("validator", f"validator-{index}", index, 2 * count + index)
+            node.settings += ["peers_file = '../peers.json'", "key_file = 'key.json'"]
+            node.settings.append(f"peer_listen = '127.0.0.1:{self.base_port + count + index}'")
+            self.validators.append(node)
+        return self.validators
+
+    def create_gateway(self) -> Node:
+        node = self.create_node("gateway", "gateway", 20, 21)
+        node.settings.append(f"validator_addresses = {[validator.address for validator in self.validators]}")
+        return node
+
+    def create_node(self, command: str, name: str, rpc_port_offset: int, monitoring_port_offset: int) -> Node:
+        address = f"127.0.0.1:{self.base_port + rpc_port_offset}"
+        monitoring_port = self.base_port + monitoring_port_offset
+        settings = ["genesis_file = '../genesis.json'", "genesis_snapshot_file = '../genesis.snapshot'"]
+        settings += [f"rpc_listen = '{address}'", f"monitoring_listen = '127.0.0.1:{monitoring_port}'"]
+        (directory := self.directory / "mesa-data" / name).mkdir(exist_ok=True)
+        return Node(command, directory, address, monitoring_port, settings)
+
+    def start_node(self, node: Node, *tuning: str, data_directory: Path = Path("data")) -> None:
+        lines = [
+            *node.settings,
+            f"data_directory = '{data_directory}'",
+            "[tuning]",
+            "core_count = 2",
+            *tuning,
+        ]
+        (config_path := node.directory / "config.toml").write_text("\n".join(lines))
+        with (node.directory / "log").open("a") as log:
+            command = [PROGRAM, node.command, f"--config={config_path}"]
+            node.process = subprocess.Popen(command, stdout=log, stderr=log, env={"RUST_LOG": "info"})
+        self.cleanup.callback(node.process.wait)
+        self.cleanup.callback(node.process.kill)
+
+    def prune_next_blocks(self, nodes: list[Node]) -> int:
+        """Restarts `nodes` with a retention, and returns a new height that all of them have pruned."""
+        for node in nodes:
+            node.kill_process()
+        for node in nodes:
+            self.start_node(node, *PRUNING_SETTINGS, format_store_setting(self.directory / "shared-store"))
+        height = max(node.wait_for_blocks(100) for node in nodes) + RETENTION_BLOCKS
+        wait_until(f"height {height} is pruned", lambda: all(node.has_pruned(height) for node in nodes))
+        return height
+
+    def mount_disk(self, source: str, *options: str) -> Path:
+        (mount_point := self.directory / "disk").mkdir()
+        if subprocess.run(["mount", *options, source, mount_point]).returncode:
+            pytest.skip(f"this machine permits no mount of {source}")
+        self.cleanup.callback(lambda: subprocess.run(["umount", "--lazy", mount_point], check=True))
+        return mount_point
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[Network]:
+    with reserve_ports() as base_port, contextlib.ExitStack() as cleanup:
+        yield Network(tmp_path, base_port, cleanup)
+
+
+def fill_disk(mount_point: Path) -> None:
+    with contextlib.suppress(OSError), (mount_point / "filler").open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(1 << 20))
+
+
+@known_issue
+def test_known_issue_validator_with_a_full_disk_opens_no_port(network: Network) -> None:
+    [validator], disk = network.create_validators(1), network.mount_disk("tmpfs", "-ttmpfs", "-osize=256m")
+    shutil.copytree(validator.directory / "data", disk / "data")
+    network.start_node(validator, data_directory=disk / "data")
+    validator.wait_for_blocks(10)
+    validator.kill_process()
+    fill_disk(disk)
+    network.start_node(validator, data_directory=disk / "data")
+    wait_until("the validator waits", lambda: "until its disk has more free space" in validator.read_log())
+    if not poll_until(lambda: is_port_open(validator.monitoring_port), 5):
+        assert validator.process.poll() is None
+        raise KnownIssueError("the waiting validator refuses connections to its monitoring port")
+
+
+def is_port_open(port: int) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
+@known_issue
+def test_known_issue_gateway_with_a_full_disk_exits(network: Network) -> None:
+    [validator], disk = network.create_validators(1), network.mount_disk("tmpfs", "-ttmpfs", "-osize=256m")
+    gateway = network.create_gateway()
+    network.start_node(validator)
+    network.start_node(gateway, data_directory=disk / "data")
+    gateway.wait_for_blocks(10)
+
+    def has_exited() -> bool:
+        fill_disk(disk)
+        return gateway.process.poll() is not None
+
+    # The gateway may first use the space that its files have preallocated.
+    if poll_until(has_exited, TIMEOUT_SECONDS):
+        assert re.search("^error: .*space", gateway.read_log(), re.MULTILINE)
+        raise KnownIssueError("the gateway has exited instead of waiting for free space")
+
+
+def list_blocked_threads(process_id: int) -> set[tuple[str, str]]:
+    """Lists the id and the context switch count of each uninterruptible thread, also of children."""
+    threads = set()
+    for directory in Path(f"/proc/{process_id}/task").iterdir():
+        status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
+        if status["State"].split()[0] == "D":
+            threads.add((directory.name, status["voluntary_ctxt_switches"]))
+        with contextlib.suppress(FileNotFoundError):
+            for child_id in (directory / "children").read_text().split():
+                threads |= list_blocked_threads(int(child_id))
+    return threads
+
+
+@known_issue
+def test_known_issue_hung_store_prevents_the_restart_after_a_state_sync(network: Network) -> None:
+    if not (os.geteuid() == 0 and shutil.which("mkfs.ext4") and shutil.which("fsfreeze")):
+        pytest.skip("an uninterruptible write needs root, mkfs.ext4 and fsfreeze")
+    image = network.directory / "disk.img"
+    subprocess.run(["mkfs.ext4", "-q", image, "128m"], check=True)
+    disk = network.mount_disk(str(image), "-oloop")
+    *others, writer = network.create_validators(4)
+    for node in others:
+        network.start_node(node)
+    network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(disk / "store"))
+    wait_until("the writer has sealed a volume", lambda: read_sealed_height(disk / "store"))
+
+    def has_hung_thread() -> bool:
+        threads = list_blocked_threads(writer.process.pid)
+        writer.wait_for_blocks(100)
+        return bool(threads & list_blocked_threads(writer.process.pid))
+
+    def has_restarted() -> bool:
+        return "started rpc=" in writer.read_log()[log_length:].partition(restart_message)[2]
+
+    restart_message = "a restart is required to load the snapshot"
+    subprocess.run(["fsfreeze", "--freeze", disk], check=True)
+    try:
+        wait_until("a write to the store hangs", has_hung_thread)
+        log_length = len(writer.read_log())
+        writer.process.send_signal(signal.SIGSTOP)
+        network.prune_next_blocks(others)
+        writer.process.send_signal(signal.SIGCONT)
+        wait_until("the writer has a snapshot", lambda: restart_message in writer.read_log()[log_length:])
+        if poll_until(has_restarted, 15):
+            return
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", disk], check=True)
+    wait_until("the writer has restarted", has_restarted)
+    raise KnownIssueError("the writer has restarted only after its store's disk answered")
+
+
+def list_catalogs(store: Path) -> list[Path]:
+    return sorted(store.glob("*/catalogs/*/" + "[0-9]" * 12))
+
+
+def read_segments(catalog: Path) -> list[tuple[int, int, bytes]]:
+    return list(SEGMENT_FORMAT.iter_unpack(catalog.read_bytes()[CATALOG_HEADER_LENGTH + 4 : -4]))
+
+
+def read_sealed_height(store: Path) -> int:
+    catalogs = list_catalogs(store)
+    return read_segments(catalogs[-1])[-1][1] - 1 if catalogs else 0
+
+
+@known_issue
+def test_known_issue_own_store_stops_after_an_outage_beyond_the_retention(network: Network) -> None:
+    *others, writer = network.create_validators(4)
+    store = network.directory / "own-store"
+    for node in others:
+        network.start_node(node)
+    network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(store))
+    wait_until("the writer has sealed a volume", lambda: read_sealed_height(store))
+    writer.kill_process()
+    missed_height = network.prune_next_blocks(others)
+    network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(store))
+    writer.wait_for_height(missed_height)
+    writer.wait_for_blocks(3 * RETENTION_BLOCKS)
+    if read_sealed_height(store) < missed_height:
+        raise KnownIssueError(
+            f"the store ends at height {read_sealed_height(store)}, before the outage's end"
+        )
+
+
+def compute_crc32c(data: bytes) -> int:
+    checksum = 0xFFFF_FFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F6_3B78 * (checksum & 1)
+    return checksum ^ 0xFFFF_FFFF
+
+
+@known_issue
+def test_known_issue_gateway_serves_a_forged_record_of_the_store(network: Network) -> None:
+    """The forged volumes come from a separate run of the same genesis."""
+    [validator] = network.create_validators(1)
+    store, forged_store = network.directory / "store", network.directory / "forged-store"
+    shutil.copytree(validator.directory / "data", network.directory / "forged-data")
+    tuning = [*PRUNING_SETTINGS, format_store_setting(forged_store)]
+    network.start_node(validator, *tuning, data_directory=network.directory / "forged-data")
+    validator.wait_for_blocks(1)
+    payment = network.run_command(f"transfer --key=alice --to=bob --amount=7 --rpc={validator.address}")
+    payment_height = post_request(validator.address, "getTransaction", id=payment["id"])["result"]["value"][
+        "height"
+    ]
+    wait_until("the payment is sealed", lambda: read_sealed_height(forged_store) >= payment_height)
+    validator.kill_process()
+    forged_segments = read_segments(list_catalogs(forged_store)[-1])
+    end_height = forged_segments[-1][1]
+
+    network.start_node(validator, *PRUNING_SETTINGS, format_store_setting(store))
+    wait_until("the validator has pruned", lambda: validator.has_pruned(end_height + RETENTION_BLOCKS))
+    # The gateway reads a copy, which the writer does not repair.
+    gateway, copy = network.create_gateway(), network.directory / "copy"
+    network.start_node(gateway, format_store_setting(copy, is_writer=False))
+    gateway_height = gateway.wait_for_blocks(1)
+    wait_until("the store has the gateway's blocks", lambda: read_sealed_height(store) > gateway_height)
+    validator.process.send_signal(signal.SIGSTOP)
+    os.waitpid(validator.process.pid, os.WUNTRACED)
+    staged = shutil.copytree(store, network.directory / "staged")
+    validator.process.send_signal(signal.SIGCONT)
+    shutil.copytree(
+        forged_store, staged, dirs_exist_ok=True, ignore=shutil.ignore_patterns("catalogs", "snapshots")
+    )
+    catalog = list_catalogs(staged)[-1]
+    segments = forged_segments + [
+        (max(first, end_height), end, roots)
+        for first, end, roots in read_segments(catalog)
+        if end > end_height
+    ]
+    content = catalog.read_bytes()[:CATALOG_HEADER_LENGTH] + struct.pack("<I", len(segments))
+    content += b"".join(SEGMENT_FORMAT.pack(*segment) for segment in segments)
+    catalog.write_bytes(content + struct.pack("<I", compute_crc32c(content)))
+    staged.rename(copy)
+
+    def has_forged_record() -> bool:
+        response = post_request(gateway.address, "getTransaction", id=payment["id"])
+        return bool(response.get("result", {}).get("value"))
+
+    if poll_until(has_forged_record, TIMEOUT_SECONDS):
+        raise KnownIssueError("the gateway has returned the record of a payment that the chain lacks")
