@@ -87,3 +87,45 @@ fn audit_reports_a_wrong_balance_beside_correct_blocks() {
     assert_eq!(exit_code, Some(1), "{report}");
     assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("context.height"), "{report}");
 }
+
+#[test]
+fn a_parallel_audit_signs_no_token_for_another_chain_and_reports_a_finding_in_its_first_range() {
+    let (store_directory, mut network) = (tempfile::tempdir().unwrap(), TestNetwork::new_local(1));
+    (network.tuning.snapshot_interval_blocks, network.tuning.snapshot_min_interval_s) = (40, 0);
+    // A writer stores a snapshot after its first volume, whose length is a quarter of the retention.
+    network.tuning.history_retention_blocks = Some(400);
+    network.tuning.rpc.access = mesa_node::Access::Private;
+    network.tuning.history_store = Some(mesa_objects::HistoryStoreOptions {
+        location: store_directory.path().display().to_string(),
+        is_writer: true,
+        snapshot_interval_blocks: 40,
+        ..Default::default()
+    });
+    let mut cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let chain_id = cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let options = cluster.get_config(0).tuning.history_store.clone().unwrap();
+    let snapshots = mesa_storage::SealedSnapshots::new(options.build_config(chain_id).unwrap());
+    cluster
+        .wait_until_status(0, |_| snapshots.list_heights().is_ok_and(|heights| !heights.is_empty()))
+        .unwrap();
+    let run_parallel_audit = |address: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["audit", "--output", "json", "--rpc", address, "--history-store", &options.location]);
+        command.arg("--genesis").arg(cluster.get_directory().get_genesis_path());
+        let output = command.arg("--access-key").arg(&cluster.get_config(0).key_file).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        output.stdout
+    };
+
+    let proxy = proxy::Proxy::start(&cluster.get_rpc_address(0), None);
+    proxy.alter_values("getChallenge", |challenge| challenge["aud"] = "ab".repeat(32).into());
+    run_parallel_audit(&proxy.address);
+    assert!(!proxy.list_parameters("getChallenge").is_empty());
+    assert_eq!(proxy.list_parameters("authenticate"), Vec::<Value>::new());
+
+    let mut other_cluster = LocalCluster::start(PROGRAM, TestNetwork::new_local(1)).unwrap();
+    other_cluster.wait_until_status(0, |status| status.finalized_height > 0).unwrap();
+    let report: Value =
+        serde_json::from_slice(&run_parallel_audit(&other_cluster.get_rpc_address(0))).unwrap();
+    assert_eq!(report["finding"]["height"], 1, "{report}");
+}

@@ -60,12 +60,20 @@ struct Summary<'a> {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let path = &arguments.genesis;
     let genesis_json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // Without this, the first connection would sign a token for any chain that the audited node names.
+    mesa_client::add_process_chain(mesa_node::read_genesis(path)?.compute_chain_id());
     let runtime = Runtime::new()?;
     let mut replay = match &arguments.history_store {
-        Some(location) => audit_stored_ranges(&arguments, &genesis_json, location, &runtime)?,
+        Some(location) => match audit_stored_ranges(&arguments, &genesis_json, location, &runtime) {
+            Ok(replay) => replay,
+            // No range counts as verified until all of them are linked.
+            Err(error) if error.is::<AuditError>() => {
+                return print_outcome(output, &Report::default(), Err(error));
+            }
+            Err(error) => return Err(error),
+        },
         None => load_snapshot_file(&arguments, &genesis_json)?,
     };
-    mesa_client::add_process_chain(mesa_node::read_genesis(path)?.compute_chain_id());
     let mut last_print = Instant::now();
     let print_progress = |progress: Progress| match progress {
         Progress::Replayed { report, served_height } if last_print.elapsed() >= PROGRESS_INTERVAL => {
@@ -83,15 +91,19 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
     });
     let outcome = outcome.and_then(|()| require_compared_answers(&mut replay));
-    let report = replay.get_report();
-    let finding = if let Err(AuditError::Finding(finding)) = &outcome { Some(finding) } else { None };
-    let wrong_answer = match &outcome {
-        Err(AuditError::WrongAnswer(mismatch)) => Some(serde_json::to_value(mismatch)?),
-        _ => None,
+    print_outcome(output, replay.get_report(), outcome.map_err(Into::into))
+}
+
+/// Prints the summary, and returns `outcome`.
+fn print_outcome(output: OutputFormat, report: &Report, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+    let (finding, wrong_answer) = match outcome.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        Some(AuditError::Finding(finding)) => (Some(finding), None),
+        Some(AuditError::WrongAnswer(mismatch)) => (None, Some(serde_json::to_value(mismatch)?)),
+        _ => (None, None),
     };
     let error = outcome.as_ref().err().map(ToString::to_string);
     output.print_result(&Summary { report, finding, wrong_answer, error }, || format_report(report))?;
-    Ok(outcome?)
+    outcome
 }
 
 /// Returns the height and the result hash at which a successor has ended the chain.
