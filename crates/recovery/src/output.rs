@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_node::{NodeSettings, read_genesis};
-use mesa_storage::{Snapshot, SnapshotHeader};
+use mesa_storage::{Checkpoints, DataDirectory, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
 use mesa_types::state::StateTables;
 use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
@@ -176,6 +176,10 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
     let mut report = write_genesis(&staging_directory, successor, tables, &previous_peers)?;
     report_progress("writing the predecessor's archive");
     report.missing_heights = write_archive(&replayer, &mut chain, &settings, !options.skips_history)?;
+    if let Some(heights) = report.missing_heights.last() {
+        let directory = DataDirectory::open(settings.data_directory, index.chain_id)?;
+        Checkpoints::copy_from_sources(&directory, &options.source_paths, *heights.end())?;
+    }
     mesa_files::rename_durably(&staging_directory, output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     Ok(RecoveryReport { losses: chain.losses, ..report })

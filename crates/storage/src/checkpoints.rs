@@ -7,8 +7,12 @@
 //! ```
 //!
 //! A record with a wrong checksum is absent, and peers supply it. So a failed read or write is only logged.
+//!
+//! A recovery's archive also has `source-checkpoints`, in the same format. Nothing verifies those, so they only select the
+//! blocks that it serves from a history store, whose content it trusts anyway.
 
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use mesa_types::{ChainId, Hash};
 
@@ -24,6 +28,7 @@ pub const CHECKPOINT_INTERVAL: u64 = 256;
 /// The checkpoints at the multiples of this height are synced, restored from the history, and shared with peers.
 pub const SHARED_CHECKPOINT_INTERVAL: u64 = 4_096;
 const FILE_NAME: &str = "checkpoints";
+const SOURCE_FILE_NAME: &str = "source-checkpoints";
 const RECORD_BYTES: usize = 36;
 
 /// Its framed encoding has [`RECORD_BYTES`].
@@ -62,6 +67,44 @@ impl Checkpoints {
             result => result.inspect_err(|error| tracing::warn!(%error, "cannot open the checkpoints")).ok(),
         };
         Ok(Self { file, chain_id: directory.get_chain_id(), base: None })
+    }
+
+    /// Opens the file at `path` only for reads. Without an intact header it has no checkpoint.
+    fn open_existing(path: &Path, chain_id: ChainId) -> Self {
+        let has_header = |file: &NamedFile| {
+            let mut bytes = [0; RECORD_BYTES];
+            file.read_into(&mut bytes, 0).and_then(|()| Header::decode_framed(&bytes, path)).is_ok()
+        };
+        Self { file: NamedFile::open(path).ok().filter(has_header), chain_id, base: None }
+    }
+
+    /// Opens what [`Self::copy_from_sources`] has written.
+    pub(crate) fn open_copied(directory: &DataDirectory) -> Self {
+        Self::open_existing(&directory.get_path().join(SOURCE_FILE_NAME), directory.get_chain_id())
+    }
+
+    /// Writes `source-checkpoints` in `directory`, with the checkpoints up to `last_height` on which the data directories
+    /// at `source_paths` agree.
+    pub fn copy_from_sources(
+        directory: &DataDirectory,
+        source_paths: &[PathBuf],
+        last_height: u64,
+    ) -> Result<()> {
+        let chain_id = directory.get_chain_id();
+        let paths =
+            source_paths.iter().flat_map(|path| [FILE_NAME, SOURCE_FILE_NAME].map(|name| path.join(name)));
+        let sources = Vec::from_iter(paths.map(|path| Self::open_existing(&path, chain_id)));
+        let path = directory.get_path().join(SOURCE_FILE_NAME);
+        let file = NamedFile::create_temporary(&path)?;
+        file.write_at(&Header::default().encode_framed(), 0)?;
+        for number in 1..=last_height / CHECKPOINT_INTERVAL {
+            let mut hashes =
+                sources.iter().filter_map(|source| source.read_hash(number * CHECKPOINT_INTERVAL));
+            if let Some(hash) = hashes.next().filter(|hash| hashes.all(|other| other == *hash)) {
+                file.write_at(&sources[0].encode_record(number, hash), number * RECORD_BYTES as u64)?;
+            }
+        }
+        file.publish_file(&path).map(drop)
     }
 
     fn encode_record(&self, number: u64, hash: Hash) -> Vec<u8> {

@@ -15,6 +15,7 @@ pub(crate) mod keys;
 mod lookup;
 mod manifest;
 pub(crate) mod memory;
+mod overlap;
 mod pruned_time;
 mod pruning;
 pub(crate) mod query;
@@ -167,8 +168,9 @@ impl History {
             let path = history_path.join(&name);
             if let Ok(first_height) = name.parse() {
                 let byte_count = count_block_bytes(&path);
-                volumes.extend(open_volume(&context, &path, first_height)?.map(Arc::new));
+                let volume = open_volume(&context, &path, first_height)?;
                 discarded_bytes += byte_count.saturating_sub(count_block_bytes(&path));
+                volume.into_iter().try_for_each(|volume| overlap::append_volume(&mut volumes, volume))?;
             } else if path.extension().is_some_and(|extension| extension == PRUNED_EXTENSION) {
                 files::remove_directory(&path)?;
             }

@@ -68,6 +68,13 @@ impl<'a> StateView<'a> {
         changed.or_else(|| self.shared.base.governance.read().clone())
     }
 
+    /// Returns the number of the last validator set that has started.
+    pub fn get_current_set_number(&self) -> u32 {
+        self.get_governance().map_or(0, |governance| {
+            governance.set.number - u32::from(governance.set.start_slot > self.get_position().slot)
+        })
+    }
+
     /// Returns the policy of `wallet`, if it has one.
     pub fn get_policy(&self, wallet: &Wallet) -> Option<Policy> {
         let index = wallet.get_policy_index()?;

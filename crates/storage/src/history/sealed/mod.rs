@@ -33,7 +33,7 @@ use self::tree::PageStore;
 use crate::background::{StopSignal, lower_thread_priority};
 use crate::config::ReceiptsHasher;
 use crate::error::{IoContext, Result, StorageError};
-use crate::{ChainStore, DataDirectory};
+use crate::{ChainStore, Checkpoints, DataDirectory};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each consecutive failure doubles the delay up to this, because a failed write leaves objects behind.
@@ -57,6 +57,8 @@ pub(crate) struct HistoryStore {
     earlier_catalogs: Cache<Hash, Arc<Catalog>>,
     /// A catalog, and the height up to which it is known to have this node's chain.
     linked: Mutex<(Arc<Catalog>, u64)>,
+    /// Only on an ended chain, those of the recovery's sources.
+    source_checkpoints: Option<Checkpoints>,
     failure_count: AtomicU64,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -84,6 +86,7 @@ impl HistoryStore {
         Ok(Self {
             chain_id,
             compute_receipts_hash,
+            source_checkpoints: config.is_chain_ended.then(|| Checkpoints::open_copied(directory)),
             pages: PageStore::new(config),
             read_threads,
             write_threads,

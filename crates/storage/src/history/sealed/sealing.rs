@@ -62,6 +62,13 @@ impl HistoryStore {
             shared.stop.check_signal()?;
             let (outline, block) = match result {
                 Err(StorageError::HistoryUnavailable { .. }) if end_height > heights.start => break,
+                // The node has also pruned the lower heights, but the store has those.
+                Err(StorageError::HistoryUnavailable { last_height, .. }) => {
+                    return Err(StorageError::HistoryUnavailable {
+                        first_height: heights.start,
+                        last_height,
+                    });
+                }
                 result => result?,
             };
             let has_capacity = visit_block(outline)?;

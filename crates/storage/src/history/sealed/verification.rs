@@ -106,9 +106,19 @@ impl<'a> StoreVerifier<'a> {
         let heights =
             [1, CHECKPOINT_INTERVAL, SHARED_CHECKPOINT_INTERVAL].map(|step| last_height - last_height % step);
         let mut heights = heights.into_iter().filter(|height| *height > 0);
-        let Some((height, expected)) =
-            heights.find_map(|height| Some((height, self.find_own_result_hash(height)?)))
-        else {
+        let find_hash = |height| {
+            self.find_own_result_hash(height)
+                .or_else(|| self.store.source_checkpoints.as_ref()?.find_hash(height))
+        };
+        let Some((height, expected)) = heights.find_map(|height| Some((height, find_hash(height)?))) else {
+            // A running chain gets further checkpoints from its peers.
+            if last_height > 0 && self.store.get_config().is_chain_ended {
+                let reason = format!(
+                    "it ends at height {last_height}, and no block or checkpoint of this archive links it"
+                );
+                self.store
+                    .record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
+            }
             return Ok(0);
         };
         match self.read_stored_result_hash(catalog, height)? {
