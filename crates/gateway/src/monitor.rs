@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use mesa_api::{Condition, DiskStatus, NodeState};
 use mesa_node::monitoring::{MetricSources, MonitoredNode, Scrape, build_condition};
 use mesa_rpc::RpcServer;
-use mesa_storage::DataDirectory;
+use mesa_storage::{DataDirectory, ReadLevel};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
@@ -40,9 +40,17 @@ impl GatewayMonitor {
     }
 }
 
+fn lacks_set_proof(node: &GatewayNode) -> bool {
+    let proven_number = node.freshness.sets.get_latest().get_set().number;
+    proven_number < node.store.read_state(ReadLevel::Confirmed).get_current_set_number()
+}
+
 pub(crate) fn get_gateway_condition(node: &GatewayNode) -> Condition {
     let (state, reason) = match node.freshness.get_halt_reason() {
         Some(reason) => (NodeState::Halted, reason.as_str()),
+        None if node.freshness.chain_end.get().is_some() && lacks_set_proof(node) => {
+            (NodeState::Repairing, "serving a chain that has ended, without the proof of a validator set")
+        }
         None if node.freshness.chain_end.get().is_some() => {
             (NodeState::Ready, "serving a chain that has ended")
         }

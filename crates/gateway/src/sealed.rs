@@ -4,23 +4,29 @@
 //! so it replaces the validators: the archive replays up to it, finalizes everything, and only then serves clients.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use crossbeam_channel::Sender;
 use mesa_api::{ChainEnd, EncodedConfirmation, ResultProof};
 use mesa_node::read_genesis;
-use mesa_storage::ChainStore;
+use mesa_storage::{ChainStore, ReadLevel};
 use mesa_sync::ChainVerifier;
 use mesa_types::predecessor::PredecessorTip;
-use mesa_types::{BlockResult, ChainId, Genesis, Hash};
+use mesa_types::{BlockResult, ChainId, Genesis, Hash, ValidatorSet};
 use tokio::runtime::Handle;
 
+use crate::GatewayConfig;
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
+use crate::endpoint::Endpoint;
 use crate::publisher::{Publisher, ReceivedBlock};
+use crate::sets::StoredSets;
 use crate::sources::Sources;
 
 /// The most blocks that are searched for the last confirmation. Their results are part of every `getGenesis`.
 const MAX_UNCONFIRMED_BLOCKS: usize = 4096;
+const SET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The end of a chain, as its successor's genesis states it.
 pub(crate) struct Seal {
@@ -60,6 +66,8 @@ impl Seal {
     ) -> anyhow::Result<()> {
         let (node, server, served_check) =
             (publisher.node.clone(), publisher.server.clone(), publisher.served_check.clone());
+        let (sets, config) = (replay.sources.sets.clone(), replay.sources.config.clone());
+        let runtime = replay.runtime.clone();
         let last_result = std::thread::scope(|scope| {
             let publication = scope.spawn(|| publisher.publish_blocks());
             let last_result = replay.send_blocks(logged_blocks, self.tip);
@@ -81,6 +89,9 @@ impl Seal {
             successor: self.successor,
             last_confirmed,
         });
+        if let Some(governance) = node.store.read_state(ReadLevel::Confirmed).get_governance() {
+            runtime.spawn(repair_set_proofs(sets, config, governance.set.clone()));
+        }
         tracing::info!(height = self.tip.height, %successor_chain_id, "serving the ended chain");
         Ok(())
     }
@@ -146,6 +157,23 @@ impl Replay {
     fn send_block(&mut self, block: ConfirmedBlock) -> anyhow::Result<()> {
         (self.height, self.result) = (block.block.get_header().height, block.result);
         self.blocks.send(ReceivedBlock::Confirmed(block)).ok().context("the publisher has stopped")
+    }
+}
+
+/// Asks the sources until `sets` have the proofs up to `last_set`. Another archive gets them with its next blocks.
+async fn repair_set_proofs(sets: Arc<StoredSets>, config: GatewayConfig, last_set: ValidatorSet) {
+    let mut endpoints =
+        Vec::from_iter(config.iter_sources().map(|(_, address)| Endpoint::new(address, None)));
+    let endpoint_indexes = (0..endpoints.len()).cycle();
+    for index in endpoint_indexes.take_while(|_| sets.history.get_latest().get_set().number < last_set.number)
+    {
+        if let Err(error) = sets.fetch_scheduled_set(&config, &mut endpoints[index], &last_set).await {
+            tracing::debug!(%error, "cannot fetch the set proofs");
+        }
+        if let Err(error) = tokio::task::block_in_place(|| sets.store_new_proofs()) {
+            tracing::warn!(%error, "cannot write the set proofs");
+        }
+        tokio::time::sleep(SET_POLL_INTERVAL).await;
     }
 }
 

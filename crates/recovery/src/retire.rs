@@ -11,6 +11,7 @@ use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
 use mesa_validator::Config;
 use mesa_validator::retirement::{RetirementRecord, check_statements, write_statement};
 use serde::Serialize;
+use toml::{Table, Value};
 
 use crate::chain::{ChainRequest, RecoveredChain, recover_chain};
 use crate::index::Index;
@@ -51,6 +52,8 @@ pub struct RetirementReport {
     pub config_file: Option<PathBuf>,
     /// The validator's `participant_keys` that `config_file` omits.
     pub removed_participant_keys: Vec<PublicKey>,
+    /// The validator's `archive_addresses` that `config_file` omits, because they store another chain.
+    pub removed_archive_addresses: Vec<String>,
     /// What `--accept-height` or `--discard-height` has given up.
     pub losses: Vec<String>,
 }
@@ -102,12 +105,19 @@ pub fn retire_predecessor(
     if let Some(keys) = options.participant_keys.clone().or(default_keys) {
         new_config.tuning.rpc.participant_keys = keys;
     }
+    new_config.trusted_results.clear();
+    // The listed archives overrode this setting, so it must not take effect without them.
+    new_config.tuning.prunes_without_archive &= config.tuning.archive_addresses.is_empty();
+    new_config.tuning.archive_addresses.clear();
     write_archive_access(&new_config, &options.successor_directory)?;
     let config_file =
         write_config(&new_config, &options.successor_directory, &successor, key.get_public_key())?;
-    let mut removed_participant_keys = Vec::new();
+    let (mut removed_participant_keys, mut removed_archive_addresses) = (Vec::new(), Vec::new());
     if let Some(path) = &config_file {
-        let kept_keys = Config::load(path)?.tuning.rpc.participant_keys;
+        let tuning = Config::load(path)?.tuning;
+        let kept_keys = tuning.rpc.participant_keys;
+        removed_archive_addresses.clone_from(&config.tuning.archive_addresses);
+        removed_archive_addresses.retain(|address| !tuning.archive_addresses.contains(address));
         // A repeated step keeps the files of the first one, which the operator may have edited.
         ensure!(
             options.participant_keys.as_ref().is_none_or(|keys| *keys == kept_keys),
@@ -118,7 +128,14 @@ pub fn retire_predecessor(
         removed_participant_keys
             .extend(config.tuning.rpc.participant_keys.iter().filter(|key| !kept_keys.contains(key)));
     }
-    Ok(RetirementReport { chain_id, statement_file, config_file, removed_participant_keys, losses })
+    Ok(RetirementReport {
+        chain_id,
+        statement_file,
+        config_file,
+        removed_participant_keys,
+        removed_archive_addresses,
+        losses,
+    })
 }
 
 /// Whether `successor` lacks a validator of the predecessor's last set.
@@ -127,19 +144,44 @@ fn omits_validator(successor: &Genesis, predecessor: &Predecessor) -> bool {
     members.any(|member| successor.validators.iter().all(|validator| validator.key != member.key))
 }
 
-/// Makes the predecessor's archive private if the validator with `config` is, unless `archive.toml` has its own tuning.
+/// Gives the predecessor's archive the `participant_keys` of the validator with `config`, and makes it private if that is.
+/// A key that `archive.toml` already sets stays.
 fn write_archive_access(config: &Config, directory: &Path) -> Result<()> {
-    let path = directory.join(PREDECESSOR_DIRECTORY).join(ARCHIVE_CONFIG_FILE);
-    if config.tuning.rpc.access != Access::Private || !path.exists() {
+    let (path, rpc) = (directory.join(PREDECESSOR_DIRECTORY).join(ARCHIVE_CONFIG_FILE), &config.tuning.rpc);
+    let is_private = rpc.access == Access::Private;
+    if (!is_private && rpc.participant_keys.is_empty()) || !path.exists() {
         return Ok(());
     }
-    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    if !text.contains("tuning") {
-        let keys = serde_json::to_string(&config.tuning.rpc.participant_keys)?;
-        let text = format!("{text}\n[tuning.rpc]\naccess = \"private\"\nparticipant_keys = {keys}\n");
-        mesa_files::replace_file(&path, text.as_bytes())?;
+    let mut defaults = Table::new();
+    defaults.insert("participant_keys".into(), Value::try_from(&rpc.participant_keys)?);
+    if is_private {
+        defaults.insert("access".into(), Value::try_from(rpc.access)?);
     }
-    Ok(())
+    let update_file = || -> Result<()> {
+        let text = add_rpc_defaults(&std::fs::read_to_string(&path)?, defaults)?;
+        Ok(mesa_files::replace_file(&path, text.as_bytes())?)
+    };
+    update_file().with_context(|| {
+        format!("cannot set the access in {}; correct it, and repeat this command", path.display())
+    })
+}
+
+/// Returns the configuration `text` with those of `defaults` that its `[tuning.rpc]` lacks.
+fn add_rpc_defaults(text: &str, mut defaults: Table) -> Result<String> {
+    let mut document: Table = text.parse()?;
+    let mut table = &mut document;
+    for name in ["tuning", "rpc"] {
+        let value = table.entry(name).or_insert_with(|| Table::new().into());
+        table = value.as_table_mut().with_context(|| format!("{name} is not a table"))?;
+    }
+    defaults.retain(|key, _| !table.contains_key(key));
+    if defaults.is_empty() {
+        return Ok(text.into());
+    }
+    // Appending keeps the comments, but TOML allows it only for a table that is not defined yet.
+    let extended_text = format!("{text}\n[tuning.rpc]\n{defaults}");
+    table.extend(defaults);
+    Ok(if extended_text.parse::<Table>().is_ok() { extended_text } else { document.to_string() })
 }
 
 /// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again. Returns

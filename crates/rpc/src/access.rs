@@ -128,12 +128,16 @@ impl Backend {
     }
 
     /// Whether `has_key` accepts a configured participant's key, or that of a validator in the latest set of `view`.
+    /// An ended chain counts only the validators that its successor has kept.
     fn has_participant(&self, view: &StateView<'_>, has_key: impl Fn(&PublicKey) -> bool) -> bool {
         let is_validator = |info: &mesa_types::ValidatorInfo| info.stake > 0 && has_key(&info.key);
         self.config.participant_keys.iter().any(&has_key)
-            || match view.get_governance() {
-                Some(governance) => governance.set.members.iter().any(|member| is_validator(&member.info)),
-                None => self.genesis.validators.iter().any(is_validator),
+            || match (self.node.get_chain_end(), view.get_governance()) {
+                (Some(end), _) => end.successor.validators.iter().any(is_validator),
+                (None, Some(governance)) => {
+                    governance.set.members.iter().any(|member| is_validator(&member.info))
+                }
+                (None, None) => self.genesis.validators.iter().any(is_validator),
             }
     }
 

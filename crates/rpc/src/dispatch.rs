@@ -285,10 +285,8 @@ impl Route<'_> {
             GetSetProofs::NAME => {
                 let (method, responder) = (call.parse_params()?, responder.clone());
                 let answer = move |backend: &Backend| {
-                    Ok(responder.encode_response(
-                        Ok(proofs::list_set_proofs(backend, method)),
-                        backend.get_staleness(),
-                    ))
+                    Ok(responder
+                        .encode_response(proofs::list_set_proofs(backend, method), backend.get_staleness()))
                 };
                 backend.run_read(client, answer).await
             }

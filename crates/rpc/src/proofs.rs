@@ -226,7 +226,7 @@ pub(crate) async fn prove_account(
 }
 
 /// A halted or stale node answers too, because each proof is verifiable.
-pub(crate) fn list_set_proofs(backend: &Backend, method: GetSetProofs) -> Response<Vec<Base64>> {
+pub(crate) fn list_set_proofs(backend: &Backend, method: GetSetProofs) -> RpcResult<Response<Vec<Base64>>> {
     let (mut value, mut byte_count) = (Vec::new(), 0);
     for proof in backend.node.list_set_proofs(method.first_number) {
         let bytes = proof.encode();
@@ -236,7 +236,22 @@ pub(crate) fn list_set_proofs(backend: &Backend, method: GetSetProofs) -> Respon
             break;
         }
     }
-    Response { context: backend.get_context(Commitment::Finalized), value }
+    // On an ended chain, an empty list would say for good that no later set has started.
+    let number = method.first_number.max(1);
+    if value.is_empty()
+        && backend.node.get_chain_end().is_some()
+        && number <= backend.store.read_state(ReadLevel::Confirmed).get_current_set_number()
+    {
+        return Err(build_missing_set_error(number));
+    }
+    Ok(Response { context: backend.get_context(Commitment::Finalized), value })
+}
+
+fn build_missing_set_error(number: u32) -> RpcError {
+    RpcError::new(
+        ErrorCode::HistoryUnavailable,
+        format!("this node lacks the proof of validator set {number}"),
+    )
 }
 
 impl StateRead for GetValidators {
@@ -256,12 +271,12 @@ impl StateRead for GetValidators {
         let current = match latest.number - 1 {
             0 => describe_genesis(),
             number => {
-                let proof = backend.node.list_set_proofs(number).into_iter().next().ok_or_else(|| {
-                    RpcError::new(
-                        ErrorCode::HistoryUnavailable,
-                        format!("this node lacks the proof of validator set {number}"),
-                    )
-                })?;
+                let proof = backend
+                    .node
+                    .list_set_proofs(number)
+                    .into_iter()
+                    .next()
+                    .ok_or_else(|| build_missing_set_error(number))?;
                 describe_current(&proof.set, &[])
             }
         };

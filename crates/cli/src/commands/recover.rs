@@ -202,12 +202,22 @@ fn describe_successor(report: &RecoveryReport) -> String {
 }
 
 fn describe_retirement(
-    RetirementReport { chain_id, statement_file, config_file, removed_participant_keys, losses }: &RetirementReport,
+    RetirementReport {
+        chain_id,
+        statement_file,
+        config_file,
+        removed_participant_keys,
+        removed_archive_addresses,
+        losses,
+    }: &RetirementReport,
 ) -> String {
     let mut lines = vec![format!("this key has retired every chain that {chain_id} replaces")];
     lines.extend(losses.iter().map(|loss| format!("accepted: {loss}")));
     lines.extend(removed_participant_keys.iter().map(|key| {
         format!("the new configuration omits the participant key {key}; if its holder survived, add it to participant_keys")
+    }));
+    lines.extend(removed_archive_addresses.iter().map(|address| {
+        format!("the new configuration omits the ended chain's archive {address}; add the successor's to archive_addresses")
     }));
     lines.extend(statement_file.iter().map(|path| format!("send {} to the other operators", path.display())));
     lines.push(config_file.as_ref().map_or("it is not a validator of the successor".into(), |path| {

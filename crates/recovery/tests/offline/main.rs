@@ -1,5 +1,6 @@
 //! Recovers hand-built data directories. `crates/cli/tests/recovery/disaster` runs real validators.
 
+mod configurations;
 mod damage;
 mod evidence;
 mod forks;

@@ -3,6 +3,7 @@
 mod membership;
 mod procedure;
 mod random;
+mod sealed_archive;
 
 use std::time::{Duration, Instant};
 
