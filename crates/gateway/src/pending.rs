@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
 use mesa_node::admission::{OVERLOADED, SenderState};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
-use mesa_types::{SequenceId, Slot, Transaction, TransactionId};
+use mesa_types::{AccountId, Envelope, SequenceId, Slot, TransactionId};
 
 /// An eighth of the capacity is reserved for sequences that hold at most this fraction of it.
 const SMALL_SENDER_DIVISOR: usize = 2_048;
@@ -23,8 +24,6 @@ struct PendingSequence {
     tags: BTreeMap<u64, u64>,
     /// The lowest nonce that is neither consumed nor in `tags`.
     missing_nonce: u64,
-    /// The sum of the fees that no sponsor pays.
-    fee_total: u128,
 }
 
 impl PendingSequence {
@@ -52,10 +51,22 @@ struct PendingEntry {
     report: Option<OutcomeReport>,
 }
 
-impl PendingEntry {
-    /// Returns the fee that the sender pays.
-    fn get_own_fee(&self) -> u128 {
-        Transaction::peek_sponsor(&self.bytes).map_or(self.admission.envelope.fee.into(), |_| 0)
+/// The pending fees of each sequence, by the account that pays them. No total is 0.
+#[derive(Default)]
+struct FeeTotals(HashMap<(SequenceId, AccountId), u128>);
+
+impl FeeTotals {
+    fn get_total(&self, envelope: &Envelope) -> u128 {
+        self.0.get(&(envelope.get_sequence(), envelope.fee_account)).copied().unwrap_or(0)
+    }
+
+    /// Replaces the total that includes the fee of `envelope` with the result of `update`, given that total and that fee.
+    fn update_total(&mut self, envelope: &Envelope, update: fn(u128, u128) -> u128) {
+        let key = (envelope.get_sequence(), envelope.fee_account);
+        match update(self.get_total(envelope), envelope.fee.into()) {
+            0 => self.0.remove(&key),
+            total => self.0.insert(key, total),
+        };
     }
 }
 
@@ -63,12 +74,18 @@ pub(crate) struct PendingTable {
     /// By tag.
     transactions: HashMap<u64, PendingEntry>,
     sequences: HashMap<SequenceId, PendingSequence>,
+    fee_totals: FeeTotals,
     capacity: usize,
 }
 
 impl PendingTable {
     pub fn new(capacity: usize) -> Self {
-        Self { transactions: HashMap::new(), sequences: HashMap::new(), capacity }
+        Self {
+            transactions: HashMap::new(),
+            sequences: HashMap::new(),
+            fee_totals: FeeTotals::default(),
+            capacity,
+        }
     }
 
     pub fn count_transactions(&self) -> usize {
@@ -99,12 +116,11 @@ impl PendingTable {
         if nonce > max_nonce {
             return Err(Refusal::NonceTooFarAhead { nonce, max_nonce });
         }
-        let (entry, pending) =
-            (PendingEntry { admission, bytes, report: None }, self.sequences.get(&sequence));
+        let pending = self.sequences.get(&sequence);
         // A validator lets a lower nonce take the funds of later ones, so only the highest is compared with the sum.
         let reserved_fees = pending
-            .filter(|pending| entry.get_own_fee() > 0 && pending.tags.range(nonce..).next().is_none())
-            .map_or(0, |pending| pending.fee_total);
+            .filter(|pending| pending.tags.range(nonce..).next().is_none())
+            .map_or(0, |_| self.fee_totals.get_total(&admission.envelope));
         let available = u128::from(fee_funds).saturating_sub(reserved_fees) as u64;
         if admission.envelope.fee > available {
             return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available });
@@ -120,9 +136,9 @@ impl PendingTable {
         if self.transactions.len() + reserved_count >= self.capacity || self.transactions.contains_key(&tag) {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
+        self.transactions.insert(tag, PendingEntry { admission, bytes, report: None });
+        self.fee_totals.update_total(&admission.envelope, u128::add);
         let pending = self.sequences.entry(sequence).or_default();
-        pending.fee_total += entry.get_own_fee();
-        self.transactions.insert(tag, entry);
         pending.tags.insert(nonce, tag);
         pending.advance_missing_nonce(next_nonce);
         Ok(true)
@@ -191,12 +207,11 @@ impl PendingTable {
 
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let entry = self.transactions.remove(&tag)?;
-        let admission @ Admission { envelope, .. } = entry.admission;
+        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?.admission;
         let pending =
             self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
-        pending.fee_total -= entry.get_own_fee();
+        self.fee_totals.update_total(&envelope, u128::sub);
         pending.missing_nonce = pending.missing_nonce.min(envelope.nonce);
         if pending.tags.is_empty() {
             self.sequences.remove(&envelope.get_sequence());
@@ -209,7 +224,7 @@ impl PendingTable {
         let Some(pending) = self.sequences.get_mut(&sequence) else { return };
         while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
             let entry = self.transactions.remove(&first.remove()).expect("each tag has its transaction");
-            pending.fee_total -= entry.get_own_fee();
+            self.fee_totals.update_total(&entry.admission.envelope, u128::sub);
         }
         pending.advance_missing_nonce(next_nonce);
         if pending.tags.is_empty() {
@@ -232,7 +247,7 @@ impl PendingTable {
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::{AccountId, Envelope, WalletId};
+    use mesa_types::WalletId;
 
     use super::*;
 
@@ -266,7 +281,7 @@ mod tests {
         table.remove_ended(Slot(8), |_| 2);
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
         table.remove_ended(Slot(9), |_| 2);
-        assert!(table.transactions.is_empty() && table.sequences.is_empty());
+        assert!(table.transactions.is_empty() && table.sequences.is_empty() && table.fee_totals.0.is_empty());
     }
 
     #[test]
@@ -327,6 +342,17 @@ mod tests {
         assert_eq!([2, 4].map(|nonce| insert_transaction(nonce, 1, 2)), [Ok(true), refusal]);
         // An unpaid exit has the funds for one fee, and precedes a blocked transaction.
         assert_eq!([4, 3].map(|nonce| insert_transaction(nonce, 3, 1)), [Ok(true), Ok(true)]);
+    }
+
+    #[test]
+    fn a_sponsor_and_its_sender_each_have_their_own_fee_total() {
+        let (mut table, sender) = (PendingTable::new(100), SenderState { fee_funds: 2, ..SENDER });
+        let results = [(0, 0), (1, 9), (2, 9), (3, 9), (3, 0)].map(|(nonce, fee_account)| {
+            let mut admission = build_admission(1, nonce);
+            admission.envelope.fee_account = AccountId(fee_account);
+            table.insert_transaction(admission, Bytes::new(), sender, Slot(1)).is_ok()
+        });
+        assert_eq!(results, [true, true, true, false, true]);
     }
 
     /// Fills `table` with runnable backlogs of 100 transactions, from wallet 0 on. Returns the tags of the first ones.
