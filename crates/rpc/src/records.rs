@@ -211,11 +211,18 @@ impl Backend {
     /// Concurrently fills the caches for the checks of those receipts at `locations` that only the history store has.
     pub fn prefetch_receipts(&self, locations: impl Iterator<Item = ReceiptLocation>) {
         let mut locations = Vec::from_iter(locations);
-        // The other groups of a block share its head, and often its pages.
-        locations.sort_unstable_by_key(|location| location.height);
-        locations.dedup_by_key(|location| location.height);
-        // The check itself reports an error.
-        self.store.prefetch_blocks(&locations, |location| _ = self.run_receipt_check(location, |_| Ok(())));
+        locations.sort_unstable_by_key(|location| (location.height, location.index));
+        locations.dedup_by_key(|location| {
+            (location.height, location.index as usize / ReceiptGroup::RECEIPT_COUNT)
+        });
+        // The first group of a block loads what its other groups share, which is all of a small block.
+        let blocks = locations.chunk_by(|left, right| left.height == right.height);
+        let first_groups = Vec::from_iter(blocks.clone().map(|groups| groups[0]));
+        for locations in [first_groups, blocks.flat_map(|groups| &groups[1..]).copied().collect()] {
+            // The check itself reports an error.
+            self.store
+                .prefetch_blocks(&locations, |location| _ = self.run_receipt_check(location, |_| Ok(())));
+        }
     }
 
     /// Hashes the stored group of the receipt at `location`, if its block has valid Merkle nodes. This may read the disk.
