@@ -8,6 +8,8 @@
 
 **Fix.** Those receipts are verified concurrently first, on the store's read threads.
 
+**Remaining.** The same 500 took 1.5 to 3.0 s in a debug build on a host with a load of 70 to 200, against the 0.82 s that the long run needs. The store's 32 threads alone need about that long for 1,300 requests, and each 64 lookups still wait for their slowest.
+
 **Cost.** A response that ends at its budget may have read up to 63 blocks in vain.
 
 **Tests.** `statuses_read_the_blocks_of_their_records_concurrently`.
