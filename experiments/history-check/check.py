@@ -73,8 +73,8 @@ def parse_options():
     parser.add_argument(
         "--upgrade-from",
         metavar="BINARY",
-        help="creates the chain on this earlier release, upgrades it under load, and approves rules "
-        "version 5 during the faults",
+        help="creates the chain on this earlier release, upgrades it under load, and approves the "
+        "latest rules version during the faults",
     )
     parser.add_argument(
         "--latency-ms",

@@ -113,7 +113,7 @@ INSTRUCTION_FIELDS = {
     "set_market_status": ["IB"],
 }
 INSTRUCTION_NAMES = list(INSTRUCTION_FIELDS)
-INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 37}
+INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 37, 6: 37}
 ATOMIC_BATCH_TAGS = {1, *range(9, 15), 27, 28}
 CAPTURES = ("capture_hold", "capture_hold_with_reference", "capture_hold_part")
 
@@ -257,7 +257,7 @@ def build_signed_message(domain, digest):
 
 
 def count_fee_units(length, cosigner_count, name, arguments):
-    """Returns the multiple of min_fee that rules versions 2 to 5 require."""
+    """Returns the multiple of min_fee that rules versions from 2 require."""
     extra_units = {"approve_change": 50, "freeze_wallet": 50, "atomic_batch": 1}.get(name, 0)
     payment_count = len(arguments[1]) if name == "transfer_batch" else 0
     return 1 + length // 1024 + cosigner_count // 4 + payment_count // 8 + extra_units

@@ -1,4 +1,4 @@
-"""A serial model of docs/specification.md, rules versions 1 to 5. It omits the limits of the registry
+"""A serial model of docs/specification.md, rules versions 1 to 6. It omits the limits of the registry
 tables."""
 
 import bisect

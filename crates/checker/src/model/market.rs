@@ -245,11 +245,9 @@ impl State {
         let is_duplicate = should_rest && self.book.find_order(wallet, quote.client_order_id).is_some();
         require_condition(!is_duplicate, Code::DuplicateOrderId)?;
         require_condition(available_amount >= self.compute_amounts(quote)[paid], Code::InsufficientFunds)?;
-        let is_post_only = time_in_force == TimeInForce::PostOnly;
-        let is_blocking = |order: &Order| {
-            is_crossing(quote, order.quote) && (self.rules_version < 4 || !self.is_stale(order, slot))
-        };
-        require_condition(!is_post_only || !self.book.orders.iter().any(is_blocking), Code::WouldCross)?;
+        if time_in_force == TimeInForce::PostOnly {
+            self.check_post_only(quote, slot)?;
+        }
         let mut totals = [0; 2];
         while let Some(index) = self.book.find_match(quote).filter(|_| quote.quantity > 0) {
             let order = self.book.orders[index];
@@ -288,6 +286,17 @@ impl State {
             _ => self.push_order_update(wallet, OrderUpdateKind::Discarded, Some("unfilled"), quote, 0),
         }
         Ok(())
+    }
+
+    /// From rules version 4 on, `quote` may cross a limited number of stale orders.
+    fn check_post_only(&self, quote: Quote, slot: Slot) -> Result<(), Code> {
+        let max_count = if self.rules_version >= 6 { 16 } else { 256 };
+        let mut crossed =
+            Vec::from_iter(self.book.orders.iter().filter(|order| is_crossing(quote, order.quote)));
+        crossed.sort_by_key(|order| std::cmp::Reverse(order.quote.price.abs_diff(quote.price)));
+        let is_removable = |order: &&Order| self.rules_version >= 4 && self.is_stale(order, slot);
+        require_condition(crossed.iter().take(max_count).all(is_removable), Code::WouldCross)?;
+        require_condition(crossed.len() <= max_count, Code::LimitExceeded)
     }
 
     pub(super) fn cancel_order(&mut self, wallet: WalletId, client_order_id: u64) -> Result<(), Code> {

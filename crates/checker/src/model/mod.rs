@@ -28,7 +28,7 @@ pub use self::orders::NewOrder;
 use crate::history::Header;
 
 /// The highest rules version that the model implements. It omits the hold fee, which needs 262,144 live holds.
-pub const MAX_MODEL_RULES_VERSION: u8 = 5;
+pub const MAX_MODEL_RULES_VERSION: u8 = 6;
 
 /// A failure code and the index of the failing leg or quote.
 struct Failure(Code, u16);

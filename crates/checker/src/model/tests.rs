@@ -86,6 +86,32 @@ fn makers_remove_stale_orders() {
 }
 
 #[test]
+fn post_only_order_crosses_at_most_16_stale_orders_from_version_6() {
+    for (version, stale_count, expected) in
+        [(5, 17, Ok(())), (6, 16, Ok(())), (6, 17, Err(Code::LimitExceeded))]
+    {
+        let mut state = create_state(version, true);
+        state.accounts[0].balance += stale_count;
+        state.deposit_funds(SELLER, AccountId(1), stale_count).unwrap();
+        for client_order_id in 2..=stale_count {
+            let sell = Quote { client_order_id, side: Side::Sell, ..BUY };
+            state
+                .place_order(SELLER, build_order(sell, TimeInForce::Gtc, Some(DEADLINE_SLOT)), Slot(1))
+                .unwrap();
+        }
+        assert_eq!(
+            state.place_order(BUYER, build_order(BUY, TimeInForce::PostOnly, None), NEXT_SLOT),
+            expected
+        );
+    }
+}
+
+#[test]
+fn the_model_implements_the_latest_rules_version() {
+    assert_eq!(MAX_MODEL_RULES_VERSION, mesa_types::block::LATEST_RULES_VERSION);
+}
+
+#[test]
 fn suspension_ends_only_while_the_seat_has_no_order() {
     assert_eq!(create_state(3, false).schedule_cancel(SELLER, Slot(0), DEADLINE_SLOT), Ok(()));
     let mut state = create_state(4, false);
