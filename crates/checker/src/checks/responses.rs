@@ -2,16 +2,16 @@
 
 use std::collections::HashSet;
 
-use mesa_api::{ErrorCode, RpcError, TransactionStatus};
-use mesa_types::TransactionBody;
+use mesa_api::{ErrorCode, ReadOptions, RpcError, TransactionStatus};
+use mesa_types::{Instruction, TransactionBody};
 
-use crate::observations::{Answer, Call, FailedCall, Observations};
+use crate::observations::{Answer, Call, FailedCall, Observations, Source};
 use crate::recorder::GUARDED_WALLET_INDEX;
 use crate::replay::Replay;
 use crate::report::CheckReport;
 
 /// Responses match the schema, and no valid request or transaction gets an error that blames it.
-pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report: &mut CheckReport) {
+pub fn check_valid_responses(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
     for (source, cause) in &observations.malformed_responses {
         report.require_condition(false, || format!("{source}: {cause}"));
     }
@@ -23,16 +23,28 @@ pub fn check_valid_responses(observations: &Observations, _: &Replay<'_>, report
         });
     }
     for call in &observations.calls {
-        report
-            .require_none(find_defect(observations, call).map(|defect| format!("{}: {defect}", call.source)));
+        report.require_none(
+            find_defect(observations, replay, call).map(|defect| format!("{}: {defect}", call.source)),
+        );
     }
 }
 
 /// Whether `error` says that `body` has a defect, which no state of the workload explains.
-pub fn is_defect_error(observations: &Observations, body: &TransactionBody, error: &RpcError) -> bool {
+/// The request started at `invoked_us` or later, and `source` is its response.
+pub fn is_defect_error(
+    observations: &Observations,
+    replay: &Replay<'_>,
+    body: &TransactionBody,
+    error: &RpcError,
+    (invoked_us, source): (u64, Source),
+) -> bool {
     match error.get_name() {
-        // The validator may lag behind a grant or a revocation. The writer resubmits, so a lasting refusal fails `recovery`.
-        ErrorCode::UnauthorizedKey if body.envelope.get_sequence().is_trade => false,
+        ErrorCode::UnauthorizedKey
+            if body.envelope.get_sequence().is_trade
+                && !is_trade_key_settled(observations, replay, body, invoked_us, source) =>
+        {
+            false
+        }
         ErrorCode::UnauthorizedKey | ErrorCode::ApprovalRequired => {
             body.iter_signers().all(|signer| signer != observations.header.wallets[GUARDED_WALLET_INDEX].id)
         }
@@ -40,7 +52,42 @@ pub fn is_defect_error(observations: &Observations, body: &TransactionBody, erro
     }
 }
 
-fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
+/// Whether the node had shown, before `invoked_us`, a state from which no key of `body`'s wallet can have changed
+/// until `source`, and in which `body`'s nonce is unconsumed. Any other state may lack the grant, or have its revocation.
+fn is_trade_key_settled(
+    observations: &Observations,
+    replay: &Replay<'_>,
+    body: &TransactionBody,
+    invoked_us: u64,
+    source: Source,
+) -> bool {
+    let earlier_count =
+        observations.calls.partition_point(|call| call.source.line_number < source.line_number);
+    let is_earlier_read = |call: &&Call| {
+        let has_own_height = call.options == Some(ReadOptions::CONFIRMED);
+        has_own_height && call.source.validator == source.validator && call.source.time_us < invoked_us
+    };
+    let Some(Call { context, .. }) = observations.calls[..earlier_count].iter().rfind(is_earlier_read) else {
+        return false;
+    };
+    let (wallet, nonce) = (body.envelope.wallet, body.envelope.nonce);
+    let Some(state) = replay.get_state(context.height) else { return false };
+    let is_unconsumed =
+        |nonce| state.find_next_nonce(wallet, nonce).is_some_and(|next_nonce| next_nonce <= nonce);
+    let has_pending_change = observations.transactions.values().any(|signed| {
+        use Instruction::{GrantTradeKey, RevokeTradeKey, SetTradeKey};
+        signed.line_number < source.line_number
+            && signed.body.envelope.wallet == wallet
+            && is_unconsumed(signed.body.envelope.nonce)
+            && matches!(
+                signed.body.instruction,
+                GrantTradeKey { .. } | RevokeTradeKey { .. } | SetTradeKey { .. }
+            )
+    });
+    is_unconsumed(nonce) && !has_pending_change
+}
+
+fn find_defect(observations: &Observations, replay: &Replay<'_>, call: &Call) -> Option<String> {
     let statuses = call.list_statuses();
     let (actual_count, expected_count) = match &call.answer {
         Answer::Submission(ids, results) => {
@@ -60,8 +107,14 @@ fn find_defect(observations: &Observations, call: &Call) -> Option<String> {
             Some(format!("receipt id is {}, expected {id}", record.receipt.id))
         }
         TransactionStatus::Refused { error } if observations.transactions.get(&id)?.defect.is_none() => {
-            is_defect_error(observations, &observations.transactions[&id].body, error)
-                .then(|| format!("valid transaction {id} was refused with {error}"))
+            is_defect_error(
+                observations,
+                replay,
+                &observations.transactions[&id].body,
+                error,
+                (call.invoked_us, call.source),
+            )
+            .then(|| format!("valid transaction {id} was refused with {error}"))
         }
         _ => None,
     })

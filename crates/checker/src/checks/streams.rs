@@ -115,6 +115,7 @@ fn find_outcome_defect(
     replay: &Replay<'_>,
     id: TransactionId,
     outcome: Outcome<'_>,
+    source: Source,
 ) -> Option<String> {
     let signed = observations.transactions.get(&id)?;
     let envelope = signed.body.envelope;
@@ -128,9 +129,12 @@ fn find_outcome_defect(
             (actual.is_none() || actual != execution && !is_unresolved)
                 .then(|| format!("has (height, entry index, code) {actual:?}, expected {execution:?}"))
         }
-        Outcome::Refused(error) if error.get_name() != ErrorCode::Expired => (signed.defect.is_none()
-            && is_defect_error(observations, &signed.body, error))
-        .then(|| format!("is valid, but was refused with {error}")),
+        Outcome::Refused(error) if error.get_name() != ErrorCode::Expired => {
+            let invoked_us = signed.submission_times_us.iter().copied().min().unwrap_or(0);
+            (signed.defect.is_none()
+                && is_defect_error(observations, replay, &signed.body, error, (invoked_us, source)))
+            .then(|| format!("is valid, but was refused with {error}"))
+        }
         _ if execution.is_some() => {
             Some(format!("is reported as superseded or expired, but executed as {execution:?}"))
         }
@@ -167,7 +171,7 @@ fn check_outcomes(
                 let defect = match unreported.remove(&sequence) {
                     Some(id) => outcome
                         .find_id_defect(id)
-                        .or_else(|| find_outcome_defect(observations, replay, id, outcome)),
+                        .or_else(|| find_outcome_defect(observations, replay, id, outcome, *source)),
                     None => Some("is unknown or reported twice".to_owned()),
                 };
                 report.require_none(defect.map(|defect| format!("{source}: sequence {sequence} {defect}")));

@@ -2,6 +2,7 @@
 
 mod editing;
 mod header_times;
+mod trade_keys;
 
 use std::path::Path;
 
