@@ -4,6 +4,7 @@ import bisect
 import gc
 import itertools
 import json
+import math
 import re
 import struct
 from base64 import b64decode, b64encode
@@ -355,11 +356,21 @@ class Report:
         )
 
 
+def list_clock_faults(events):
+    faults = []
+    for event in events:
+        if event["type"] == "clock_offset":
+            faults.append([1000 * event["end"], math.inf, 1000 * event["offset_s"]])
+        elif event["type"] == "clock_correction":
+            faults[-1][1] = 1000 * event["end"]
+    return faults
+
+
 class Chain:
     """The serial model's results for the blocks that getRawBlocks returned."""
 
     def __init__(self, events, report, max_height=None, predecessor=None):
-        self.predecessor = predecessor
+        self.predecessor, self.clock_faults = predecessor, list_clock_faults(events)
         self.dropped_keys = {key for event in events for key in event.get("dropped_keys", ())}
         self.end_line = next(
             (event["line"] for event in events if event["type"] == "chain_end"), float("inf")
@@ -653,6 +664,25 @@ class Chain:
         }
 
 
+def compute_build_times(blocks, clock_faults):
+    """Returns the earliest and the latest time in ms, by the recorder's clock, at which each block was built.
+
+    Both are the header's time, unless a wrong clock can have dated the block. clock_faults lists (start_ms,
+    end_ms, offset_ms). Validators accept no block that is dated beyond DATE_TOLERANCE_MS.
+    """
+    earliest_times, latest_times = [], []
+    for block in blocks:
+        time_ms, errors = block.header.timestamp_ms, [0]
+        for start_ms, end_ms, offset_ms in clock_faults:
+            error_ms = max(-DATE_TOLERANCE_MS, min(offset_ms, DATE_TOLERANCE_MS))
+            if start_ms + min(error_ms, 0) <= time_ms <= end_ms + max(error_ms, 0):
+                errors.append(error_ms)
+        # No block is built before its parent.
+        earliest_times.append(max([time_ms - max(errors), *earliest_times[-1:]]))
+        latest_times.append(time_ms - min(errors))
+    return earliest_times, latest_times
+
+
 class Checker:
     def __init__(self, chain, report, schemas=None):
         self.chain, self.report, self.schemas = chain, report, schemas or {}
@@ -689,6 +719,9 @@ class Checker:
         )
 
     def check_events(self, events):
+        self.earliest_build_times, self.latest_build_times = compute_build_times(
+            self.chain.blocks, self.chain.clock_faults
+        )
         for event in events:
             self.event = event
             self.report.line = self.event["line"]
@@ -1034,9 +1067,10 @@ class Checker:
             self.chain.has_corruption = True
 
     def check_evidence(self, event):
+        name = re.sub(r"^former-\d+-", "", event["name"])
         self.expect_condition(
             "false_accusations",
-            self.is_excused(int(event["name"].split("-")[1]), "double" not in event["name"]),
+            self.is_excused(int(name.split("-")[1]), "double" not in name),
             "validator {} stores {}",
             event["validator"],
             event["name"],
@@ -1448,7 +1482,7 @@ class Checker:
         if is_finalized and height:
             self.finalizations.append((self.event["end"], height, self.event["line"]))
             if height + FINALITY_DEPTH < len(blocks):
-                lead_time = blocks[height + FINALITY_DEPTH].header.timestamp_ms / 1000 - self.event["end"]
+                lead_time = self.earliest_build_times[height + FINALITY_DEPTH] / 1000 - self.event["end"]
                 self.expect_condition(
                     "commitment_depth",
                     lead_time < CLOCK_TOLERANCE_SECONDS,
@@ -1519,9 +1553,7 @@ class Checker:
             or (self.is_sealed and name == "chain_ended")
         )
         if not is_expected:
-            height = bisect.bisect_right(
-                chain.blocks, 1000 * self.event["end"] + 50, key=lambda block: block.header.timestamp_ms
-            )
+            height = bisect.bisect_right(self.earliest_build_times, 1000 * self.event["end"] + 50)
             units, account = (
                 count_fee_units(
                     transaction.length, len(transaction.cosigners), transaction.name, transaction.arguments
@@ -1564,8 +1596,7 @@ class Checker:
                 and last_height + 1 + FINALITY_DEPTH < len(chain.blocks)
             ):
                 age_seconds = (
-                    self.event["start"]
-                    - chain.blocks[last_height + 1 + FINALITY_DEPTH].header.timestamp_ms / 1000
+                    self.event["start"] - self.latest_build_times[last_height + 1 + FINALITY_DEPTH] / 1000
                 )
                 self.expect_condition(
                     "stale_refusals",
@@ -2206,11 +2237,7 @@ class Checker:
             # The delay counts from the later of the expiry and the submission.
             due_height = max(
                 bisect.bisect_left(self.chain.slots, stream["transactions"][sequence].expiry_slot + 1),
-                bisect.bisect_right(
-                    self.chain.blocks,
-                    1000 * stream["send_times"][sequence],
-                    key=lambda block: block.header.timestamp_ms,
-                ),
+                bisect.bisect_right(self.earliest_build_times, 1000 * stream["send_times"][sequence]),
             )
             self.expect_condition(
                 "expiry_delay",
@@ -2276,9 +2303,7 @@ class Checker:
                     )
             if stream["is_exclusive"] and params["sequences"]:
                 send_height = bisect.bisect_right(
-                    self.chain.blocks,
-                    1000 * stream["send_times"][params["sequences"][0]],
-                    key=lambda block: block.header.timestamp_ms,
+                    self.earliest_build_times, 1000 * stream["send_times"][params["sequences"][0]]
                 )
                 self.max_delay = max(
                     self.max_delay, (params["height"] - send_height, event["validator"], event["line"])

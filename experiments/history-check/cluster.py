@@ -673,6 +673,7 @@ class Cluster:
         self.print_message(f"offset_s={offset_s}, has_restart={has_restart}")
         await asyncio.sleep(self.random.uniform(3, 10))
         self.clock_link.unlink()
+        self.client.record_event("clock_correction", validator=0)
 
     def choose_lost_nodes(self, nodes):
         """Returns nodes that, with the unsynced ones, have 1/3 to under 2/3 of the stake of each set, or

@@ -33,6 +33,8 @@ async def write_successor(cluster, output_directory, *arguments):
         cluster.directory / "genesis.json",
         "--output-dir",
         output_directory,
+        "--unconfirmed-blocks",
+        "keep",
         *arguments,
         *sources,
     )
