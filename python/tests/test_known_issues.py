@@ -266,3 +266,29 @@ async def test_known_issue_lying_first_node_makes_a_transfer_refuse(cluster: Clu
                 assert f"account {BOB_EUR + 3}" in result.stderr
                 raise KnownIssueError(f"the transfer has failed beside a correct node: {result.stderr}")
     assert await read_bobs_credit(cluster) == 100 * sum(range(1, 21))
+
+
+@known_issue
+def test_known_issue_skip_nonce_keeps_a_draft_of_the_trade_key(cluster: Cluster) -> None:
+    for command in [
+        "order deposit --key alice --amount 5000",
+        "keygen trading.json",
+        "wallet set-trade-key --key alice --new-key trading.json",
+        "order place --key trading.json --side buy --quantity 10 --price 400 --draft order.json",
+        "wallet skip-nonce --key alice",
+    ]:
+        run_command(cluster, command)
+    result = run_command(cluster, "draft submit order.json", check=False)
+    if result.returncode == 0:
+        raise KnownIssueError("the draft has applied after skip-nonce")
+    assert "superseded" in result.stdout + result.stderr
+
+
+@known_issue
+def test_known_issue_error_prints_a_secret_in_the_path_of_a_url(cluster: Cluster) -> None:
+    """The port is reserved for the cluster, and nothing listens on it."""
+    port = int(cluster.addresses[0].rsplit(":", 1)[1]) + 20
+    result = run_command(cluster, f"status --rpc http://127.0.0.1:{port}/s3cret", check=False)
+    assert result.returncode and f"127.0.0.1:{port}" in result.stderr
+    if "s3cret" in result.stderr:
+        raise KnownIssueError("the error has the URL's path")

@@ -104,6 +104,7 @@ class Network:
     base_port: int
     cleanup: contextlib.ExitStack
     validators: list[Node] = field(default_factory=list)
+    environment: dict[str, str] = field(default_factory=lambda: {"RUST_LOG": "info"})
 
     def run_command(self, command: str) -> Any:
         arguments = [PROGRAM, *command.split(), "--output=json"]
@@ -143,7 +144,7 @@ class Network:
         (config_path := node.directory / "config.toml").write_text("\n".join(lines))
         with (node.directory / "log").open("a") as log:
             command = [PROGRAM, node.command, f"--config={config_path}"]
-            node.process = subprocess.Popen(command, stdout=log, stderr=log, env={"RUST_LOG": "info"})
+            node.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
         self.cleanup.callback(node.process.wait)
         self.cleanup.callback(node.process.kill)
 
