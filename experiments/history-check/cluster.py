@@ -98,6 +98,8 @@ METRIC_PATTERN = re.compile(
 )
 RECEIPT_FETCH_PATTERN = re.compile(r'^mesa_stage_seconds_count{stage="(receipt_fetch)"} (\d+)', re.M)
 IMAGE_BYTES, FIRST_GROUP_ID, PROXY_PORT_OFFSET = 3 << 29, 41000, 60
+# After its replay, mesa audit compares API answers for up to this long.
+AUDIT_SWEEP_SECONDS = 60
 TMPFS_BYTES, CLOCK_OFFSETS_S = 400 << 20, [1, 3, 20, 3600, 365 * 86400]
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
@@ -1093,7 +1095,7 @@ class Cluster:
             "--rpc",
             self.client.get_address(FIRST_GATEWAY),
             *self.store.audit_arguments,
-            timeout=self.options.recovery_seconds,
+            timeout=self.options.recovery_seconds + AUDIT_SWEEP_SECONDS,
         )
         self.client.record_event("store_audit", status=status, output=output)
 
