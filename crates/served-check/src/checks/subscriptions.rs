@@ -16,6 +16,8 @@ use crate::verdict::{
 
 /// A replay starts up to this many blocks before the checked one.
 const MAX_PRECEDING_BLOCKS: u64 = 2;
+/// A replay of `accounts` repeats its height once a second while it searches the index. More leave it unchecked.
+const MAX_SEARCH_HEARTBEATS: u32 = 30;
 
 /// Replays each topic that the receipt at `index` concerns. `view` includes its block.
 pub(crate) fn check_topics(
@@ -63,8 +65,15 @@ pub(crate) fn check_replay(
     });
     let mut previous_height = height - 1 - preceding.count() as u64;
     run_subscription(session, view, topic, Some(previous_height), |session, number, _| {
+        let mut heartbeat_count = 0;
         while previous_height < height {
             let (notified_height, update) = receive_update(session, view, number, previous_height)?;
+            let is_unchanged = notified_height == previous_height && update == json!({"type": "slot"});
+            if is_unchanged && matches!(topic, Topic::Accounts(_)) {
+                heartbeat_count += 1;
+                require_known((heartbeat_count <= MAX_SEARCH_HEARTBEATS).then_some(()))?;
+                continue;
+            }
             compare_updates(session, topic, previous_height, notified_height, &update)?;
             previous_height = notified_height;
         }
