@@ -47,8 +47,9 @@ struct LeaderRecord {
     repeated_failure_window: Option<Window>,
     /// The number of windows that it must still complete before a failure counts as its first.
     probation_count: u8,
-    /// For how long we had held a higher certificate than its last two heartbeats, at their arrivals.
-    lags: [Duration; 2],
+    /// For how long we had held a higher certificate than its last three heartbeats, at their arrivals. They span more than
+    /// a window, because a faulty leader can delay a peer's certificates for its successor's whole window.
+    lags: [Duration; 3],
 }
 
 #[derive(Clone, Default)]
@@ -101,7 +102,7 @@ impl Substitution {
     }
 
     fn get_lag(&self, peer: ValidatorId) -> Duration {
-        self.records.get(&peer).map_or(Duration::ZERO, |record| record.lags[0].min(record.lags[1]))
+        self.records.get(&peer).map_or(Duration::ZERO, |record| record.lags.into_iter().fold(Duration::MAX, Duration::min))
     }
 
     /// Returns how much later than the median peer `peer` receives or sends its messages.
@@ -138,7 +139,7 @@ impl Core {
         let higher = self.substitution.certificate_times.iter().find(|(slot, _)| *slot > certified_slot);
         let lag = higher.map_or(Duration::ZERO, |(_, obtained_at)| self.now - *obtained_at);
         let lags = &mut self.substitution.records.entry(peer).or_default().lags;
-        *lags = [lag, lags[0]];
+        *lags = [lag, lags[0], lags[1]];
     }
 
     pub(super) fn handle_suspicion(&mut self, from: ValidatorId, suspicion: Suspicion) {
