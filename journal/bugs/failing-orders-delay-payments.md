@@ -21,6 +21,7 @@ The last two rows were not in the reports.
 - **Fix, on every rules version.** A leader limits the work that a block's failures can discard to half of its cost target, and a wallet to as much as remains free. Entries over the limit are skipped, so the lane's other wallets pass them. The omission detector excuses such an entry if the block's budget is half spent, or honest leaders would be replaced during a flood.
 - **Rejected.** Raising the cost bounds alone fills each block with that work, and leaves the lane's other wallets behind the backlog. Bounding the work by an order's lots fails, because stale and own orders are removed without consuming any. Charging only wallets that have failed recently lets each new wallet through with its credit of 16,384 entries.
 - **Cost.** Orders that succeed count too. With the default target, a block has at most 200 `fok` orders or 34 atomic batches with orders, and one wallet half of that.
+- **A regression, found by a model tester of the fix.** The origin still paced by bytes, so it filled its lane with thousands of such entries. Most expired and were sent again, which halved the rate and delayed another wallet's `fok` order by up to 8 s beside 2,000 flooding wallets. The origin now limits its lane's pending discard cost, and the waiting wallets add one entry each in turn. A turn still takes one block per 34 flooding wallets of that origin.
 - **Tests.** `crates/mempool/tests/mempool/discarded_work.rs`.
 
 Rules version 6 closes what packing cannot:

@@ -38,8 +38,12 @@ impl DiscardBudget {
 
 /// Whether the budget of a correct leader may have excluded `entry` from `block`. It excludes none before it is half spent.
 pub(crate) fn may_exceed_budget(entry: &[u8], block: &Block, cost_target: u64) -> bool {
-    let get_cost = |entry| {
-        Transaction::decode(entry).map_or(0, |transaction| transaction.body.instruction.get_discard_cost())
-    };
-    get_cost(entry) > 0 && block.iter_entries().map(get_cost).sum::<u64>() >= cost_target / 4
+    Transaction::peek_discard_cost(entry) > 0
+        && block.iter_entries().map(Transaction::peek_discard_cost).sum::<u64>() >= cost_target / 4
+}
+
+/// Returns the discard cost that a lane may have pending. Four blocks take it, so its entries neither expire nor keep a
+/// later wallet waiting for long.
+pub(crate) fn get_lane_discard_limit(cost_target: u64) -> u64 {
+    2 * cost_target
 }

@@ -297,6 +297,18 @@ impl<'a> Transaction<'a> {
         KEY_CHANGE_TAGS.contains(tag).then(|| Some(Envelope::peek(entry)?.wallet))?
     }
 
+    /// Returns the discard cost of `entry`, or 0 if it is malformed. It decodes only the instructions that can have one.
+    #[inline]
+    pub fn peek_discard_cost(entry: &[u8]) -> u64 {
+        /// The tags of `place_order` and `atomic_batch`.
+        const DISCARDING_TAGS: [u8; 2] = [11, 33];
+        match Self::peek_instruction(entry).and_then(<[u8]>::first) {
+            Some(tag) if DISCARDING_TAGS.contains(tag) => Transaction::decode(entry)
+                .map_or(0, |transaction| transaction.body.instruction.get_discard_cost()),
+            _ => 0,
+        }
+    }
+
     /// Returns the sponsor of the well-formed `entry` without decoding it.
     #[inline]
     pub fn peek_sponsor(entry: &[u8]) -> Option<WalletId> {

@@ -102,7 +102,9 @@ impl Substitution {
     }
 
     fn get_lag(&self, peer: ValidatorId) -> Duration {
-        self.records.get(&peer).map_or(Duration::ZERO, |record| record.lags.into_iter().fold(Duration::MAX, Duration::min))
+        self.records
+            .get(&peer)
+            .map_or(Duration::ZERO, |record| record.lags.into_iter().fold(Duration::MAX, Duration::min))
     }
 
     /// Returns how much later than the median peer `peer` receives or sends its messages.

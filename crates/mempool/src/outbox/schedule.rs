@@ -5,6 +5,7 @@
 //! beyond that its rate grows only with the blocks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -26,6 +27,8 @@ const MAX_REPEATED_ENTRIES: u64 = (BATCH_BYTES / MIN_ENTRY_BYTES) as u64;
 enum Eligibility {
     Now,
     NextSlot,
+    /// When it is the first that waits for the lane's discard cost to fall.
+    AfterDiscardCost,
     /// After a submission or a confirmation, which schedule it again.
     Idle,
 }
@@ -36,6 +39,9 @@ pub(super) struct Schedule {
     /// Each sequence with the slot since which it has waited.
     ready_sequences: VecDeque<(SequenceId, Slot)>,
     deferred_sequences: Vec<SequenceId>,
+    /// The sequences whose next transaction has a discard cost. While several wait, each adds one in turn.
+    discarding_sequences: VecDeque<SequenceId>,
+    pub free_discard_cost: u64,
     /// The nonce below which each sequence relies on unconfirmed blocks. See [`MAX_REPEATED_ENTRIES`].
     skip_end_nonces: BTreeMap<SequenceId, u64>,
     next_slot: Slot,
@@ -46,6 +52,7 @@ pub(super) struct Schedule {
 impl Schedule {
     pub fn has_ready_sequence(&self) -> bool {
         !self.ready_sequences.is_empty()
+            || (self.free_discard_cost > 0 && !self.discarding_sequences.is_empty())
     }
 
     /// Adds `sequence` if it has an unsent transaction.
@@ -107,17 +114,26 @@ impl Schedule {
         let mut batch = PayloadBuilder::default();
         let mut turns = 0..if is_first { self.ready_sequences.len() } else { usize::MAX };
         while batch.get_byte_count() < free_bytes.min(BATCH_BYTES)
-            && turns.next().is_some()
-            && let Some((sequence, _)) = self.ready_sequences.pop_front()
+            && let Some((sequence, has_discard_turn)) = self.pop_sequence(&mut turns)
         {
             let Some(queue) = sequences.get_mut(&sequence) else { continue };
-            match self.append_quantum(sequence, queue, table, free_bytes, &mut batch) {
+            match self.append_quantum(sequence, queue, table, free_bytes, has_discard_turn, &mut batch) {
                 Eligibility::Now => self.ready_sequences.push_back((sequence, self.next_slot)),
                 Eligibility::NextSlot => self.deferred_sequences.push(sequence),
+                Eligibility::AfterDiscardCost => self.discarding_sequences.push_back(sequence),
                 Eligibility::Idle => queue.is_scheduled = false,
             }
         }
         batch.finish()
+    }
+
+    /// Returns the next sequence to serve, and whether it has waited for the lane's discard cost. Only the others use `turns`.
+    fn pop_sequence(&mut self, turns: &mut Range<usize>) -> Option<(SequenceId, bool)> {
+        let discarding =
+            (self.free_discard_cost > 0).then(|| self.discarding_sequences.pop_front()).flatten();
+        discarding
+            .map(|sequence| (sequence, true))
+            .or_else(|| turns.next().and_then(|_| Some((self.ready_sequences.pop_front()?.0, false))))
     }
 
     fn append_quantum(
@@ -126,6 +142,7 @@ impl Schedule {
         queue: &mut SequenceQueue,
         table: &WalletTable,
         free_bytes: usize,
+        mut has_discard_turn: bool,
         batch: &mut PayloadBuilder,
     ) -> Eligibility {
         let (tip_nonce, nonce_limit) = (table.predict_nonce(sequence), table.get_nonce_limit(sequence));
@@ -159,6 +176,13 @@ impl Schedule {
             }
             if batch.get_byte_count() >= end_bytes {
                 return Eligibility::Now;
+            }
+            if let discard_cost @ 1.. = Transaction::peek_discard_cost(&transaction.bytes) {
+                let is_first = std::mem::take(&mut has_discard_turn) || self.discarding_sequences.is_empty();
+                if !is_first || self.free_discard_cost == 0 {
+                    return Eligibility::AfterDiscardCost;
+                }
+                self.free_discard_cost = self.free_discard_cost.saturating_sub(discard_cost);
             }
             batch.push(&transaction.bytes);
             self.unpaid_bytes += if has_unpaid_fee { byte_count } else { 0 };

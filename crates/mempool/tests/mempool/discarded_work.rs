@@ -91,3 +91,26 @@ fn a_leader_that_omits_such_orders_with_a_free_budget_is_reported() {
     network.exchange_frames();
     assert_eq!(network.omission_reports.len(), 4);
 }
+
+#[test]
+fn a_backlog_waits_in_the_outbox_in_turn_and_no_batch_expires() {
+    let (instruction, max_count) = list_instructions()[1].clone();
+    for wallet_count in [1, 200] {
+        let mut network = Network::with_cost_target(4, 5, COST_TARGET);
+        for (nonce, wallet) in (0..6_000 / wallet_count)
+            .flat_map(|nonce| (100..100 + wallet_count).map(move |wallet| (nonce, wallet)))
+        {
+            network.submit_transaction(0, build_entry(wallet, nonce.into(), &instruction)).unwrap();
+        }
+        network.run_slots(8);
+        network.submit_transaction(0, build_entry(1, 0, &build_order(TimeInForce::Fok))).unwrap();
+        network.submit_nonces(0, 1, 1..2);
+        network.run_slots(16);
+        assert_eq!(network.get_nonce(1), 2, "{wallet_count} wallets");
+        let entry_counts = Vec::from_iter((0..100).map(|_| network.run_slot().get_entry_count()));
+        assert!(
+            entry_counts.iter().all(|count| *count >= max_count / 2),
+            "{wallet_count} wallets: {entry_counts:?}"
+        );
+    }
+}
