@@ -5,5 +5,6 @@
 - **Cause.** The export counted only its own bytes, truncated to that count at each start, and never looked at the file's name again.
 - **Fix.** A start truncates only what no program has made durable: a part of a row, or the zeros of a power loss. It compares the other bytes beyond the cursor with the rows that it reads again, and fails if they differ. Each write and each commit checks the length, and that the path still names the file. An output that is also the standard error is refused.
 - **Rejected.** Parsing the tail cannot tell two guardians' exports apart. A hash of the pending rows, written ahead, cannot verify a partial write. A flag for a clean exit does not cover a killed `--follow`.
-- **Cost.** Two `stat` calls per batch. If a guardian's customers change between a crash and the restart, and have rows in the uncommitted part, the restart needs the named manual truncation. The cursor file keeps version 1.
+- **A regression, found by a model tester of the fix.** It opened the output again for writing, which fails if another user opened it, as under `sudo`. It now writes through the inherited descriptor.
+- **Cost.** The output must be readable. Two `stat` calls per batch. If a guardian's customers change between a crash and the restart, and have rows in the uncommitted part, the restart needs the named manual truncation. The cursor file keeps version 1.
 - **Tests.** `an_export_deletes_nothing_that_another_program_wrote`, `a_following_export_commits_nothing_after_its_output_has_changed` and `a_restart_keeps_its_uncommitted_rows_and_replaces_the_zeros_of_a_power_loss`.

@@ -161,3 +161,17 @@ fn a_refused_export_stores_no_cursor() {
     shell.run_text(&format!("{EXPORT} --out rows"));
     assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
 }
+
+/// The descriptor stands for one that another user opened. Root could open the file again, so the test checks its offset.
+#[test]
+fn an_export_writes_through_its_inherited_output() {
+    let shell = Shell::start(1);
+    let path = shell.directory.path().join("rows");
+    let mut output = std::fs::File::create(&path).unwrap();
+    for _ in 0..2 {
+        send_payment(&shell);
+        assert!(shell.build_command(EXPORT).stdout(output.try_clone().unwrap()).status().unwrap().success());
+        assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
+        assert_eq!(std::io::Seek::stream_position(&mut output).unwrap(), path.metadata().unwrap().len());
+    }
+}

@@ -36,8 +36,9 @@ pub struct CursorFile {
     filter: PostingFilter,
     stored: Option<Progress>,
     output_path: PathBuf,
-    /// It is open for reading too, and in append mode.
     output: File,
+    /// The same file. An inherited output is open only for writing, and may be writable by no other means.
+    reader: File,
     /// The length up to which the output has the rows that this export has read.
     verified_bytes: u64,
     /// The output's length, unless another program has changed it.
@@ -82,7 +83,10 @@ impl CursorFile {
         );
         output.try_lock().context("another export is writing to the output")?;
         let output_path = std::fs::canonicalize(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
-        let output = File::options().read(true).append(true).open(&output_path)?;
+        let reader =
+            File::open(&output_path).with_context(|| format!("cannot read {}", output_path.display()))?;
+        let mut output = output.try_clone()?;
+        output.seek(SeekFrom::End(0))?;
         let metadata = output.metadata()?;
         let stored: Option<Progress> = match std::fs::read(path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
@@ -95,12 +99,13 @@ impl CursorFile {
             stored,
             output_path,
             output,
+            reader,
             verified_bytes,
             total_bytes: metadata.len(),
         };
         let mut last_byte = [b'\n'];
         if (1..=metadata.len()).contains(&verified_bytes) {
-            file.output.read_exact_at(&mut last_byte, verified_bytes - 1)?;
+            file.reader.read_exact_at(&mut last_byte, verified_bytes - 1)?;
         }
         let Some(Progress { version, cursor, filter: stored_filter, output_inode, .. }) = stored else {
             ensure!(
@@ -125,8 +130,9 @@ impl CursorFile {
              with a new cursor file and --after-height {0} --after-chain {chain_id}",
             cursor.height
         );
-        file.total_bytes = find_intact_length(&file.output, verified_bytes)?;
+        file.total_bytes = find_intact_length(&file.reader, verified_bytes)?;
         file.output.set_len(file.total_bytes)?;
+        file.output.seek(SeekFrom::End(0))?;
         Ok(file)
     }
 
@@ -167,7 +173,7 @@ impl CursorFile {
     pub fn append_rows(&mut self, lines: &[u8]) -> anyhow::Result<()> {
         self.check_output()?;
         let mut present = vec![0; (self.total_bytes - self.verified_bytes).min(lines.len() as u64) as usize];
-        self.output.read_exact_at(&mut present, self.verified_bytes).context("cannot read the output")?;
+        self.reader.read_exact_at(&mut present, self.verified_bytes).context("cannot read the output")?;
         let Some(missing) = lines.strip_prefix(&present[..]) else { return self.report_foreign_bytes() };
         std::io::Write::write_all(&mut self.output, missing).context("cannot write the output")?;
         self.verified_bytes += lines.len() as u64;
