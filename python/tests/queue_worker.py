@@ -8,6 +8,7 @@ it submits concurrently. It answers with a list of `[code or error, transaction_
 
 import asyncio
 import json
+import os
 import sys
 
 from mesa_client import Client, ClientOptions, MesaError, SigningKey, Wallet, instructions
@@ -32,7 +33,7 @@ async def run_worker(action: str, store: str, key_path: str, address: str, *old_
     options = ClientOptions(
         outcome_timeout=120,
         retry_timeout=120,
-        transaction_lifetime=120,
+        transaction_lifetime=int(os.environ.get("MESA_TEST_LIFETIME_SECONDS", "120")),
         trusts_node=True,
         old_archives=old_archives,
     )

@@ -360,3 +360,14 @@ async def test_outcomes_follow_the_kept_fork(
                 results = await worker.submit_payments({"both": 1, "superseded": 1, "lost": 1})
         assert results[:2] == [("applied", record.receipt.id, record.height) for record in records]
         assert "whose block a disaster recovery has lost" in results[2].code
+
+
+async def test_overstated_rules_version_does_not_stop_a_worker(
+    program: Sequence[str], location: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The refused batch is resolved only once it has expired.
+    monkeypatch.setenv("MESA_TEST_LIFETIME_SECONDS", "5")
+    with run_cluster(tmp_path / "older", 1, "rules_version=4") as cluster:
+        async with run_proxy(cluster.addresses[0]) as proxy:
+            proxy.alterations["getStatus"] = lambda status: status.update(rulesVersion=5)
+            await Launcher(program, cluster, [proxy.address]).pay_once("create", location)

@@ -16,10 +16,12 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
     };
     let key_file = KeyFile::read(key_path.as_ref())?;
     let timeout = Duration::from_secs(120);
+    let lifetime = std::env::var("MESA_TEST_LIFETIME_SECONDS")
+        .map_or(Ok(timeout), |text| text.parse().map(Duration::from_secs))?;
     let options = ClientOptions {
         outcome_timeout: timeout,
         retry_timeout: timeout,
-        transaction_lifetime: timeout,
+        transaction_lifetime: lifetime,
         trusts_node: true,
         ..ClientOptions::default()
     };

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_client::Wallet;
+use mesa_client::api::ErrorCode;
 use mesa_types::Instruction;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use parking_lot::Mutex;
@@ -32,14 +33,19 @@ const MAX_NOOP_EXPONENT: u32 = 6;
 /// Competes for the lease, and dispatches while it has it. It runs until the queue is dropped.
 pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
     let progress = Mutex::new(Progress::new(worker.options.lease_timeout));
+    let mut doubts_version = false;
     loop {
         if let Err(error) = acquire_lease(&worker).await {
             tracing::warn!(%error, "the payment queue cannot acquire its lease");
         } else {
             progress.lock().start_lease();
-            let Err(error) =
-                tokio::try_join!(renew_lease(&worker, &progress), dispatch_payments(&worker, &progress));
+            let Err(error) = tokio::try_join!(
+                renew_lease(&worker, &progress),
+                dispatch_payments(&worker, &progress, doubts_version)
+            );
             tracing::warn!(%error, "the payment queue's dispatcher releases its lease");
+            doubts_version =
+                matches!(&error, QueueError::Client(error) if error.get_code() == Some(ErrorCode::Malformed));
             // After a failure, the lease times out instead.
             worker.store.release_lease(&worker.lease_token, &error.to_string()).await.ok();
         }
@@ -80,12 +86,19 @@ async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infa
 }
 
 /// Resolves what earlier dispatchers have left, and then dispatches until an error.
-async fn dispatch_payments(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infallible, QueueError> {
+async fn dispatch_payments(
+    worker: &Worker,
+    progress: &Mutex<Progress>,
+    doubts_version: bool,
+) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
     let wallet = Arc::new(worker.wallet.copy_with_chain_nonce().await?);
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
     worker.store.record_resolutions(&worker.lease_token, &resolutions).await?;
     progress.lock().finish_step();
+    if doubts_version {
+        worker.doubt_rules_version().await;
+    }
     let dispatcher = Dispatcher { worker, wallet, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
     Ok(tokio::try_join!(dispatcher.start_rounds(sender), dispatcher.record_rounds(receiver))?.0)

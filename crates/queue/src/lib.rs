@@ -116,6 +116,11 @@ impl Worker {
         }
         Ok(reading.0)
     }
+
+    /// Suspends batches until the next reading, because the node that reported the version may have overstated it.
+    async fn doubt_rules_version(&self) {
+        *self.rules_version.lock().await = (BATCH_RULES_VERSION - 1, Instant::now());
+    }
 }
 
 /// One worker of a queue. Its methods may run concurrently. Dropping it is as safe as [`Self::close`], but the other

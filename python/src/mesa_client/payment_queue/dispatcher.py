@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 
+from ..errors import RpcError
 from ..instructions import noop
 from ..wallet import Wallet
 from .errors import StoreError
@@ -37,6 +38,7 @@ class Dispatcher:
         self.is_closed = False
         """A task group discards a cancellation that coincides with an error, so closing also sets this."""
         self._progress, self._has_unbound_payment = Progress(lease_timeout), False
+        self._doubts_version = False
         self._retry_count = 0
         """The rounds that have repeated a payment since one last executed."""
 
@@ -59,6 +61,7 @@ class Dispatcher:
             except Exception as error:  # A signer can raise any exception.
                 cause = error.exceptions[0] if isinstance(error, ExceptionGroup) else error
                 _logger.warning("the payment queue's dispatcher failed, and will retry: %s", cause)
+                self._doubts_version = isinstance(cause, RpcError) and cause.name == "malformed"
                 # After a failure, the lease times out instead.
                 with contextlib.suppress(StoreError):
                     await self._store.release_lease(str(cause))
@@ -106,6 +109,10 @@ class Dispatcher:
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
         self._progress.finish_step()
+        if self._doubts_version:
+            # A node may have overstated the version, so batches pause until the next reading.
+            self._rules_version = BATCH_RULES_VERSION - 1
+            self._rules_deadline = time.monotonic() + _RULES_VERSION_LIFETIME_SECONDS
         cosigner_count, round_time = len(wallet._cosigners) + (wallet._sponsor is not None), time.monotonic()
         round_sizes: dict[asyncio.Task[None], int] = {}
         while True:
