@@ -188,10 +188,23 @@ impl Client {
         wallet: WalletId,
         asset: AssetId,
     ) -> Result<AccountInfo, ClientError> {
-        self.read_verified_account(wallet, asset, ReadOptions::FINALIZED).await
+        self.retry_verified_call(|connection| async move {
+            let state =
+                self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::FINALIZED).await?;
+            let account = self.prove_wallet_account(&connection, &state, asset).await?;
+            let reported = find_account(&state.value, asset)?;
+            if !account.is_hidden || reported.is_hidden {
+                return Ok(account);
+            }
+            let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
+            let confirmed =
+                Box::pin(self.read_confirmed_balance(&connection, account.id, options)).await?.value;
+            check_owner(&confirmed, wallet, asset).map(|()| confirmed)
+        })
+        .await
     }
 
-    /// Like [`Self::get_verified_account`] for an account that exists in a state that satisfies `options`.
+    /// Like [`Self::prove_wallet_account`] for an account that exists in a state that satisfies `options`.
     pub(crate) async fn read_verified_account(
         &self,
         wallet: WalletId,
@@ -205,7 +218,8 @@ impl Client {
         .await
     }
 
-    /// Returns the account in `asset` of the reported `state`, after proving its wallet and its asset.
+    /// Returns the account in `asset` of the reported `state`, after proving its wallet and its asset. Without a proof,
+    /// its amounts are hidden.
     pub(crate) async fn prove_wallet_account(
         &self,
         connection: &Connection,
@@ -216,7 +230,8 @@ impl Client {
         let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
         let proof = match connection.read(&GetAccountProof { account }, options).await {
             Err(error) if self.is_withheld(&error) => {
-                return Box::pin(self.confirm_owners(&[(account, wallet, asset)])).await.map(|()| info);
+                Box::pin(self.confirm_owners(&[(account, wallet, asset)])).await?;
+                return Ok(AccountInfo { balance: 0, held: 0, is_frozen: false, is_hidden: true, ..info });
             }
             response => response?.value,
         };

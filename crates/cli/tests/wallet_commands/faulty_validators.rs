@@ -443,3 +443,29 @@ fn confirmed_read_of_a_lagging_node_includes_the_latest_outcome() {
         assert!(client.read(&method, ReadOptions::CONFIRMED).await.unwrap().value.is_some());
     });
 }
+
+#[test]
+fn verified_account_has_a_confirmed_balance() {
+    let network = FaultyNetwork::start_public();
+    Runtime::new().unwrap().block_on(async {
+        let read_account = async || {
+            network.connect_client().await.get_verified_account(WalletId(1), AssetId(1)).await.unwrap()
+        };
+        let expected = read_account().await;
+        let deny_proof = |_: &str, request: &mut Value| {
+            (request["method"] == "getAccountProof").then(|| {
+                let mut response = request.clone();
+                withhold_proof(&mut response);
+                response
+            })
+        };
+        let forge_balance =
+            |response: &mut Value| response["result"]["value"]["accounts"][1]["balance"] = "999".into();
+        network.proxy.set_faults(Faults {
+            intercept_request: Some(deny_proof),
+            response_alteration: Some(("getWallet", forge_balance)),
+            ..Faults::default()
+        });
+        assert_eq!(read_account().await, expected);
+    });
+}
