@@ -15,7 +15,8 @@ from .catalog import verify_catalog
 from .chain_selection import SelectedChain
 from .checks import RunningBalance, check_response
 from .connection import Connection, Socket
-from .errors import AbandonedCursorError, ArchiveRequiredError, InvalidProofError, MesaError, RpcError
+from .cursors import check_cursor_block, check_cursor_chain
+from .errors import ArchiveRequiredError, InvalidProofError, MesaError, RpcError
 from .failover import Attempt, ClientOptions, Endpoints, split_addresses
 from .keys import SigningKey
 from .models import Commitment, Page, Response, TransactionRecord
@@ -494,12 +495,17 @@ class Client:
         after_height: int = 0,
         *,
         after_chain_id: str | None = None,
+        after_block_id: str | None = None,
         max_height: int | None = None,
         guardian: int | str | None = None,
         asset: int | None = None,
         **options: Unpack[ReadOptions],
     ) -> AsyncIterator[models.Posting]:
-        """Yields the changes of balances above `after_height`, oldest first. `PostingsTopic` follows them."""
+        """Yields the changes of balances above `after_height`, oldest first. `PostingsTopic` follows them.
+
+        The cursor is that of `subscribe`.
+        """
+        check_cursor_block(self.genesis, after_height, after_block_id)
         params = {
             "afterHeight": after_height,
             "afterChainId": after_chain_id,
@@ -727,23 +733,19 @@ class Client:
         """Subscribes to the blocks above `after_height` of chain `after_chain_id`, or to future blocks.
 
         Raises `AbandonedCursorError` for another chain, and on a successor chain for a height above 0
-        without a chain. `after_slot` and `after_block_id` have no effect.
+        without a chain. An ended chain requires `after_block_id` for its last heights, and raises
+        `invalid_params` for a block that its recovery may have lost. `after_slot` has no effect.
         """
         if after_height is None and (after_chain_id, after_slot, after_block_id) != (None, None, None):
             raise ValueError("after_chain_id, after_slot and after_block_id require after_height")
-        chain_id = self.genesis.chain_id
-        if after_chain_id is None:
-            is_own_cursor = not after_height or not self.genesis.genesis.predecessor
-        else:
-            is_own_cursor = after_chain_id.lower() == chain_id
-        if not is_own_cursor:
-            raise AbandonedCursorError(chain_id, after_height or 0)
+        check_cursor_chain(self.genesis, after_height or 0, after_chain_id)
+        check_cursor_block(self.genesis, after_height or 0, after_block_id)
         return await Subscription(
             self.endpoints,
             self._subscription_sockets,
             topic,
             commitment,
-            chain_id,
+            self.genesis.chain_id,
             after_height,
             self._extra_timeout,
         ).open()

@@ -205,6 +205,16 @@ def _verify_result(
     return Context(slot, height, "finalized" if is_finalized else "confirmed"), state_hash, receipts_hash
 
 
+def list_linked_blocks(proof: ResultProof) -> dict[int, str]:
+    """Returns the id of each block of `proof` by its height, without verifying the proof."""
+    require_proof(len(proof.header) == _HEADER.size, "the header has another length")
+    _, _, height, *_ = _HEADER.unpack(proof.header)
+    starts = range(4, len(proof.results), RESULT_BYTES)
+    return {
+        height + index: proof.results[start + 32 : start + 64].hex() for index, start in enumerate(starts)
+    }
+
+
 def verify_last_confirmed(committee: Committee, proof: ResultProof) -> int:
     """Checks that the block of `proof` is confirmed and leads to `committee.tip`, and returns its height."""
     _verify_result(committee, ResultProof(proof.header, proof.results, None), "confirmed")

@@ -1,13 +1,17 @@
 //! Cursors of a chain whose recovery has lost blocks.
 
+use std::path::PathBuf;
+
 use mesa_client::api::methods::{GetBlock, GetPostings};
 use mesa_client::api::{Commitment, ErrorCode, PostingFilter, ReadOptions, Topic};
 use mesa_client::{Client, ClientOptions, Connection, Cursor};
+use mesa_storage::SnapshotHeader;
 use mesa_testnet::NetworkDirectory;
 use mesa_types::predecessor::Predecessor;
 use mesa_types::{BlockId, Slot};
 
 use crate::successor_clients::{SealedArchive, start_validator, write_early_successor};
+use crate::support::list_files;
 
 const EXPORT: &str = "export postings --cursor-file cursor --out rows";
 
@@ -25,7 +29,13 @@ fn an_ended_chain_accepts_only_the_cursor_of_a_kept_block() {
     };
     let last_block = network.runtime.block_on(read_block).unwrap().value;
     network.confirm_payments(0);
-    network.wait_for_blocks(0, 40);
+    // Above a snapshot, the archive would replay the block with its confirmation.
+    let snapshot_directory = network.get_data_path(0).join("snapshots");
+    let is_later =
+        |path: &PathBuf| SnapshotHeader::read(path).is_ok_and(|header| header.height > last_height + 64);
+    let has_later_snapshots =
+        |_: &_| list_files(&snapshot_directory, "snapshot").iter().filter(|path| is_later(path)).count() >= 2;
+    network.cluster.wait_until_status(0, has_later_snapshots).unwrap();
     network.try_command(&format!("{EXPORT} --rpc {address}")).unwrap();
     let directory = write_early_successor(&mut network, "next");
     let mut genesis = NetworkDirectory::new(&directory).read_genesis().unwrap();

@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 
 use mesa_client::api::methods::{GetBalance, GetBlock, GetGenesis, GetTransaction};
 use mesa_client::api::{Commitment, ErrorCode, ReadOptions, StaleCause, Topic};
-use mesa_client::{Client, ClientError, ClientOptions, Connection, Resolution, SignedTransaction, Wallet};
+use mesa_client::{
+    Client, ClientError, ClientOptions, Connection, Cursor, Resolution, SignedTransaction, Wallet,
+};
 use mesa_testnet::{LocalCluster, NetworkDirectory, PortReservation, TestNetwork, spawn_child};
 use mesa_types::predecessor::Predecessor;
 use mesa_types::{ChainId, Instruction, Leg, Slot};
@@ -434,8 +436,13 @@ fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
         }
         let error = predecessor.find_outcome(&transactions[1]).await.unwrap_err();
         assert_eq!(error.get_code(), Some(ErrorCode::ChainEnded));
+        let (info, height) = (predecessor.get_genesis(), last_height - 1);
+        let cursor = Cursor {
+            block_id: info.end.as_ref().unwrap().find_block_id(height),
+            ..Cursor::new(info.chain_id, height)
+        };
         let mut subscription =
-            predecessor.subscribe(Topic::Slots, Commitment::Finalized, Some(last_height - 1)).await.unwrap();
+            predecessor.subscribe_after(Topic::Slots, Commitment::Finalized, Some(cursor)).await.unwrap();
         assert_eq!(subscription.receive_notification().await.unwrap().context.height, last_height);
         assert_eq!(
             subscription.receive_notification().await.unwrap_err().get_code(),
