@@ -17,6 +17,11 @@ impl RawRecord<'_> {
         self.cells.as_slice().contains('\n')
     }
 
+    /// Whether the cell at `index` has a line break and the delimiter, as text between the marks of two rows has.
+    pub fn may_span_rows(&self, index: usize) -> bool {
+        self.cells.get(index).is_some_and(|cell| cell.contains('\n') && cell.contains(self.delimiter))
+    }
+
     /// Returns how many of the record's lines precede the cell at `index`.
     pub fn count_lines_before(&self, index: usize) -> usize {
         self.cells.iter().take(index).map(|cell| cell.matches('\n').count()).sum()

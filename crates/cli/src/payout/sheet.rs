@@ -191,12 +191,19 @@ impl Sheet {
         options: &SheetOptions<'_>,
     ) -> anyhow::Result<()> {
         check_hidden_rows(&raw_record, columns, options)?;
+        let may_span_rows =
+            raw_record.may_span_rows(columns.wallet) || raw_record.may_span_rows(columns.amount);
         let (line, ref record) = raw_record.into_trimmed();
         // A report repeats the header on each page.
         if *record == columns.titles {
             return Ok(());
         }
         if line > columns.line && has_payment_cell(record, columns) {
+            ensure!(
+                !may_span_rows,
+                "a quoted cell is not closed on this line, so the wallet or the amount would come from another row; \
+                 remove its quotation marks or its line break"
+            );
             let row = parse_row(line, record, columns, options)?;
             let symbol = &options.catalog.get_asset(row.payment.asset)?.symbol;
             self.shapes.push(RowShape::new(line, record, &row.payment, symbol, row.has_address));

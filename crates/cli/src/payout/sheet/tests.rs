@@ -319,6 +319,8 @@ fn stray_quotation_marks_neither_join_nor_drop_rows() {
             "name;wallet;amount\n\"Bob;2;USD 120\n\"Carol;3;$9500",
             "name;wallet;department;amount\n\"Lee; Ann\";2;\";120.00\nCarol;3;\";9500.00",
             "wallet;amount;reference\n2;120.00;\"\n3;950.00;\"",
+            "wallet;amount\n2;\"\n3;\"",
+            "amount;wallet\n\";3\n\";2",
             "wallet;amount;reference\n2;120.00;\"\n3;950.00;Bonus\n",
         ] {
             let error = parse_with_asset(&text.replace(';', delimiter), Some(0)).expect_err(text);
@@ -333,6 +335,7 @@ fn postal_addresses_of_several_lines_are_accepted() {
         "wallet,address,amount,asset\n2,\"1 Main St, Apt 4\nParis, France\",10,USD",
         "wallet,address,amount\n2,\"Acme\n12, rue Neuve\",10.00",
         "address,wallet,amount\n\"1 Main St\nSpringfield\",2,10.00",
+        "wallet,amount,address\n2,\"10.00\n\",Springfield",
         "wallet,amount,address\n2,10.00,\"Acme\nSpringfield, IL, 62701\n\"",
         "\u{feff}\n\nwallet,amount,address\n2,10.00,\"Müller\nStraße 5\"\n\n",
     ] {
