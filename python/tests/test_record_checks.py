@@ -157,6 +157,13 @@ def test_payment_after_an_unknown_event_has_a_result_only_if_none_failed() -> No
     assert decode_batch(0, b"\xfa").list_payment_codes(2) == ["applied"] * 2
 
 
+def test_count_of_the_shown_payments_reports_no_failure_as_applied() -> None:
+    fee, debit = models.Fee(4, 1, 0, is_hidden=True), models.Debit(4, 5, 0, is_hidden=True)
+    events: list[models.Event] = [fee, debit, models.Credit(7, 5, 5), models.PaymentFailed(2, "frozen")]
+    with pytest.raises(ValueError, match="hides the result of payment 0"):
+        models.Receipt("00" * 32, "applied", 124, events).list_payment_codes(2)
+
+
 def decode_and_check(record: models.TransactionRecord, **receipt_fields: Any) -> models.Receipt:
     """Sends `record` through JSON with other receipt fields."""
     value = msgspec.to_builtins(record)

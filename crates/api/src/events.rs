@@ -176,8 +176,15 @@ impl Receipt {
 
     /// Like [`Self::get_payment_code`] for each of the `payment_count` payments, which must be all of the batch.
     pub fn list_payment_codes(&self, payment_count: usize) -> Result<Vec<Code>, UnknownPaymentResult> {
-        let has_failure = self.events.iter().any(|event| matches!(event, EventInfo::PaymentFailed { .. }));
-        let is_complete = has_failure && self.count_known_payments() == payment_count;
+        let payments = self.events.iter().filter(|event| event.starts_payment()).enumerate();
+        // An index that differs from the failure's position shows an omitted payment, whatever `payment_count` is.
+        let index_matches = Vec::from_iter(payments.filter_map(|(position, event)| match *event {
+            EventInfo::PaymentFailed { index, .. } => Some(usize::from(index) == position),
+            _ => None,
+        }));
+        let is_complete = !index_matches.is_empty()
+            && !index_matches.contains(&false)
+            && self.count_known_payments() == payment_count;
         (0..payment_count).map(|index| self.find_payment_code(index, is_complete)).collect()
     }
 
@@ -334,6 +341,14 @@ mod tests {
             let receipt = Receipt { id, code: Code::Applied, index, events };
             assert_eq!(receipt.has_failed_payment(), shown_mask != 0);
             assert_eq!(receipt.list_payment_codes(4).ok(), (shown_mask == 0b1111).then(|| codes.to_vec()));
+            // A payee can count only the payments that it sees.
+            let shown_codes = (0..).zip(codes).filter(|(index, _)| shown_mask >> index & 1 == 1);
+            let shown_codes = Vec::from_iter(shown_codes.map(|(_, code)| code));
+            if let Ok(listed_codes) = receipt.list_payment_codes(shown_codes.len())
+                && listed_codes.contains(&Code::Applied)
+            {
+                assert_eq!(listed_codes, shown_codes);
+            }
             for (index, code) in codes.into_iter().enumerate() {
                 let is_known = code != Code::Applied && shown_mask >> index & 1 == 1;
                 assert_eq!(receipt.get_payment_code(index).ok(), is_known.then_some(code));

@@ -500,12 +500,18 @@ class Receipt(_Model):
         # The `index` of an applied batch is 0 unless a payment failed.
         if self.code == "applied" and self.index:
             known_events = itertools.takewhile(lambda event: not isinstance(event, UnknownEvent), self.events)
-            shown_count = sum(isinstance(event, Debit | PaymentFailed) for event in known_events)
+            payments = [event for event in known_events if isinstance(event, Debit | PaymentFailed)]
+            shown_count = len(payments)
+            # An index that differs from the failure's position shows an omitted payment.
+            has_gap = any(
+                isinstance(event, PaymentFailed) and event.index != position
+                for position, event in enumerate(payments)
+            )
             # The others' payments are omitted only for a reader that sees neither of these accounts.
             is_unrestricted = any(
                 isinstance(event, Fee | Debit) and not event.is_hidden for event in self.events
             )
-            if not (is_unrestricted or (codes and shown_count == payment_count)):
+            if not (is_unrestricted or (codes and not has_gap and shown_count == payment_count)):
                 shown_count = 0
             if hidden_indexes := set(range(shown_count, payment_count)) - codes.keys():
                 raise ValueError(
