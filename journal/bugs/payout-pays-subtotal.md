@@ -4,7 +4,12 @@
 
 **Cause.** One sum in the middle of a file counted as a coincidence, because salaries of 1,000, 1,000 and 2,000 begin ordinary files.
 
-**Fix.** Only round amounts coincide often. The row now needs `--not-total` if it is at least 20 times the greatest common divisor of its terms.
+**Fix.** Only round amounts coincide often. The row now needs `--not-total` if it is at least 20 times the greatest common divisor of its terms, or if that divisor is not round.
+The first fix lacked the second condition, and a model tester had the subtotal of two salaries of 1,234.56 paid. Using the largest power of ten as the divisor was rejected, because it refuses 3,300, 3,300 and 6,600.
+
+**Cost.** Payments of 1,200, 1,300 and 2,500 at the start of a file need `--not-total`.
+
+**Open.** A single subtotal is paid if its group touches neither end of the file. Comparing each row with every preceding range would refuse most large files by coincidence; a limit on the file's size is still to try. `test_known_issue_payout_pays_the_subtotal_of_an_inner_group` is expected to fail.
 
 **Test.** `total_row_with_an_unknown_label_and_its_own_address_is_refused`.
 

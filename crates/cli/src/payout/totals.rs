@@ -142,6 +142,15 @@ fn compute_gcd(first: u128, second: u128) -> u128 {
     if second == 0 { first } else { compute_gcd(second, first % second) }
 }
 
+/// Whether `amount` has at most two significant digits, or three that end in 5, as 3,300 and 1,250 have.
+fn is_round_amount(amount: u128) -> bool {
+    match amount % 10 {
+        0 if amount > 0 => is_round_amount(amount / 10),
+        5 => amount < 1000,
+        _ => amount < 100,
+    }
+}
+
 /// Lists the lines of `rows`, which have one asset, that may be totals under any label: a last row with the sum of
 /// the others, and the subtotals of the first groups. A single sum of round amounts before further rows, such as
 /// 1,000, 1,000 and 2,000, is taken as a coincidence.
@@ -158,7 +167,7 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     if let [_] = lines[..] {
         let (sum, terms) = rows[..group_start].split_last().expect("the group ends with its sum");
         let divisor = terms.iter().fold(0, |divisor, row| compute_gcd(divisor, row.amount));
-        if sum.amount < MIN_SUBTOTAL_MULTIPLE * divisor {
+        if sum.amount < MIN_SUBTOTAL_MULTIPLE * divisor && is_round_amount(divisor) {
             lines.clear();
         }
     }
@@ -268,6 +277,8 @@ mod tests {
             ("A,7,10;B,8,20;Razem,9,30", &[4][..]),
             ("Razem,9,30;A,7,10;B,8,20", &[2]),
             ("A,7,11;B,8,21;Razem,9,32;C,6,7", &[4]),
+            ("A,7,123456;B,8,123456;Razem,9,246912;C,6,700", &[4]),
+            ("A,7,1999;B,8,3998;Razem,9,5997;C,6,700", &[4]),
             ("C,6,7;Razem,9,32;A,7,11;B,8,21", &[3]),
             ("A,7,10;B,8,20;C,6,30;D,5,1;Yhteensä,9,61", &[6]),
             ("A,7,10;B,8,20;Toplam,9,30;C,6,1;D,5,3;Toplam,9,4;E,4,2", &[4, 7]),
@@ -296,6 +307,8 @@ mod tests {
         for rows in [
             "A,7,10;B,8,20;TotalEnergies,9,30;C,6,7",
             "A,7,10;B,8,20;A,7,30;C,6,7",
+            "A,7,330000;B,8,330000;C,9,660000;D,6,700",
+            "A,7,125000;B,8,125000;C,9,250000;D,6,700",
             "Invoice 1,7,10;Invoice 2,8,20;Invoice 3,9,30",
             "A,7,1;B 1,8,5;B 2,8,6",
             "Total,7,10;Total,8,10;Total,9,20",
