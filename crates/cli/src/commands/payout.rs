@@ -20,8 +20,8 @@ use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::payment_ids::check_identifiers;
 use crate::payout::results::{
-    Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary, has_unresolved_row,
-    is_refusal, start_progress_bar, write_results,
+    REFUSAL_DETAIL, Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary,
+    has_unresolved_row, is_refusal, start_progress_bar, write_results,
 };
 use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
@@ -99,7 +99,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let result_path = path.with_extension("result.csv");
         let mut journal = payout.open_journal(&path, &result_path).await?;
         let (pay_again, mut summary) = (arguments.pay_again.as_deref(), Summary::default());
-        let choices = Choices::new(&payout.rows, journal.get_state(), pay_again, arguments.skip_paid)?;
+        let choices = Choices::new(&payout.rows, journal.get_state(), pay_again, arguments.skip_paid)
+            .or_else(|error| Err(payout.write_refusal(journal.get_state(), &result_path, error)?))?;
         payout.check_sent_rows(journal.get_state())?;
         if arguments.dry_run {
             let (plan, totals, _) = payout.plan_transfers(journal.get_state(), &choices).await?;
@@ -117,21 +118,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let result = payout.pay_rows(&mut journal, &choices, &result_path, &mut summary, &mut totals).await;
         summary.set_totals(&payout.sender.catalog, &totals);
         if !journal.get_state().has_begun() {
-            // Another machine may have begun during the search.
-            let may_write = payout.check_result_file(journal.get_state(), &result_path).is_ok();
+            let result = result
+                .or_else(|error| Err(payout.write_refusal(journal.get_state(), &result_path, error)?));
             journal.mark_reported(&payout.sender.state);
-            if let Some(MatchedRows { payments, .. }) =
-                result.as_ref().err().and_then(anyhow::Error::downcast_ref).filter(|_| may_write)
-            {
-                let unpaid_rows = UnpaidRows::Matched(payments.clone());
-                write_results(
-                    &payout.rows,
-                    &payout.sender.catalog,
-                    &HashMap::new(),
-                    &result_path,
-                    &unpaid_rows,
-                )?;
-            }
             return result;
         }
         let unpaid_rows = payout.search_unpaid_rows(journal.get_state()).await.map_or(
@@ -216,6 +205,28 @@ impl<'a> Payout<'a> {
             self.sender.wallet.get_id()
         );
         Ok(())
+    }
+
+    /// Records the `error` of a payout that has not begun, so that no earlier payout's results remain, and returns it.
+    fn write_refusal(
+        &self,
+        journal_state: &JournalState,
+        result_path: &Path,
+        error: anyhow::Error,
+    ) -> anyhow::Result<anyhow::Error> {
+        let unpaid_rows = match error.downcast_ref() {
+            Some(MatchedRows { payments, .. }) => UnpaidRows::Matched(payments.clone()),
+            None if result_path.exists() => UnpaidRows::Unknown(REFUSAL_DETAIL),
+            None => return Ok(error),
+        };
+        // Another machine may have begun during the search.
+        if !self.arguments.dry_run
+            && !journal_state.has_begun()
+            && self.check_result_file(journal_state, result_path).is_ok()
+        {
+            write_results(&self.rows, &self.sender.catalog, &HashMap::new(), result_path, &unpaid_rows)?;
+        }
+        Ok(error)
     }
 
     /// Refuses a file whose paid rows have changed: an edited row is a new payment.

@@ -32,6 +32,8 @@ pub struct Summary {
 /// The detail of a row that no run has signed, and the start of that of a row which matches an earlier payment.
 const UNSENT_DETAIL: &str = "not sent";
 const MATCH_DETAIL: &str = "the ledger shows it as";
+/// The detail of each row of a payout that failed before it signed any. Its search may be incomplete.
+pub const REFUSAL_DETAIL: &str = "the payout stopped before it sent any row";
 
 /// The amounts and the fees of some rows, in minor units.
 #[derive(Default)]
@@ -139,26 +141,27 @@ pub fn has_unresolved_row(path: &Path) -> anyhow::Result<bool> {
     Ok(!reader.byte_records().all(|record| record.is_ok_and(|record| &record[index] != b"unresolved")))
 }
 
-/// Whether the result file at `path` is that of a payout which stopped at matching rows before it signed any.
+/// Whether the result file at `path` is that of a payout which stopped before it signed any row.
 pub fn is_refusal(path: &Path) -> anyhow::Result<bool> {
     #[derive(serde::Deserialize)]
     struct Row {
         detail: String,
         transaction_id: String,
     }
-    let mut has_match = false;
+    let mut has_refused_row = false;
     for row in csv::Reader::from_path(path)?.deserialize() {
         match row {
             Ok(Row { detail, transaction_id })
                 if transaction_id.is_empty()
-                    && (detail == UNSENT_DETAIL || detail.starts_with(MATCH_DETAIL)) =>
+                    && ([UNSENT_DETAIL, REFUSAL_DETAIL].contains(&&*detail)
+                        || detail.starts_with(MATCH_DETAIL)) =>
             {
-                has_match |= detail != UNSENT_DETAIL
+                has_refused_row |= detail != UNSENT_DETAIL
             }
             _ => return Ok(false),
         }
     }
-    Ok(has_match)
+    Ok(has_refused_row)
 }
 
 /// Writes the result file, with one line for each of `rows`.

@@ -111,3 +111,21 @@ fn first_run_that_stops_at_matching_rows_replaces_the_result_file() {
     );
     assert_eq!(shell.run_json(&format!("{PAY} --id february --pay-again=2"))["paid"], 2);
 }
+
+#[test]
+fn refused_first_run_replaces_the_result_file_of_an_earlier_payout() {
+    let shell = Shell::start(1);
+    let cases: [(&[&str], _); 3] =
+        [(&["2,9000000,EUR,wage"], ""), (&["2,7,EUR,wage"; 2], ""), (&["2,7,EUR,wage"], "--pay-again=9")];
+    for (index, (rows, option)) in cases.into_iter().enumerate() {
+        write_list(&shell, "pay.csv", &[&format!("2,{},EUR,wage", index + 1)]);
+        assert_eq!(shell.run_json(&format!("{PAY} --id paid-{index}"))["paid"], 1);
+        write_list(&shell, "pay.csv", rows);
+        shell.assert_failure(&format!("{PAY} --id refused --dry-run {option}"), "");
+        assert!(shell.read_file("pay.result.csv").contains(",paid,"));
+        shell.assert_failure(&format!("{PAY} --id refused {option}"), "");
+        let results = shell.read_file("pay.result.csv");
+        assert_eq!([",paid,", ",unresolved,"].map(|status| results.matches(status).count()), [0, rows.len()]);
+    }
+    assert_eq!(shell.run_json(&format!("{PAY} --id refused"))["paid"], 1);
+}
