@@ -9,7 +9,10 @@
 A run first checks the rows that the previous, unfinished run paid, from that run's journaled height to its last payment. A later payment is no evidence, because it may be next month's. A `decisions` record marks the preceding rows as checked, and is repeated after a report, so each is made once.
 A new record with the checked height was rejected: it needs a new journal version, and would leave the journals of 0.4.0 unchecked. If the height is pruned, the run warns and continues, because failing would block the payout for good.
 
-**No fix prevents the payment in flight.** A signed transaction applies if its nonce, funds and expiry allow it, and no instruction depends on the absence of a payment. Reservations bind only payouts. Sending one row at a time would shorten the interval, but a settlement can still execute between the last search and the row.
+**Open: a row in flight is still paid twice, and reported afterwards.** This entry first argued that no fix exists. A model's second reading refuted that for the main case.
+
+- *Another program pays with the payer's nonces.* Still to try: keep one transaction in flight, whose nonce directly follows the searched state. The other payment then supersedes it or follows it. The cost is one confirmation per batch of 255 rows. It was not built. `test_known_issue_payout_repeats_a_transfer_that_precedes_its_submission` is expected to fail.
+- *Another wallet sends a settlement or a capture.* No fix exists in the client. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.
 
 **Cost.** Each round's postings are read back, from up to three nodes of a small network. The journal's format is unchanged.
 

@@ -1,6 +1,6 @@
 # A restored store pays the forgotten payments again
 
-**Found by** a model's reading of the manual, which states the limit. **It is open**, and the queue alone cannot fix it.
+**Found by** a model's reading of the manual, which states the limit. **It is open**, with two fixes still to try.
 
 ## Why no queue can both pay and not pay again
 
@@ -9,16 +9,15 @@ The stores are equal. The ledgers are equal too, apart from random salts, becaus
 So the queue acts alike in both, although it must pay in the second and must not in the first.
 Only an idempotency key per payment that the ledger checks separates them. That is a new rules version. A search for a key in the history does not suffice, because nodes prune, and a forgotten transaction can still be pending.
 
-## Why it cannot reliably stop either
+## Still to try: stop after a restore
 
-A queue could refuse all work once it finds that its store has forgotten something. None of these designs was built:
+A queue can refuse all work once it finds that its store has forgotten a transaction. This entry first dismissed that, because no detection is perfect. A model's second reading refuted the argument: the usual restore is detectable, and a stop lets the operator reconcile before anything is paid twice. Neither design was built.
 
-| Evidence | Why not |
+| Design | Gap or cost |
 | --- | --- |
-| A consumed nonce that the store does not know | Other programs may pay from the wallet, so it would stop plain use |
-| A mark of the queue in the salt | Transactions of 0.4.0 have none. It needs every transaction of the wallet since the backup, which nodes prune. Rounds are pipelined, so a forgotten transaction can execute after the check, behind a new one that has the same payment |
-| A revision below one that the worker has seen | A new worker has seen none, and a restore usually restarts them. After a failover, another worker can raise the revision and pay first |
+| Mark the queue's salts. On taking the lease, read the wallet's transactions above the store's highest nonce, and stop at a marked one that the store lacks | Pruned history must stop the queue too. Pending transactions need a wait of one transaction lifetime. Those of 0.4.0 have no mark |
+| An option that only this queue pays from the wallet, so that any unknown consumed nonce stops it | It cannot be the default, because other programs may pay from the wallet |
 
-Each would detect some restores, and would then need an operator's override after which the forgotten ids are paid again as before.
+A revision below one that the worker has seen is not enough, because a restore usually restarts the workers.
 
 **Test.** `test_known_issue_restored_store_pays_again` is expected to fail.

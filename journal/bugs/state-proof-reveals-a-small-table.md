@@ -4,12 +4,14 @@
 
 **Symptom.** A key without a wallet found the owner and the amount of a market's only deposit in seconds.
 
-**Cause.** The catalog in the answer has the root of each market's seats and orders, and their leaves have no salt.
+**Cause.** The catalog in the answer has the root of each market's seats and orders, and their leaves have no salt. Each table's commitment also has its `length`, so any key reads the number of holds without a guess.
 
-**Options.** None was built.
+**Still to try.** None was built, and nothing shows that no fix exists. A model's second reading proposed the first two.
 
-- Omitting the catalog does not help. `state` holds the root of all markets, whose other inputs are public or can be guessed too.
-- Omitting `state` ends the method. Every released wallet command needs it on a private node, to confirm keys, fees and decimals by one hash.
-- Salted leaves change the state hash, so they need a rules version, in both executors. `journal/access-control.md` describes the same for accounts.
+- Withhold `getStateProof` on private nodes, by a setting or after a release. Signed responses let a client confirm keys, nonces, fees and the catalog by stake. The cost is the wallets of 0.4.0 on such nodes.
+- Zero the roots of seats, orders and holds in both `state` and `getBlock.stateHash`. Released clients compare only those two, so they keep working. The cost is a second hash for each recent height, and old and new validators disagree during an upgrade.
+- Salt the leaves. That changes the state hash, so it needs a rules version, in both executors. `journal/access-control.md` describes the same for accounts.
 
-`docs/access.md` lists the leak.
+Omitting the catalog alone does not help. `state` holds the root of all markets, whose other inputs are public or can be guessed too.
+
+**Test.** `test_known_issue_state_proof_reveals_the_only_deposit` is expected to fail.
